@@ -18,7 +18,10 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>The matches of narrower joins are in the same bitmap as a block's own, with the join's number, from 1, in the high bits.
  */
 final class MatchedRows {
-    private static final int ROW_BITS = 27;
+    private static final int ROW_BITS = 26;
+
+    /** The sign bit stays clear: RoaringBitmap's {@code forEach} skips a run that begins just above 2^31. */
+    private static final int JOIN_BITS = Integer.SIZE - 1 - ROW_BITS;
 
     private final SpillableBuffer buffer;
 
@@ -27,8 +30,7 @@ final class MatchedRows {
 
     MatchedRows(JoinSpec spec, SpillableBuffer buffer) {
         this.buffer = buffer;
-        if (spec.narrowerJoins() > 0
-                && (buffer.rows() >> ROW_BITS > 0 || spec.narrowerJoins() >> (Integer.SIZE - ROW_BITS) > 0)) {
+        if (spec.narrowerJoins() > 0 && (buffer.rows() >> ROW_BITS > 0 || spec.narrowerJoins() >> JOIN_BITS > 0)) {
             throw new IllegalStateException("Cannot keep the matches of " + buffer.rows() + " rows for "
                     + spec.narrowerJoins() + " narrower joins");
         }

@@ -44,8 +44,8 @@ final class JobWriters implements AutoCloseable {
     }
 
     /** @param memoryBytes for each writer */
-    JobWriters(List<JobOutput> outputs, String attemptName, long memoryBytes) {
-        outputs.forEach(job -> jobs.add(open(job, attemptName, memoryBytes)));
+    JobWriters(List<JobOutput> outputs, String attemptName, long memoryBytes, int batchRows) {
+        outputs.forEach(job -> jobs.add(open(job, attemptName, memoryBytes, batchRows)));
         shared =
                 targets.isEmpty() ? null : new SharedWriter(targets, bytes -> StagingSinks.reserve(bytes, memoryBytes));
     }
@@ -97,7 +97,7 @@ final class JobWriters implements AutoCloseable {
         }
     }
 
-    private Writer open(JobOutput job, String attemptName, long memoryBytes) {
+    private Writer open(JobOutput job, String attemptName, long memoryBytes, int batchRows) {
         Writer writer = new Writer();
         writer.job = job;
         if (job.isCopied()) {
@@ -106,7 +106,7 @@ final class JobWriters implements AutoCloseable {
                     job.copiedLayout(), job.kinds(), job.sinks().files(FileKind.PLAIN, attemptName), writer.isolation));
         } else {
             writer.asOwn = job.asOwn();
-            writer.sink = ProjectedOutput.before(job.sinks(), job.projection(), 0, NarrowerJoin.LIST_ROWS)
+            writer.sink = ProjectedOutput.before(job.sinks(), job.projection(), 0, batchRows)
                     .open(attemptName, memoryBytes);
         }
         return writer;

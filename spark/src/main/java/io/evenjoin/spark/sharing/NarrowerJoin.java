@@ -5,13 +5,15 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.Candidates.Marks;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
-import io.evenjoin.core.spec.Band;
+import io.evenjoin.core.spec.Packing;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.projection.PerBatch;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
@@ -42,8 +44,6 @@ import org.apache.spark.util.LongAccumulator;
  * error here proves nothing, and only makes the jobs run by themselves.
  */
 public final class NarrowerJoin {
-    static final int LIST_ROWS = 8192;
-
     /**
      * What it asks beyond the wider join.
      *
@@ -60,17 +60,19 @@ public final class NarrowerJoin {
     private final int index;
     private final Set<RowKind> kinds;
     private final BiConsumer<RowKind, OutputBatch> output;
+    private final BandPairs band;
     private final PairFilter residual;
     private final Both<PerBatch<boolean[]>> dropped;
     private final Both<PerBatch<Matchable>> matchable;
     private final Both<IntArray> kept = Both.of(side -> new IntArray());
 
     /** @param kinds those that are wanted; it may give others too */
-    NarrowerJoin(Spec spec, int index, Set<RowKind> kinds, BiConsumer<RowKind, OutputBatch> output) {
+    NarrowerJoin(Spec spec, int index, Tuning tuning, Set<RowKind> kinds, BiConsumer<RowKind, OutputBatch> output) {
         this.on = spec.on();
         this.index = index;
         this.kinds = kinds;
         this.output = output;
+        band = new BandPairs(on.spec(tuning, Packing.NONE, KeyHash.of(1)));
         residual = on.filter();
         dropped = Both.of(side -> new PerBatch<>(failing(spec.filters().on(side))));
         matchable = Both.of(side -> new PerBatch<>(matchable(side)));
@@ -88,7 +90,7 @@ public final class NarrowerJoin {
         } else if (rows.isPadding(Side.LEFT)) {
             takeUnpaired(rows, Side.RIGHT, candidates.marks(), RowKind.UNMATCHED_RIGHT);
         } else {
-            takeListed(withoutExcluded(rows), candidates.marks());
+            takeListed(band.retain(withoutExcluded(rows)), rows, candidates.marks());
         }
     }
 
@@ -98,7 +100,9 @@ public final class NarrowerJoin {
             return;
         }
         if (on.band().exists() || !on.residual().isEmpty()) {
-            tile.expand(LIST_ROWS, pairs -> takeListed(pairs, marks));
+            Tile computed = tile.withBatch(Side.LEFT, withComputed(tile, Side.LEFT))
+                    .withBatch(Side.RIGHT, withComputed(tile, Side.RIGHT));
+            band.list(computed, pairs -> takeListed(pairs, tile, marks));
             return;
         }
         for (Side side : Side.values()) {
@@ -108,24 +112,26 @@ public final class NarrowerJoin {
         output.accept(RowKind.PAIRS, tile);
     }
 
-    /** Changes the lists of the pairs. */
-    private void takeListed(RowPairs pairs, Both<Marks> marks) {
+    /** @param pairs are within the band, and have the computed columns. Their lists are changed. */
+    private void takeListed(RowPairs pairs, OutputBatch offered, Both<Marks> marks) {
         TaskKill.throwIfKilled(TaskContext.get());
-        Both<Batch> computed =
-                Both.of(side -> matchable.on(side).of(pairs.batch(side)).batch());
-        int count = pairs.count();
-        for (Band.Bound bound : on.band().bounds()) {
-            count = retainWithin(bound, computed, pairs, count);
-        }
-        count = residual.retain(
-                new RowPairs(computed.left(), pairs.leftRows(), computed.right(), pairs.rightRows(), count));
+        int count = residual.retain(pairs);
         if (count > 0) {
             marks.left().set(index, pairs.leftRows(), 0, count);
             marks.right().set(index, pairs.rightRows(), 0, count);
             output.accept(
                     RowKind.PAIRS,
-                    new RowPairs(pairs.left(), pairs.leftRows(), pairs.right(), pairs.rightRows(), count));
+                    new RowPairs(
+                            offered.batch(Side.LEFT),
+                            pairs.leftRows(),
+                            offered.batch(Side.RIGHT),
+                            pairs.rightRows(),
+                            count));
         }
+    }
+
+    private Batch withComputed(OutputBatch rows, Side side) {
+        return matchable.on(side).of(rows.batch(side)).batch();
     }
 
     private void takeUnpaired(RowPairs all, Side side, Both<Marks> marks, RowKind kind) {
@@ -168,27 +174,12 @@ public final class NarrowerJoin {
             right[count] = pairs.rightRows()[i];
             count += has(leftExcluded, left[count]) || has(rightExcluded, right[count]) ? 0 : 1;
         }
-        return new RowPairs(pairs.left(), left, pairs.right(), right, count);
-    }
-
-    private static int retainWithin(Band.Bound bound, Both<Batch> batches, RowPairs pairs, int count) {
-        Side side = bound.lesser();
-        long[] lesser = bound.values(side, batches.on(side));
-        long[] greater = bound.values(side.other(), batches.on(side.other()));
-        int[] lesserRows = pairs.positions(side);
-        int[] greaterRows = pairs.positions(side.other());
-        int within = 0;
-        for (int i = 0; i < count; i++) {
-            lesserRows[within] = lesserRows[i];
-            greaterRows[within] = greaterRows[i];
-            within += bound.holds(side, lesser[lesserRows[i]], greater[greaterRows[i]]) ? 1 : 0;
-        }
-        return within;
+        return new RowPairs(withComputed(pairs, Side.LEFT), left, withComputed(pairs, Side.RIGHT), right, count);
     }
 
     private Function<Batch, Matchable> matchable(Side side) {
         SideLayout layout = on.layouts().on(side);
-        UnaryOperator<Batch> computer = layout.columnComputer(LIST_ROWS);
+        UnaryOperator<Batch> computer = layout.columnComputer(0);
         return batch -> {
             Batch computed = computer.apply(new Batch(
                     batch.rows(), batch.columns().subList(0, layout.scanned().size())));

@@ -5,6 +5,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.Serializable;
@@ -24,7 +25,7 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
     /** @param widestRows the rows of the widest join's own result */
     record Result(long widestRows, HashMap<Integer, Written> byJob) implements Serializable {}
 
-    record Factory(List<JobOutput> jobs, List<NarrowerJoin.Spec> narrowerJoins, JoinType widest)
+    record Factory(List<JobOutput> jobs, List<NarrowerJoin.Spec> narrowerJoins, JoinType widest, Tuning tuning)
             implements SinkFactory<Result> {
         @Override
         public SharedSink open(String attemptName, long memoryBytes) {
@@ -46,11 +47,13 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
         long bytesEach = memoryBytes
                 / byJoin.values().stream().mapToInt(JobWriters::count).sum();
         byJoin.forEach((index, jobs) -> {
-            JobWriters writers = new JobWriters(jobs, attemptName, bytesEach);
+            JobWriters writers =
+                    new JobWriters(jobs, attemptName, bytesEach, plan.tuning().batchRows());
             Set<RowKind> kinds =
                     jobs.stream().flatMap(job -> job.kinds().stream()).collect(Collectors.toSet());
-            NarrowerJoin narrower =
-                    index < 0 ? null : new NarrowerJoin(plan.narrowerJoins().get(index), index, kinds, writers::accept);
+            NarrowerJoin narrower = index < 0
+                    ? null
+                    : new NarrowerJoin(plan.narrowerJoins().get(index), index, plan.tuning(), kinds, writers::accept);
             branches.add(new Branch(narrower, writers, new Isolation()));
         });
     }

@@ -8,6 +8,7 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
@@ -99,13 +100,14 @@ public final class SharedWrite {
     private Map<Job, StagedJoin> join(List<Job> jobs, JoinProgress progress) {
         WidestJoin widest = new WidestJoin(jobs.stream().map(Job::shape).toList());
         List<NarrowerJoin.Spec> narrowerJoins = widest.narrowerJoins();
-        long openFiles = (long) jobs.size() * jobs.get(0).join().tuning().cores();
+        Tuning tuning = jobs.get(0).join().tuning();
+        long openFiles = (long) jobs.size() * tuning.cores();
         List<JobOutput> outputs = IntStream.range(0, jobs.size())
                 .mapToObj(index -> output(index, jobs.get(index), widest, openFiles))
                 .toList();
         JoinOutcome<SharedSink.Result> outcome = bounded(widest.planned(), jobs)
                 .run(
-                        new SharedSink.Factory(outputs, narrowerJoins, widest.joinType()),
+                        new SharedSink.Factory(outputs, narrowerJoins, widest.joinType(), tuning),
                         progress,
                         (spec, profile) -> requireWorthwhile(jobs, spec, profile));
         Map<Job, StagedJoin> staged = new HashMap<>();

@@ -112,6 +112,22 @@ class SharedJoinPropertyTest {
         }
     }
 
+    /** Its tiles are large enough to be sorted, in several pieces. It has the most narrower joins that a join can have. */
+    @Test
+    void bandsAreFoundInLargeTiles() {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Stream<String> more = IntStream.range(0, 31).mapToObj(bound -> "l_v < r_v + " + bound);
+        List<Query> queries = Stream.concat(Stream.of(CONDITIONS), more)
+                .limit(31)
+                .map(condition -> new Query(
+                        JoinType.FULL,
+                        "l_k0 = r_k0 AND (" + condition + ")",
+                        "l_id, r_id",
+                        new Both<>("l_id > 3", "true")))
+                .toList();
+        share(tables, queries, Map.of(Setting.BATCH_ROWS, 16), JoinProgress.NONE);
+    }
+
     /** It is last for the reason given in {@link JoinPropertyTest}. */
     @Test
     @Order(Integer.MAX_VALUE)
