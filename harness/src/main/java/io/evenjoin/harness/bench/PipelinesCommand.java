@@ -29,7 +29,9 @@ public final class PipelinesCommand implements Callable<Integer> {
     private static final String CAMPAIGNS =
             "SELECT i::INTEGER AS campaign, 'advertiser ' || i % 900 AS advertiser FROM range(45000) t(i)";
 
-    @Parameters(paramLabel = "FORM", description = "Names from pipelines.sql; by default, all.")
+    @Parameters(
+            paramLabel = "FORM",
+            description = "Names from pipelines.sql; by default, all. With the jar, the bare write is always one.")
     private List<String> names = List.of();
 
     @Option(
@@ -95,7 +97,8 @@ public final class PipelinesCommand implements Callable<Integer> {
             throw new IllegalArgumentException("The forms are " + known);
         }
         return all.stream()
-                .filter(form -> names.isEmpty() || names.contains(form.name()) || form.equals(all.get(0)))
+                .filter(form ->
+                        names.isEmpty() || names.contains(form.name()) || (form.equals(all.get(0)) && !engine.isPeer()))
                 .toList();
     }
 

@@ -50,7 +50,7 @@ private[spark] object Pipeline extends PredicateHelper {
 
     // Like Spark, evaluate a value with a single use only there: that may be in a branch which guards against its errors.
     def define(column: Alias): Option[Operation] = resolved(column.child) match {
-      case value if value.isInstanceOf[Attribute] || (value.deterministic && uses.get(column.exprId).contains(1)) =>
+      case value if value.isInstanceOf[Attribute] || value.isInstanceOf[Literal] || (value.deterministic && uses.get(column.exprId).contains(1)) =>
         inlined(column.exprId) = value
         None
       case value => Some(Define(Alias(value, column.name)(column.exprId)))

@@ -74,6 +74,31 @@ class ProjectedWriteTest {
     }
 
     @Test
+    void anExpressionOfOneColumnIsEvaluatedForValuesAndNotForRows() {
+        Dataset<Row> rows = written("SELECT day, counted(day) AS c FROM l JOIN r USING (k)");
+
+        assertThat(rows.where("c <> day").count()).isZero();
+        assertThat(CALLS.get()).isBetween(3L, 100L);
+    }
+
+    /** With little memory the cached results are discarded again and again. Some values share a slot, and some results are too long to keep. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id div 6", "id % 50 * 65537", "id", "nullif(id % 9, 3)"})
+    void aCachedResultIsThatOfItsOwnValue(String value) {
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 8 << 20);
+        spark.range(0, 60_000, 1, 1)
+                .selectExpr("id div 6 AS k", value + " AS v")
+                .write()
+                .parquet(folder + "/many");
+        String text = "concat('value ', v, repeat('!', int(v % 5) * 20))";
+        Dataset<Row> rows = written(
+                "SELECT /*+ EVENJOIN */ v, " + text + " AS t FROM parquet.`" + folder + "/many` LEFT JOIN r USING (k)");
+
+        assertThat(rows.where("t IS DISTINCT FROM " + text).count()).isZero();
+        assertThat(rows.count()).isGreaterThan(50_000);
+    }
+
+    @Test
     void anExpressionThatIsNotDeterministicIsEvaluatedForEachPair() {
         long rows =
                 written("SELECT counted_anew(a) AS c" + JOIN).where("c >= 0").count();
