@@ -56,6 +56,19 @@ The same holds for one partition. The second case also hid a real loss: an overw
 Before the moves, a scheduler that waits for the partition would start on an empty folder. After the commit, a crash in between leaves an append whose files are all
 in place but unlisted: the user sees no rows, runs it again, and gets them twice. So telling the catalog is the commit's last step, and a commit is interrupted until then.
 
+## `saveAsTable` over an old table
+
+Spark drops the old table, and only then plans the write. Since 4.1 it does both inside one command, which a strategy can replace; before that there is no hook.
+
+| option | |
+| --- | --- |
+| Turn it into `INSERT OVERWRITE` | Right only while the columns stay the same, and people use it because they change. |
+| Overwrite the folder, then alter the table | After a crash in between, the old definition would read the new files, with nulls and without an error. |
+| Write a spare table, drop the old one, rename the spare | Built first. Under Spark's in-memory catalog a partitioned table was then empty, and some catalogs cannot rename at all. |
+| **Write a spare table, drop the old one, create it anew, and move the folder** | Chosen. It asks nothing of the catalog that `CREATE TABLE AS` does not. The table is created before the move, because Spark refuses to create one over files. |
+
+An external table has no folder to move, so it is the second option after all, for the moment between the commit and the drop.
+
 ## What stays Spark's
 
 - **A partition with a location of its own.** Our staging directory may be on another file system than it, or in another encryption zone.
@@ -81,4 +94,5 @@ The last misses the goal: its partitions [cut every tile](partitioned-writes.md#
 
 `TableWriteTest` runs each statement on two equal tables, with us and with Spark alone, and compares rows and partitions through Spark and DuckDB.
 `.ci/hive-check.py` does so on a Hive metastore, and reads through Hive's SerDe too. `PartitionContract` injects a fault at every call of the commit and of the rerun.
+`.ci/connect-writes.py` makes ten kinds of write as a client of a real Spark Connect server, each once with a query that fails.
 Three dbt models (dbt-spark 1.9: `table`, `insert_overwrite` and `append`) were run twice by hand: all their files were ours, with the rows of Spark's own join.

@@ -1,6 +1,6 @@
 # Partitioned writes (`partitionBy`) without expanding tiles
 
-**Decision.** A task cuts its tiles by partition value, and writes its first four folders at once. It buffers the others unexpanded on its local disk,
+**Decision.** A task cuts its tiles by partition value, and writes its first 32 folders at once, within one budget of memory. It buffers the others unexpanded on its local disk,
 and writes them one at a time. The driver moves the files into their folders inside the staging directory, so the commit is still one rename.
 
 ## The problem
@@ -41,6 +41,26 @@ writes of `nightly` 0.5, on a busy machine, so good to about a tenth:
 
 We expected the 32 writers to help with 25 folders. They did not, and were not kept: there the cost is in the tiles, which are cut 24 ways and
 encode less well, in 450 MB instead of 283. A partition column that is constant never reaches the writer at all.
+
+## A writer for each of 32 folders
+
+By the hour, the write still took 2.87 times the bare one. We had blamed the cut tiles, and the profile showed that to be wrong. Of 11.7 further CPU seconds (`nightly` 0.625, four cores),
+tiles took 0.9. Copying rows into the buffer and out again took 4.8. Encoding took 2.9 more, since the copies had lost their dictionary ids, and their repeats.
+
+Encoded pages are the smallest form in which rows can wait. So a folder should have a writer; but a writer of its own needs 68 MB, and a fixed share of the memory gave row groups too small for a tile.
+That is why the 32 writers above had gained nothing. Now all writers of a task draw on one `WriterPool`. They share the encoders' scratch space and those of a tile's slices, and the largest open row group ends
+when all together are too large. A further writer costs 10 MB, and a large folder uses what small ones leave. The limit on a row group's rows follows the whole task, not the folder.
+
+| `dynamic-hours` | CPU against the bare write, on a busy machine | seconds at scale 5, on 32 idle cores | against the bare write | GB |
+| --- | --- | --- | --- | --- |
+| four writers, and the buffer | 2.8 | 11.5, 11.6 | 2.87 | 4.8 |
+| 32 writers in one pool | 1.8 | 7.4, 7.7 | **2.02** | 4.6 |
+
+That still misses the goal of 1.3, and we see no way to reach it. An impression is stored once for all its clicks in a flat result, but once for each of their hours here, and so is the key. That makes the result 1.7 times as large.
+Of the 5 further CPU seconds that remain, 1.3 encode those bytes, 0.7 copy rows into 25 times as many buffers, 0.7 compute the hour, 0.7 are the collector's, and 0.8 go to each writer's own trials of encodings. Sharing the trials was not built.
+
+A file that is open on HDFS takes a thread on three data nodes, and 32 cores with 32 files each would come near their default limit of 4,096. So on other machines only four files are open. The other writers put their finished pages into
+a spill file, which is copied at the end (`SpilledFiles`). That path is tested, but was not timed.
 
 ## Folder names
 

@@ -4,7 +4,7 @@
 that turn output batches into output batches. A step that reads one side maps that side's chunk, and the tile stays a tile. A last
 column that reads both sides is computed by the writer, slice by slice, beside the unexpanded others. All expressions are Spark's own code.
 
-    Spark's operators --> Pipeline --> ProjectionPlanner --> steps:  RowMapper (one side, or pairs), PairCondition, PythonCall
+    Spark's operators --> Pipeline --> ProjectionPlanner --> steps:  ColumnLoop, RowMapper (one side, or pairs), PairCondition, PythonCall
                                                              last:   TileExtender --> ExtendedTile --> PairColumnEncoder
 
 ## The problem
@@ -56,8 +56,33 @@ We guessed that expanding the other eleven columns was nearly all of the cost. T
 condition and a filter under the join. The next profile showed a quarter of the time in slices under half a million pairs, which the writer listed as
 it does for plain tiles; an extended slice now gets a row group from 32,000 pairs on, and listed pairs use the loop too.
 
-Only columns of fixed width are left to the writer, because it must know a row group's size before it encodes the sides. `cost - bid` is nearly
-incompressible, so its result is nine times the bare one, whatever the code does.
+At first only columns of fixed width were left to the writer, which had to know a row group's size before it encoded the sides. Now it encodes the further columns first, and ends the slice where they fill a row group,
+even within an outer row. So text expands only itself too, and no value can be too large.
+
+Money is seldom a `double`, and `cost - CAST(bid AS DECIMAL(9, 4))` turned out ten times as costly as the bare write: the cast goes through a string, for each pair. It may fail, so it had to stay in its place.
+`OneSidedParts` now tries it once for each row, and holds an error back: a pair that finds a null evaluates the part itself. So the query fails exactly where it did.
+
+| CPU seconds, `nightly` 0.625 on four busy cores; the bare write takes 9.8 | before | after |
+| --- | --- | --- |
+| `both-decimal` | 84 | 22 |
+| `both-text`, a `CASE` that picks the publisher | 99 | 35 |
+
+**`cost - bid` as a `double` stays far over its goal,** because of its bytes and not of its CPU time. Three billion doubles are 24 GB, which zstd does not shrink, and the time is that of forcing them to disk.
+A dictionary might make it a third as large here, since 6 million pairs had 656,000 values. But that is so only because both inputs have few digits, and its table would outgrow a row group's memory, so we did not build it.
+The same difference as a decimal adds 0.8 GB.
+
+## One side, again
+
+One-sided columns and lookups took 1.38 and 1.34 times the bare write. Half of the excess was the way of a row through Spark's row classes, and the copy of its side.
+
+- `ColumnLoop` runs numbers through the generated loop, and writes them at their rows' own positions, so nothing is copied. That took about a seventh off the excess, less than we had guessed: 1.36 at scale 5.
+- `ResultCache` keeps a function's results by the value of its one input, a number or a dictionary id. A lookup's key and a text's id repeat far more than rows do. It turns itself off if most rows miss.
+
+Evaluating a function for a whole dictionary in advance would also spare the writer its hashing. But it would see values that no row of the result has, so it could serve only functions that cannot fail. It was not built.
+
+## Memory
+
+The steps' buffers were bounded, but not charged. Each step now states its memory, and a task reserves their sum from Spark, up to half of what it keeps for the writer. With less, all buffers shrink alike, down to 128 KB each.
 
 ## Python UDFs
 

@@ -43,6 +43,7 @@ its own, with a fresh initialisation vector: 16 bytes more for a frame. The spee
 | the writer | took 24 MB even if none was granted | shrinks to 6 MB, and always asks for those |
 | the scan's pages and dictionaries | not charged | charged as they grow |
 | partial aggregates, when read back | not charged | charged as they grow |
+| [computed columns and lookups](projection.md#memory) | there were none | ask for up to half of the writer's part, and shrink to what is granted |
 
 Running on whatever is granted looked simpler than a minimum. But Spark's hash aggregate cannot be made to spill, so above our join it can
 take everything between two tiles, and with no memory a spilling bucket makes frames of one row, whose headers outweigh their rows.

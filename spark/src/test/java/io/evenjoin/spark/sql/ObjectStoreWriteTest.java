@@ -94,6 +94,17 @@ class ObjectStoreWriteTest {
         assertThat(spark.read().parquet(out).count()).isZero();
     }
 
+    /** A task keeps four files open there, and uploads the others from its disk. */
+    @Test
+    void manyPartitionsGetTheirOwnRows() {
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        spark.conf().set(Setting.CORES.key(), 1);
+        String query = "SELECT a, b, int(a % 9) AS part" + FROM;
+        spark.sql(query).write().partitionBy("part").parquet("s3a://lake/many");
+
+        assertThat(sorted(spark.read().parquet("s3a://lake/many"))).isEqualTo(sessions.sparksRows(query));
+    }
+
     @Test
     void aCommitterThatStagesOnTheExecutorsStaysSparks() {
         spark.conf().set("fs.s3a.committer.name", "directory");
