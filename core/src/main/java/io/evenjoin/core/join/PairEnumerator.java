@@ -191,14 +191,12 @@ final class PairEnumerator implements OutputBatches {
 
     /** Lists an outer row beside all inner rows. Returns false if the list filled up first. */
     private boolean listAll(int outerRow) {
-        int innerFrom = inner.starts()[group];
-        for (int count = inner.rows(group); innerDone < count; innerDone++) {
-            if (isFull()) {
-                return false;
-            }
-            list(outerRow, inner.positions()[innerFrom + innerDone]);
-        }
-        return true;
+        int fitting = Math.min(inner.rows(group) - innerDone, listLimit - listed);
+        System.arraycopy(inner.positions(), inner.starts()[group] + innerDone, innerRows, listed, fitting);
+        Arrays.fill(outerRows, listed, listed + fitting, outerRow);
+        listed += fitting;
+        innerDone += fitting;
+        return innerDone == inner.rows(group);
     }
 
     private boolean listWindow(int outerRow) {

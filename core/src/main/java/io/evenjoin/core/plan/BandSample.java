@@ -55,7 +55,7 @@ public record BandSample(Band band, Side side, long[][] values, double rowsEach)
      */
     public static Both<long[]> boundaries(
             JoinSpec spec, Both<BandSample> samples, TaskLimits limits, Both<Integer> maxSubPartitions) {
-        double taskPairs = spec.isPlainAsOf() ? Double.POSITIVE_INFINITY : limits.taskPairs();
+        double taskPairs = spec.visitsPairs() && !spec.isPlainAsOf() ? limits.taskPairs() : Double.POSITIVE_INFINITY;
         Both<long[]> own = Both.of(side -> samples.on(side)
                 .boundaries(samples.on(side.other()), limits.taskRows(), taskPairs, maxSubPartitions.on(side)));
         LongStream added = spec.band().asOf() ? Arrays.stream(own.right()).distinct() : LongStream.empty();

@@ -19,6 +19,7 @@ import io.evenjoin.core.task.TaskLimits;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -112,7 +113,9 @@ final class BandTiler {
         Both<List<ShuffleBlock>> blocks = inOrder(key, unsorted, counts);
         rowsAffordable = TOLERATED_COPIES * (double) rows(blocks)
                 + TOLERATED_EDGES * pairs(spec, blocks) / Math.sqrt(limits.taskPairs());
-        halve(blocks);
+        Both<List<ShuffleBlock>> needed = new Both<>(blocks.left(), neededOnRight(key, blocks.right()));
+        prunedPairs = area(blocks).subtract(area(needed));
+        halve(needed);
         if (needsRepartitioning()) {
             return repartition(spec, blocks, limits);
         }
@@ -127,6 +130,16 @@ final class BandTiler {
                 tiles.stream().map(tile -> tile.blocks().on(side)).distinct().count());
         HotKey report = counts.describe(key, path, /* broadcast= */ false, chunks);
         return new Tiling.Tiles(report, shared, tasks, prunedPairs);
+    }
+
+    /** Under one inequality alone, a row of a semi or anti join matches some row only if it matches the best one. */
+    private List<ShuffleBlock> neededOnRight(KeyCount key, List<ShuffleBlock> right) {
+        if (spec.visitsPairs() || band.bounds().size() > 1 || !counts.isOneKey(key.hash())) {
+            return right;
+        }
+        boolean lesser = band.bounds().get(0).lesser() == RIGHT;
+        Comparator<ShuffleBlock> ascending = Comparator.comparingLong(block -> best(block, 0, lesser));
+        return List.of(lesser ? Collections.min(right, ascending) : Collections.max(right, ascending));
     }
 
     private boolean needsRepartitioning() {

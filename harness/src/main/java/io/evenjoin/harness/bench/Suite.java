@@ -20,7 +20,9 @@ enum Suite {
     /** The workload nightly with deduplicated clicks, into a write and into a report. */
     DEDUPLICATED,
     /** The same tables without their giant key, in queries that pay dearly if a side or a join is computed twice. */
-    COSTLY;
+    COSTLY,
+    /** Queries that may end early, over a key on 3% of both tables. */
+    FIRST_ROWS;
 
     /** Begins a statement that writes into the folder {@code ${OUT}}. */
     static final String WRITE = "INSERT OVERWRITE DIRECTORY '${OUT}' USING parquet ";
@@ -30,11 +32,11 @@ enum Suite {
     /** Makes a folder in {@code data} for each table. */
     void generate(Path data, RunOptions options, Shell shell, Peers peers, DuckDb duckDb)
             throws IOException, InterruptedException, SQLException {
-        if (this == DEDUPLICATED || this == COSTLY) {
+        if (this == DEDUPLICATED || this == COSTLY || this == FIRST_ROWS) {
             shell.require(List.of(
                     Shell.HOME + "/evenjoin",
                     "generate",
-                    "nightly",
+                    this == FIRST_ROWS ? "three-percent" : "nightly",
                     "--scale=" + options.scale,
                     "--seed=" + options.seed,
                     "--out=" + data));
@@ -74,6 +76,9 @@ enum Suite {
             });
             return statements;
         }
+        if (this == FIRST_ROWS) {
+            return firstRows();
+        }
         if (this == COSTLY) {
             String join =
                     " FULL JOIN (SELECT * FROM impressions WHERE device_id <> 'unknown-device') USING (device_id)";
@@ -103,6 +108,21 @@ enum Suite {
 
     private String tpcName() {
         return this == TPCDS ? "tpcds" : "tpch";
+    }
+
+    private static Map<String, String> firstRows() {
+        String on = "c.device_id = i.device_id AND ";
+        String join = "SELECT click_id, bid FROM clicks c LEFT JOIN impressions i ON " + on
+                + "(click_id ^ impression_id) & 7 = 0";
+        String exists =
+                "SELECT count(*), sum(click_id) FROM clicks c WHERE EXISTS (SELECT 1 FROM impressions i WHERE " + on;
+        Map<String, String> statements = new LinkedHashMap<>();
+        statements.put("limit", "SELECT count(*) FROM (" + join + " LIMIT 20)");
+        statements.put("is-empty", "SELECT NOT EXISTS (" + join.replace("LEFT ", "") + ")");
+        statements.put("exists-earlier", exists + "shown_at <= clicked_at)");
+        statements.put("exists-often", exists + "(click_id ^ impression_id) & 7 = 0)");
+        statements.put("exists-seldom", exists + "(click_id ^ impression_id) & 4095 = 0)");
+        return statements;
     }
 
     private static Map<String, String> deduplicatedClicks() {

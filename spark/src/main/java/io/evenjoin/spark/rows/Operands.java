@@ -11,8 +11,8 @@ import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -50,13 +50,11 @@ public record Operands(
         return conjuncts.stream().reduce(And::new).map(this::filter).orElse(RowPairs::count);
     }
 
-    /** A semi or anti join goes on after an error, and so must see the pairs one by one. */
     private PairFilter filter(Expression condition) {
-        return (type.emitsPairs()
-                        ? PairLoop.of(List.of(condition), layouts.map(SideLayout::scanned))
-                        : Optional.<PairLoop>empty())
-                .<PairFilter>map(loop -> loop::retain)
-                .orElseGet(() -> new ConditionFilter(predicate(condition), condition, layouts));
+        Supplier<PairFilter> oneByOne = () -> new ConditionFilter(predicate(condition), condition, layouts);
+        return PairLoop.of(List.of(condition), layouts.map(SideLayout::scanned))
+                .<PairFilter>map(loop -> type.emitsPairs() ? loop::retain : new LoopUntilError(loop, oneByOne.get()))
+                .orElseGet(oneByOne);
     }
 
     private Predicate<InternalRow> predicate(Expression condition) {

@@ -47,6 +47,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** The same for a join that Spark would broadcast. Taking that costs a shuffle that Spark does not need. */
   private val LargeProductOfBroadcast = 64
 
+  private val MinCoresForRepeatedTries = 16
+
   /** For a join whose rows go to Spark's operators. Only its heavy keys matter, since each pair must be made anyway. */
   def underSparksOperators(join: Join): Decision = decidedByUser(join).getOrElse {
     if (TagLimitedPlans.isTagged(join)) Left("a limit above it may need only its first rows")
@@ -141,8 +143,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   private def heavyKey(join: Join, evidence: Evidence): Option[String] = {
-    def skewed = evidence.skewedKey(minPairs, cores(join), triesAllPairs(join))
-    evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => triesAllPairs(join))
+    def skewed = evidence.skewedKey(minPairs, cores(join), pairsCount(join))
+    evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => pairsCount(join))
       .orElse(if (broadcast(join).isEmpty) skewed else None)
   }
 
@@ -160,8 +162,13 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   private def emitsPairs(join: Join): Boolean = JoinTypes.of(join.joinType).exists(_.emitsPairs)
 
-  /** A semi or anti join on keys alone is done with a row at its first partner. */
-  private def triesAllPairs(join: Join): Boolean = emitsPairs(join) || clauseOf(join).exists(_.hasPredicates)
+  /**
+   * Whether a key's pairs count as work that we would do sooner. A semi or anti join is done with a row at its first match, but each
+   * tile of that row looks for one anew. Without a band, that pays only if many cores take over from one task of Spark's.
+   */
+  private def pairsCount(join: Join): Boolean = emitsPairs(join) || clauseOf(join).exists { clause =>
+    if (clause.testsEveryPair) broadcast(join).isEmpty && cores(join) >= MinCoresForRepeatedTries else clause.hasPredicates
+  }
 
   private def broadcast(join: Join): Option[String] =
     if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf)) Some("its right side is small enough to broadcast")

@@ -156,6 +156,20 @@ class EvidenceTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1, 16, true", "-1, 8, false", "10MB, 16, false"})
+    void existsUnderAGeneralConditionIsOursOnlyIfManyCoresReplaceOneTask(
+            String broadcastBytes, int cores, boolean isOurs) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", broadcastBytes);
+        spark.conf().set(Setting.CORES.key(), cores);
+
+        assertThat(plan(
+                                spark,
+                                "SELECT * FROM t a WHERE EXISTS (SELECT * FROM t b WHERE a.hot = b.hot AND a.id ^ b.id = 1)")
+                        .contains("EvenJoin "))
+                .isEqualTo(isOurs);
+    }
+
     @Test
     void aLargeProductOfManyKeysIsAggregatedWithoutItsPairs() {
         Dataset<Row> report = spark.sql("SELECT count(*) FROM t a JOIN t b USING (many)");
@@ -200,7 +214,7 @@ class EvidenceTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             count(*) + min(a.id) + min(b.id) | JOIN      | true         | 900270000 | EvenJoinAggregate
-            count(*)                         | SEMI JOIN | a.id <> b.id | 30000     | EvenJoin SEMI
+            count(*)                         | SEMI JOIN | a.id < b.id  | 29999     | EvenJoin SEMI
             """)
     void aProductIsTakenEvenAfterSparkHasBroadcastASideFromItsShuffle(
             String value, String join, String condition, long expected, String operator) {
