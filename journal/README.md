@@ -78,6 +78,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Spark SQL integration](spark-sql.md): which joins and writes the extension takes, and what it costs.
 - [Leaving the jar on](leave-it-on.md): a join is taken for our write, or on evidence from a small sample or from Spark's own shuffle.
+- [Queries that end early](ending-early.md): a join under a limit stays Spark's, and `EXISTS` is ours only where its repeated tries pay.
 - [The join of a MERGE](merge.md): taken on the same evidence; a shuffle by row id keeps the check for double matches exact.
 - [Our nodes and Spark's optimizer](optimizer-rules.md): a join stays Spark's own `Join` until the last rule has run.
 - [Undocumented Spark behaviour](what-spark-users-assume.md): overwriting one's own input, `randomSplit`, and other things that users rely on.

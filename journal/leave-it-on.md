@@ -56,29 +56,54 @@ At scale 1 the sample then takes `time-sorted`, `zipf-both` and `nested`. `zipf`
 **The thresholds are reasoned, not tuned:** 16 pairs for an input row, a product of 4 times the input, or 64 times where Spark would broadcast, and 20 million pairs at least. They
 affect speed only.
 
+## An aggregated side
+
+The sample used to drop every group that it met twice, as standing for no others. So a side that an aggregate shrinks a hundredfold vanished from it. Such groups now count as themselves, and
+Chao's estimate, from the groups met once and twice, limits what the others are scaled up to. 10,000 groups of one key, each met one to seven times, come out between 9,000 and 11,000.
+
+An aggregate that no sample can follow was missed by a race. It is small, so its shuffle ends first, and Spark broadcasts it before the other side's sizes are known. `ShuffleSizes` now looks through that broadcast.
+
+## Which workloads are ours
+
+`EXPLAIN` at scale 1, with no hint. Into our write, each of 17 workloads is ours (`uniform` was not tried). Under Spark's operators, the sample takes these:
+
+| | under `count(*)` | rows for other operators, 16 cores | 400 cores |
+| --- | --- | --- | --- |
+| `three-percent`, `attribution`, `nightly`, `day-window`, `zipf-both`, `time-sorted`, `placeholder`, `nested` | ours | ours | ours |
+| `mid-keys` | ours | | ours |
+| `mid-products` | ours | | |
+| `zipf`, `composite`, `wide`, `uuids`, `small-groups`; `lopsided` and `long-text`, which Spark broadcasts | | | |
+
+We leave the last row as it is. A key stays Spark's only if it is less than one core's share, or under 20 million pairs or 1.25 million rows, which is a second or two of one task. There is no straggler to remove, and we would lose Spark's partitioning and reuse of
+exchanges. A key that is hot in one side alone, as in `zipf`, can still be taken after the shuffle, which `EXPLAIN` does not show.
+
 ## What it costs
 
-All 103 queries of TPC-DS at scale 5 get Spark's own initial plan. In a profile of eight of them on tiny tables, our rules were 9% of the query thread's time at first and 6% when warm. Much of
-the latter was the same two samples compared again after each stage, and for each description of the plan. Both results are now kept.
+All 103 queries of TPC-DS at scale 5 get Spark's own initial plan. We profiled two rounds of them at scale 1. Our code was 0.7% of the process's CPU time, and half of that was the samples, which are read once.
+In the query's own thread it was 12 ms a query. A third of that is spent once, on samples, and a sixth on size estimates that Spark would compute anyway. Nothing there was worth removing.
 
-`harness/run queries SUITE --scale 5 --cores 8 --repeats 1`, on a build shortly before `3e1dd900`. Three or four parts of the suites ran at once on 32 cores, each pinned to its own. Seconds of one warm round; all rows
-were equal, and no join was ours.
+`harness/run queries SUITE --scale 5 --cores 8 --twin`, with the jar of `54db7880`. The twin is a second stock Spark. Four parts ran at once on 32 cores, each pinned to its own. Seconds, and no join was ours.
 
-| | stock Spark | with the jar | ratio | the first, cold round | the goal |
+| | stock Spark | with the jar | ratio | the twin's ratio | the goal |
 | --- | --- | --- | --- | --- | --- |
-| TPC-DS, **43 of its 103 queries**; the other two parts ran out of time | 172.0 | 173.8 | 1.01 | 1.01 | 1.03 |
-| TPC-H | 101.6 | 105.4 | **1.04**: 1.06 in one half, 1.00 in the other | 1.03 | 1.03 |
-| TPC-H with a quarter of three foreign keys on five values, 16 executors | 68.7 | 64.4 | 0.94 | 1.02 | 1 |
+| TPC-DS, all 103 queries, one warm round | 392.1 | 403.8 | **1.030** | 1.011 | 1.03 |
+| the same without q72, which took 20.8 s and 27.9 | 371.4 | 375.9 | 1.012 | 1.009 | |
+| its first, cold round | 539.2 | 543.1 | 1.007 | 1.003 | |
+| TPC-H, two warm rounds | 225.9 | 224.5 | **0.994** | 0.989 | 1.03 |
+| its cold round | 132.0 | 131.4 | 0.995 | 0.995 | |
+| an earlier build: TPC-H with a quarter of three foreign keys on five values, 16 executors | 68.7 | 64.4 | 0.94, and 1.02 cold | | 1 |
 
-The ten worst queries ran five more times. Five came out at 1.00 or less, and one at 1.11. **Four stayed above our limit of 1.15:** TPC-H q7 at 1.29, and TPC-DS q24b, q63 and q84 at 1.19. We do not know why. Single
-ratios ranged from 0.54 to 1.71, and the skewed suite's 0.94 cannot be a gain, so the noise is large. But we did not time Spark against itself, and cannot rule out a real cost. One suspect is the
-[warm-up](start-up.md) that the extension runs in local mode, which changes what the JVM compiles; the executors of the third row run none.
+Single queries of TPC-DS ranged from 0.61 to 1.59 with the jar, **and from 0.60 to 1.57 for the twin.** Except in q72's part, the worst query and the twin's worst ran five more times. Those 13 came out between 0.74 and 1.11
+with the jar, and between 0.80 and 1.12 for the twin. Two parts, of 14 and 8 queries, ran out of time in these repeats, before their rows were compared. All other rows were equal.
+
+**Wrong guess.** An earlier run without a twin gave 1.04 for TPC-H, and 1.29 for its q7 even in five repeats, and we suspected our [warm-up](start-up.md). This time q7 was at 0.95. Two JVMs differ by as much.
 
 We had hoped to be twice as fast on the skewed suite. But each of its keys has 5% of a table, which is less than one of 16 cores' share, so Spark has no straggler to lose.
 
 ## What is left
 
-- A key that is hot only after a filter that the driver cannot evaluate, in a join that Spark broadcasts, needs the hint. So does a key on under one row in 8,000 of a large table, unless it
+- A key that is hot only after a filter that the driver cannot evaluate, in a join that Spark broadcasts from the start, needs the hint. So does a key on under one row in 8,000 of a large table, unless it
   swells its partition by a quarter.
 - Adaptive execution refuses a new plan with more shuffles. Ours loses the partitioning by key, so a join that only the shuffle has shown stays Spark's if the next operator needs that partitioning.
 - Iceberg tables are not sampled: their scan does not exist yet when the aggregate is rewritten.
+- TPC-DS has not been timed at scale 10. No total is faster for the jar, since it takes none of these joins.
