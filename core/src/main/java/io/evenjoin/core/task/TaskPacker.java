@@ -89,6 +89,12 @@ public final class TaskPacker {
     private int count(List<Task> units, TaskLimits limits) {
         TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
         double inputBytes = units.stream().mapToDouble(Task::inputBytes).sum();
+        // With more tasks than large units, the tiles would be tasks of their own, and so short that whoever is free
+        // takes them all.
+        double unitBytes = units.stream()
+                        .mapToDouble(unit -> unit.inputBytes() * unit.inputBytes())
+                        .sum()
+                / Math.max(1, inputBytes);
         double worthwhile = Math.max(
                 Math.max((double) all.rows() / (double) limits.taskRows(), all.pairs() / limits.taskPairs()),
                 Math.max(
@@ -97,7 +103,7 @@ public final class TaskPacker {
         double wanted = cores
                 * Math.max(
                         feedsSpark ? PARTITIONS_PER_CORE : TASKS_PER_CORE,
-                        Math.floor(inputBytes / TASK_INPUT_BYTES / cores));
+                        Math.floor(inputBytes / Math.max(TASK_INPUT_BYTES, unitBytes) / cores));
         return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
     }
 

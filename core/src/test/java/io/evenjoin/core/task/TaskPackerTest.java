@@ -54,6 +54,14 @@ class TaskPackerTest {
         assertThat(pack()).hasSize(5 * CORES);
     }
 
+    @Test
+    void tilesAreMixedAlsoWithBucketsThatAreLargerThanATaskShouldBe() {
+        add(6 * CORES, 10 << 20, 10 << 20, List.of());
+        add(8 * CORES, 50_000, 500_000_000, List.of());
+
+        assertThat(pack()).hasSize(6 * CORES).allMatch(task -> task.units().size() > 1);
+    }
+
     private void add(int count, long rows, double pairs, List<String> locations) {
         for (int unit = 0; unit < count; unit++) {
             Fetch fetch = new Fetch(
