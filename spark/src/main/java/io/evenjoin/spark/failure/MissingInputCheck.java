@@ -9,11 +9,12 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
- * Fails a job whose tasks have kept failing with {@code BlockMissingException} for the timeout. A gap as long as the timeout
+ * Fails a job whose tasks have kept failing with {@code BlockMissingException} for the timeout, and for as long again as it had worked. A gap as long as the timeout
  * between two such failures starts the count again. It ignores the other jobs of a batch.
  */
 final class MissingInputCheck implements HealthCheck {
     private final long timeoutMillis;
+    private final long startMillis = System.currentTimeMillis();
     private final FailedAttempts attempts;
     private long sinceMillis;
     private long latestMillis;
@@ -50,7 +51,10 @@ final class MissingInputCheck implements HealthCheck {
             sinceMillis = Math.max(attempt.launchTime(), attempt.finishTime() - timeoutMillis / 2);
         }
         latestMillis = attempt.finishTime();
-        if (latestMillis - sinceMillis >= timeoutMillis) {
+        Duration worked = Duration.ofMillis(Math.max(0, sinceMillis - startMillis));
+        if (latestMillis - sinceMillis
+                >= RetryPolicy.afterWorking(Duration.ofMillis(timeoutMillis), worked)
+                        .toMillis()) {
             error = missing;
         }
     }

@@ -7,6 +7,8 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.commit.StorageFailure;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
  *   ----------------------   ----------------------------   ---------------------------------------------------
  *   a task, by Spark         input with no copy in reach    spark.task.maxFailures times; each fails 5 s late
  *
- *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout
+ *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout; see afterWorking
  *   tasks                    HDFS refusing their files      likewise; the job then starts over only if it has lost workers
  *                            another failure of a machine   for as long as each submission finishes some task
  *                            all of them being declined     until the load cap is lifted; see StageRunner
@@ -69,6 +71,7 @@ public final class RetryPolicy {
     private static final Duration MISSING_INPUT_DELAY = Duration.ofSeconds(5);
 
     private static final int WORKERS_PER_EXTRA_TIMEOUT = 100;
+    private static final int MAX_EXTRA_TIMEOUTS = 10;
     private static final Logger LOG = LoggerFactory.getLogger(RetryPolicy.class);
 
     private RetryPolicy() {}
@@ -81,6 +84,11 @@ public final class RetryPolicy {
     public static Duration inputTimeout(SparkContext spark, SQLConf conf) {
         int workers = spark.isLocal() ? 1 : ExecutorState.registered(spark);
         return Setting.TIMEOUT_SECONDS.seconds(conf).multipliedBy(1L + workers / WORKERS_PER_EXTRA_TIMEOUT);
+    }
+
+    /** Giving up discards a job's work. So a job waits for input as much longer as it has worked, up to ten more timeouts. */
+    static Duration afterWorking(Duration inputTimeout, Duration worked) {
+        return inputTimeout.plus(Collections.min(List.of(worked, inputTimeout.multipliedBy(MAX_EXTRA_TIMEOUTS))));
     }
 
     public static void delayFailureOnMissingInput(TaskContext task) {
@@ -112,11 +120,13 @@ public final class RetryPolicy {
     public static final class ForStage {
         private final String stage;
         private final Duration inputTimeout;
+        private final long joinStartNanos;
         private int mostFinished;
         private boolean wasRefused;
         private long lastProgressNanos = System.nanoTime();
 
-        public ForStage(String stage, Duration inputTimeout) {
+        public ForStage(String stage, Duration inputTimeout, long joinStartNanos) {
+            this.joinStartNanos = joinStartNanos;
             this.stage = stage;
             this.inputTimeout = inputTimeout;
         }
@@ -132,8 +142,9 @@ public final class RetryPolicy {
                 wasRefused = true;
                 JobThread.pause(REFUSAL_DELAY);
             }
+            Duration worked = Duration.ofNanos(refused ? 0 : lastProgressNanos - joinStartNanos);
             boolean resubmit = (refused || JobFailures.unreachableInput(failure).isPresent())
-                    ? isWithin(inputTimeout, lastProgressNanos)
+                    ? isWithin(afterWorking(inputTimeout, worked), lastProgressNanos)
                     : advanced && JobFailures.blamesOnlyMachines(failure);
             if (resubmit) {
                 LOG.info(

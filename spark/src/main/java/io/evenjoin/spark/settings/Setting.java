@@ -55,7 +55,7 @@ public enum Setting {
     TIMEOUT_SECONDS(
             "timeoutSeconds",
             "60",
-            "Under minWorkers, how long a join waits for missing workers, input or name node; for input, once more for every 100 workers."),
+            "Under minWorkers, how long a join waits for missing workers, input or name node; for input, once more for every 100 workers, and as long again as it has worked."),
     SEED(
             "seed",
             "0",

@@ -53,6 +53,7 @@ public final class StageRunner {
     private final Optional<Quorum> quorum;
     private final Duration placementWait;
     private final Duration inputTimeout;
+    private final long joinStartNanos = System.nanoTime();
     private boolean capLifted;
 
     public StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, WorkerLoads loads, Timeline timeline) {
@@ -131,7 +132,7 @@ public final class StageRunner {
         void run(String name, List<TaskCost> costs) {
             placed.prefer(even ? Locality.evenHosts(costs, workers.now()) : Locality.hostsWithInput(costs));
             StageProgress progress = timeline.begin(name, costs);
-            RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout);
+            RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout, joinStartNanos);
             try (TaskEvents unused = new TaskEvents(placed, progress)) {
                 for (boolean done = costs.isEmpty(); !done; ) {
                     try {

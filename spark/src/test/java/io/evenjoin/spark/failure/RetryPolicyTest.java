@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RetryPolicyTest {
     @Test
     void resubmitsAStageAfterAMachinesFailureOnlyWhileTasksFinish() {
-        RetryPolicy.ForStage retries = new RetryPolicy.ForStage("join 1", Duration.ofHours(1));
+        RetryPolicy.ForStage retries = new RetryPolicy.ForStage("join 1", Duration.ofHours(1), System.nanoTime());
         Exception timeOut = new SparkException("given up", new SocketTimeoutException());
 
         assertThat(retries.shouldResubmit(timeOut, 1)).isTrue();
@@ -21,12 +21,22 @@ class RetryPolicyTest {
     }
 
     @Test
+    void aJoinThatHasWorkedLongWaitsLongerForItsInput() {
+        Duration minute = Duration.ofMinutes(1);
+
+        assertThat(RetryPolicy.afterWorking(minute, Duration.ZERO)).isEqualTo(minute);
+        assertThat(RetryPolicy.afterWorking(minute, Duration.ofMinutes(3))).hasMinutes(4);
+        assertThat(RetryPolicy.afterWorking(minute, Duration.ofHours(1))).hasMinutes(11);
+    }
+
+    @Test
     void resubmitsAStageWithUnreachableInputUntilTheTimeout() {
         Exception unreachable = new SparkException("given up", new BlockMissingException("/left/1", "no copy", 0));
 
-        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1)).shouldResubmit(unreachable, 0))
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ofHours(1), System.nanoTime())
+                        .shouldResubmit(unreachable, 0))
                 .isTrue();
-        assertThat(new RetryPolicy.ForStage("join 1", Duration.ZERO).shouldResubmit(unreachable, 0))
+        assertThat(new RetryPolicy.ForStage("join 1", Duration.ZERO, System.nanoTime()).shouldResubmit(unreachable, 0))
                 .isFalse();
     }
 }
