@@ -85,6 +85,11 @@ Iceberg's files are larger because they use only the encodings that its older re
 hung at first: a stage's last task was declined without end, which had nothing to do with the table. With e0f8383a the same seed keeps every promise. The harness's Spark is
 too new for Iceberg, whose faults are only those of `CommitContract` and `WriteContract`: a failed task, a failed job, a concurrent commit and a killed driver.
 
+## From dbt
+
+On Spark 4.1, dbt-spark 1.9 ran a `table`, an `append` and an `insert_overwrite` model twice for each format, by hand. All files were ours, and their rows had DuckDB's count and sums.
+For Iceberg, make its catalog the default one: under `SparkSessionCatalog` with a Hadoop catalog, dbt did not see the tables, and replaced them in each run.
+
 ## A lost commit that was not ours
 
 The first race on S3 lost the other client's commit. It did so with evenjoin switched off too: Delta 4.5 relies on `If-None-Match` if Hadoop says that it can, and the

@@ -56,9 +56,10 @@ public final class FolderWriters implements AutoCloseable {
         open.values().forEach(each -> each.writer().endFiles());
         List<DataFile> finished = new ArrayList<>();
         for (int folder : List.copyOf(open.keySet())) {
+            stopIfKilled.run();
             Open each = open.get(folder);
             for (DataFile file : each.writer().finish()) {
-                DataFile placed = each.spilled() == null ? file : each.spilled().upload(file, stopIfKilled);
+                DataFile placed = each.spilled() == null ? file : each.spilled().upload(file);
                 finished.add(placed.in(folders.path(folder)).withPartition(folders.values(folder)));
             }
             closeAll(List.of(open.remove(folder)).iterator());

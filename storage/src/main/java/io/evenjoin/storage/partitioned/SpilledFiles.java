@@ -4,6 +4,7 @@ import io.evenjoin.core.join.SpillFile;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.Concurrently;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,17 +54,16 @@ final class SpilledFiles implements FileSource, AutoCloseable {
         target.written(rows, bytes);
     }
 
-    /** Copies a finished file to the target, and returns it under the name that it has there. */
-    DataFile upload(DataFile file, Runnable stopIfKilled) {
+    /**
+     * Copies a finished file to the target, and returns it under the name that it has there. Another thread writes it, so
+     * that a killed task does not wait for a lost data node.
+     */
+    DataFile upload(DataFile file) {
         try {
-            NewFile copy = target.create();
-            try (OutputStream stream = copy.stream()) {
-                for (long position : records.get(Integer.parseInt(file.name()))) {
-                    stopIfKilled.run();
-                    stream.write(spill.read(position));
-                }
-            }
-            return new DataFile(copy.name(), file.rows(), file.bytes(), file.partition(), file.statistics());
+            List<Long> positions = records.get(Integer.parseInt(file.name()));
+            String name = Concurrently.map(List.of(target.create()), 1, copy -> fill(copy, positions))
+                    .get(0);
+            return new DataFile(name, file.rows(), file.bytes(), file.partition(), file.statistics());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -72,5 +72,14 @@ final class SpilledFiles implements FileSource, AutoCloseable {
     @Override
     public void close() {
         spill.close();
+    }
+
+    private String fill(NewFile copy, List<Long> positions) throws IOException {
+        try (OutputStream stream = copy.stream()) {
+            for (long position : positions) {
+                stream.write(spill.read(position));
+            }
+        }
+        return copy.name();
     }
 }

@@ -20,6 +20,7 @@ import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.WriterPool;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,11 +30,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,6 +54,7 @@ class PartitionedWriterTest {
 
     private final AtomicInteger openFiles = new AtomicInteger();
     private final AtomicInteger mostOpenFiles = new AtomicInteger();
+    private volatile Runnable beforeClose = () -> {};
     private int filesUntilFailure = Integer.MAX_VALUE;
 
     @TempDir
@@ -90,6 +94,28 @@ class PartitionedWriterTest {
 
         assertThat(openFiles).hasValue(0);
         assertThat(spill).isEmptyDirectory();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aTaskCanBeInterruptedWhileAnUploadHangs() {
+        Thread task = Thread.currentThread();
+        Semaphore dataNode = new Semaphore(0);
+        AtomicInteger closes = new AtomicInteger();
+        // The first four are those of the writers with open files.
+        beforeClose = () -> {
+            if (closes.incrementAndGet() == 5) {
+                task.interrupt();
+                dataNode.acquireUninterruptibly();
+            }
+        };
+        try {
+            assertThatThrownBy(() -> write(1000 << 20, 4)).hasCauseInstanceOf(InterruptedIOException.class);
+            assertThat(Thread.interrupted()).isTrue();
+            assertThat(spill).isEmptyDirectory();
+        } finally {
+            dataNode.release();
+        }
     }
 
     private List<DataFile> write(long memoryBytes, int maxOpenFiles) {
@@ -168,6 +194,7 @@ class PartitionedWriterTest {
                             .toFile()) {
                         @Override
                         public void close() throws IOException {
+                            beforeClose.run();
                             openFiles.decrementAndGet();
                             super.close();
                         }
