@@ -98,6 +98,17 @@ large, mostly because [a broadcast join](broadcast-join.md) lists the small side
 - *Counting repeats by rows.* One value of half a megabyte with 500 partners, among narrow rows, made a file of 263 MB. Repeats are now weighed by their bytes too.
 - *Padding is a position of -1.* With a constant column it is a row of nulls, so padded rows joined the matched ones, and the writer took half as long again.
 - *A higher or lower level for everything.* Level 3, Spark's default, was slower and larger (21.75 bytes a row against 21.33), and level -1 made the keys 70% larger.
+- *The smallest candidate is the smallest.* A dictionary's size was measured on a larger sample than a page's, so for text of several KB it seemed to win, although no
+  value recurred. Hashing and copying those entries was a third of the time that `long-text` took beyond its start. A buffer of distinct values now gets no dictionary.
+- *Delta encodings do long values no harm.* They save a few bytes in a thousand, and Polars copies each value once more. Values of over 128 bytes now stay plain.
+
+With those two changes, these are the CPU times to read a result, as parts of the time for 0.1's. Each is the best of three on a busy machine.
+
+| | DuckDB | Arrow | Polars |
+| --- | --- | --- | --- |
+| `long-text` 0.5 | 1.02 | 0.98 | 0.86 |
+| `wide` 0.25 | 0.76 | 0.77 | 0.75 |
+| `mid-products` 0.5, which they do not affect | 0.87 | 1.07 | 1.06 |
 
 ## What readers need
 
@@ -107,4 +118,4 @@ Iceberg has a vectorised reader of its own for Spark, which long failed on every
 ([apache/iceberg#7162](https://github.com/apache/iceberg/issues/7162)). So files with field ids get only plain values and dictionaries.
 
 Arrow cannot read delta-encoded strings into a dictionary array (`read_dictionary`), and says so. Its users ask for that on columns of few values, so only a column whose strings hardly
-recur gets a delta encoding.
+recur gets a delta encoding. `spark.evenjoin.deltaEncodings=false` rules them out altogether.

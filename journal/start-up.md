@@ -71,13 +71,25 @@ On an idle machine, `uniform` at scale 15 took 31-32 s with such flags, against 
 **The exit.** Spark deletes shuffle files one by one. Together with unmapping the heap, that took 2.5-4.5 s after `uniform` at
 scale 15. We delete them in parallel, starting when the last task ends. [The gain shows at that scale](mechanisms.md#two-deletions-were-wrong), and not at scale 5.
 
+## A second pass
+
+With the new data path, a join of a thousand rows had become slower: 2.9 s against 0.1's 2.7. Stack samples of the main thread showed no one cause. A
+quarter of its time went to linking lambdas, a sixth to loading our own classes from their jars, and it waited 0.55 s for the context before it analysed anything.
+
+- **A first query is analysed and optimised while the context starts.** We had believed that SQL's classes were already initialised in parallel. But
+  `getOrCreate` holds a lock throughout, for which SQL's settings wait. So we call the constructor (`FirstUses`).
+- **Our own classes and lambdas are in a second archive,** a dynamic one on top of the libraries'. A tiny join records it, in about 5 s after each build.
+
+On 32 idle cores, in three runs each, that join now takes 2.41 to 2.61 s, against 2.87 to 2.98 before and 2.63 to 2.79 in 0.1. What is left is Spark's
+context (0.7 s), the JVM and the options (0.7 s), planning (0.5 s) and the first three stages (0.5 s).
+
 ## What failed, or was set aside
 
 - **The first static archive gained nothing** (11.2 s against 10.6). It was made with compressed pointers, which a 62 GB heap
   cannot use, and the JVM ignored it silently. So the default heap stops at 30 GiB, and a larger `EVENJOIN_HEAP` goes without the
   archive.
 - **An archive that has our own classes too,** recorded from a training run, worked. But it had to be made again after every
-  build, which took 20 to 40 s. An archive of the libraries alone stays valid, and serves the executors too.
+  build, which took 20 to 40 s. An archive of the libraries alone stays valid, and serves the executors too. [Two archives](#a-second-pass) later gave both.
 - **JIT flags.** Turning off branch profiling in C1, and fixing the number of compiler threads, changed nothing that showed above
   the noise. A tenth of the compile thresholds for our classes cost 117 s of CPU against 84.
 - **A silent SLF4J was not enough to keep Log4j from starting.** Netty then starts it by itself, which needs a switch of its own.

@@ -41,7 +41,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      */
     private static final List<Integer> TILE_SIZES = List.of(1, 3, 5);
 
-    private static final long BUCKET_BYTES = 24 << 20;
+    /** The size of a bucket that is fastest to route and join. A few wide rows are still worth buckets of half that size. */
+    private static final long BUCKET_BYTES = 48 << 20;
+
     /**
      * Each bucket costs every mapper a shuffle block. Beyond this many buckets, that outweighs the gain from small
      * ones.
@@ -183,7 +185,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                 Math.max(Math.max(forSpeed, forBalance), forMemory),
                 spec.tuning().maxBuckets());
         long worthwhile = Math.max(
-                rows / spec.tuning().minTaskRows(), (long) Math.ceil(Math.max(forMemory, bytes / BUCKET_BYTES)));
+                rows / spec.tuning().minTaskRows(), (long) Math.ceil(Math.max(forMemory, 2 * bytes / BUCKET_BYTES)));
         return (int) Math.max(1, Math.min((long) Math.ceil(wanted / cores) * cores, worthwhile));
     }
 

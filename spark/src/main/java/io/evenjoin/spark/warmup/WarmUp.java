@@ -61,6 +61,7 @@ public final class WarmUp implements Stages {
 
     private static final String WORKER = "warm-up";
     private static final int JOINS = 6;
+    private static final int PROFILE_REPEATS = 8;
 
     /** With fewer cores, the warm-up would slow Spark's own start. */
     private static final int MIN_CORES = 4;
@@ -157,9 +158,15 @@ public final class WarmUp implements Stages {
 
     private Profile profile(Side side) {
         KeySampler sampler = new KeySampler(side, spec.keys().on(side), spec.hash(), TUNING.sampleStride());
+        // The profile is a job's first stage, and has no time to compile its own loops.
+        KeySampler ofManyRows = new KeySampler(side, spec.keys().on(side), spec.hash(), 1);
         try (SplitReader rows = scan(side)) {
-            rows.forEachRemaining(sampler::add);
+            rows.forEachRemaining(batch -> {
+                sampler.add(batch);
+                IntStream.range(0, PROFILE_REPEATS).forEach(repeat -> ofManyRows.add(batch));
+            });
         }
+        ofManyRows.profile();
         return sampler.profile();
     }
 

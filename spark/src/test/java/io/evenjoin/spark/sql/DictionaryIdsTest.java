@@ -88,6 +88,9 @@ class DictionaryIdsTest {
                 "SELECT a, b, site, again FROM (SELECT *, site AS again FROM clicks) c JOIN views v ON site = site2 AND a = b",
                 "SELECT a, b, site FROM clicks c RIGHT JOIN views v ON lower(site) = site2 AND c.k = v.k",
                 "SELECT * FROM clicks ANTI JOIN views USING (k)",
+                // Hexadecimal ids, whose shape changes within a task, among values of other shapes.
+                "SELECT * FROM (SELECT a, IF(a % 11 = 0, k, IF(a % 500 < 250, md5(k), upper(md5(k)))) h, sha1(site) s FROM clicks)"
+                        + " FULL JOIN (SELECT b, IF(b % 7 = 0, k, md5(k)) h FROM views) USING (h)",
                 "SELECT country, count(site2) n, max(site) m FROM clicks FULL JOIN views USING (k) GROUP BY country"
             })
     void givesSparksRows(String text, @TempDir Path out) {
