@@ -26,7 +26,7 @@ We sampled `/proc` four times a second, and read Spark's event log. All figures 
 and it launches a task whose preference it cannot meet after all that have none. So the [tapering of tasks](packed-tasks.md) was undone for it. No test could see that:
 the result and the load were right.
 
-**A machine's first job** takes 20 to 26 s, with 170 to 210 s in the kernel instead of 35. That is probably the host giving the virtual machine its memory page by page. It happened
+**A machine's first job** took 19 to 24 s, with 165 to 210 s in the kernel instead of 35. That is probably the host giving the virtual machine its memory page by page. It happened
 in each of four new machines, and a benchmark should discard that run.
 
 ## What is in the CPU time
