@@ -58,6 +58,6 @@ In an earlier run, all four other peers were slower than Polars on `grocery` and
 
 **Long text is still lost.** The [broadcast join](../broadcast-join.md) removed its shuffle, and the join is 2.25 times as fast as in 0.1. But it takes 282 CPU seconds
 to DuckDB's 185 and DataFusion's 222, and our cores were idle for about 5 of its 14 s. Starting Spark explains about half of that. We suspect that the rest is
-forcing 7.6 GB to disk, since every result of that size took 14 to 15 s, but we did not measure it.
+forcing 7.6 GB to disk, since every result of that size took 14 to 15 s, but we did not measure it. [It was not](../idle-cores.md).
 
 At these scales, starting up is about half of our time on `zipf-both` and `grocery`, so their CPU ratios say little about the cost of a row.
