@@ -29,6 +29,8 @@ AS_OF = {
     "asof-join": f"SELECT {COLUMNS} FROM {ASOF_JOIN}",
     "row_number": f"""SELECT * EXCEPT (n) FROM (SELECT {COLUMNS},
         row_number() OVER (PARTITION BY click_id ORDER BY shown_at DESC) AS n FROM {BEFORE}) WHERE n = 1""",
+    "row_number-text": f"""SELECT * EXCEPT (n) FROM (SELECT {COLUMNS},
+        row_number() OVER (PARTITION BY string(click_id) ORDER BY shown_at DESC) AS n FROM {BEFORE}) WHERE n = 1""",
     "max": f"SELECT {LEFT}, max(shown_at) AS shown_at FROM {BEFORE} GROUP BY ALL",
     "max_by": f"SELECT {LEFT}, {', '.join(f'max_by({c}, shown_at) AS {c}' for c in RIGHT)} FROM {BEFORE} GROUP BY ALL",
 }
@@ -189,8 +191,8 @@ class Benchmark:
 
     def run(self):
         forms = [form for form in self.forms() if not self.options.forms or form[0] in self.options.forms]
-        # The JVM compiles most of its code in the first two joins.
-        for _, _, run, _ in forms[:2] * self.options.warmups:
+        # The JVM compiles most of its code in the first two joins, and the command line archives its classes in its first.
+        for _, _, run, _ in forms[:2] * self.options.warmups + [form for form in forms if form[0] == "cli-uniform"]:
             self.time(run)
         timings = {name: [] for name, *_ in forms}
         for repeat in range(self.options.repeats):

@@ -11,6 +11,7 @@ import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.Sides;
+import io.evenjoin.harness.faults.schedule.SqlEpisode;
 import io.evenjoin.harness.faults.schedule.SqlScenario;
 import io.evenjoin.harness.faults.schedule.SqlSchedule;
 import io.evenjoin.harness.faults.testbed.Testbed;
@@ -53,6 +54,9 @@ final class SqlCommand implements Callable<Integer> {
             names = "--computed",
             description = "Put computed columns, a lookup and a filter between the join and its sink.")
     private boolean computed;
+
+    @Option(names = "--as-of", description = "Keep only each click's last impression, by row_number.")
+    private boolean asOf;
 
     @Option(names = "--auto", description = "Let evenjoin choose its joins, as it does by default.")
     private boolean auto;
@@ -111,13 +115,14 @@ final class SqlCommand implements Callable<Integer> {
         Path logs = runner.folder().resolve("jobs");
         boolean whole = true;
         for (int i = 0; whole && runner.mayBegin(i, startMillis); i++) {
+            SqlEpisode episode = asOf ? schedule.next().asOf() : schedule.next();
             whole = new SqlEpisodeRunner(
                             cluster,
                             client,
                             reference,
                             runner.recorder(),
                             logs,
-                            noControl ? schedule.next().withoutControl() : schedule.next())
+                            noControl ? episode.withoutControl() : episode)
                     .play();
         }
     }

@@ -1,14 +1,9 @@
 package io.evenjoin.spark.operator
 
-import io.evenjoin.core.aggregate.PartialAggregate
-import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.core.spec.{JoinType, Packing}
-import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Project, WindowGroupLimit}
-import org.apache.spark.sql.execution.{LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
-import org.apache.spark.sql.types.LongType
+import org.apache.spark.sql.execution.{LogicalRDD, QueryExecution, SparkPlan}
 
 /**
  * Marks an as-of join that emits only the first row of each group of left rows, as `row_number() = 1` does. Analysts group by
@@ -37,18 +32,7 @@ final case class OncePerGroup(ids: Seq[Expression], groups: Seq[Expression], ord
     OncePerGroup(changed.take(ids.size), changed.slice(ids.size, ids.size + groups.size), changed.takeRight(order.size).map(_.asInstanceOf[SortOrder]))
 
   /** The left rows that the join must take. */
-  private[operator] def leftOf(join: EvenJoinExec): SparkPlan = join.session.withActive(if (areUnique(join.left)) join.left else firstRows(join))
-
-  /** They are if each row pairs only with itself. The operator counts those pairs without making them. */
-  private def areUnique(rows: SparkPlan): Boolean = {
-    val copies = Seq.fill(2)(ProjectExec(ids.map(Alias(_, "id")()), rows))
-    val sameIds = copies(0).output.zip(copies(1).output).map(EqualNullSafe.tupled).reduce[Expression](And)
-    val count = new PartialAggregate(Both.of(_ => Expressions.list[Integer](Nil)), Expressions.list(Nil), Side.RIGHT)
-    var input = 0L
-    val pairs = EvenJoinExec(JoinType.INNER, sameIds, copies(0), copies(1)).newRunForSpark(Packing.AGGREGATED)
-      .aggregated(count, Expressions.list(Seq(AttributeReference("pairs", LongType)())), report => input = report.counts.left)
-    pairs.map(_.getLong(0).toDouble).fold(0)(_ + _) == input
-  }
+  private[operator] def leftOf(join: EvenJoinExec): SparkPlan = join.session.withActive(if (UniqueIds.in(join.left, ids)) join.left else firstRows(join))
 
   /** Rows that tie are ordered by their other columns, so that a rerun keeps the same one. */
   private def firstRows(join: EvenJoinExec): SparkPlan = {

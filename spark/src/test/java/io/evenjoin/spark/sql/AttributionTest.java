@@ -83,6 +83,7 @@ class AttributionTest {
     static Stream<String> asOfJoins() {
         return Stream.of(
                 ROW_NUMBER.formatted("a"),
+                ROW_NUMBER.formatted("CAST(a AS STRING)"),
                 "SELECT a, max_by(b, i.ts) AS b FROM " + BEFORE + " GROUP BY a",
                 "SELECT a, max(i.t) div 10 AS b FROM impressions i JOIN clicks c ON c.k = i.k AND c.t > i.t GROUP BY c.k, a",
                 "SELECT a, min_by(b, c.ts - i.ts) AS b FROM " + BEFORE
@@ -99,9 +100,10 @@ class AttributionTest {
     }
 
     /** No sample finds the one repeated id. */
-    @Test
-    void ourWriteKeepsOneOfTwoClicksWithTheSameId() {
-        Dataset<Row> written = writtenByUs(session().sql(ROW_NUMBER.formatted("twin")));
+    @ParameterizedTest
+    @ValueSource(strings = {"twin", "CAST(twin AS STRING)", "IF(twin = 77778, NULL, twin)"})
+    void ourWriteKeepsOneOfTwoClicksWithTheSameId(String id) {
+        Dataset<Row> written = writtenByUs(session().sql(ROW_NUMBER.formatted(id)));
         assertEachClickHasItsImpression(written, ROWS - 1);
         assertThat(sorted(written.where("a IN (77777, 77778)"))).containsExactly("[77778,77778]");
     }

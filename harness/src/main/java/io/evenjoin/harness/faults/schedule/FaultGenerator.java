@@ -33,7 +33,7 @@ record FaultGenerator(RandomChoices random, Setup setup, List<String> clients) {
         int minority = (setup.workers().size() - 1) / 2;
         return switch (scenario) {
             case CALM, OUTSIDE -> List.of();
-            case MINORITY -> List.of(onWorkers(random.oneOf(OUTAGES), workers(random.between(1, minority))));
+            case MINORITY, AS_OF -> List.of(onWorkers(random.oneOf(OUTAGES), workers(random.between(1, minority))));
             case STAGGERED ->
                 workers(minority).stream()
                         .map(worker -> onWorkers(random.oneOf(OUTAGES), List.of(worker)))

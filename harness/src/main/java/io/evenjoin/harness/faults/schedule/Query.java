@@ -30,7 +30,19 @@ public enum Query {
     FULL_CRAMPED(
             "full",
             "",
-            Query.BLIND + " --conf=spark.evenjoin.maxBuckets=1 --conf=spark.evenjoin.taskMemoryBytes=1048576");
+            Query.BLIND + " --conf=spark.evenjoin.maxBuckets=1 --conf=spark.evenjoin.taskMemoryBytes=1048576"),
+    /** Only {@link Scenario#AS_OF} draws these. */
+    LEFT_AS_OF("left", "", Query.AS_OF),
+    INNER_AS_OF_IN_WINDOW("inner", Query.WINDOW, Query.AS_OF),
+    INNER_AS_OF_UNPROFILED("inner", "", Query.AS_OF + " " + Query.BLIND);
+
+    private static final String AS_OF = "--asof=right.shown_at<=left.clicked_at";
+
+    /** Of impressions at the same time, the one with the greatest id counts. */
+    private static final String NEAREST = """
+        SELECT l.*, r.* RENAME (device_id AS device_id_right) FROM clicks l ASOF %s JOIN
+          (FROM impressions QUALIFY row_number() OVER (PARTITION BY device_id, shown_at ORDER BY impression_id DESC) = 1) r
+        ON l.device_id = r.device_id AND l.clicked_at >= r.shown_at WHERE %s""";
 
     private static final String PLACEHOLDER = "unknown-device";
 
@@ -53,6 +65,10 @@ public enum Query {
 
     static List<Query> withSecondRound() {
         return Stream.of(values()).filter(query -> query.flags.equals(BLIND)).toList();
+    }
+
+    boolean isAsOf() {
+        return flags.contains(AS_OF);
     }
 
     /** A table is never packed, and the lines of a batch have no settings of their own. */
@@ -85,12 +101,12 @@ public enum Query {
     public String referenceSql() {
         boolean leftOnly = how.equals("semi") || how.equals("anti");
         String condition = flags.contains(PLACEHOLDER) ? "l.device_id <> '" + PLACEHOLDER + "'" : where;
+        String on =
+                condition.isEmpty() ? "true" : condition.replace("left.", "l.").replace("right.", "r.");
+        if (isAsOf()) {
+            return NEAREST.formatted(how, on);
+        }
         return "SELECT l.* %s FROM clicks l %s JOIN impressions r ON l.device_id = r.device_id AND %s"
-                .formatted(
-                        leftOnly ? "" : ", r.* RENAME (device_id AS device_id_right)",
-                        how,
-                        condition.isEmpty()
-                                ? "true"
-                                : condition.replace("left.", "l.").replace("right.", "r."));
+                .formatted(leftOnly ? "" : ", r.* RENAME (device_id AS device_id_right)", how, on);
     }
 }

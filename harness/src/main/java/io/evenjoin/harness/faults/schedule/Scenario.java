@@ -40,7 +40,9 @@ public enum Scenario {
     /** A minority that holds every copy of some input is away for a while. */
     HIDDEN_INPUT(0),
     /** The faults come by other means, and are merged into the history afterwards. */
-    OUTSIDE(0);
+    OUTSIDE(0),
+    /** Every client runs an as-of join, and a minority of the workers fails. */
+    AS_OF(0);
 
     private final int cardsInDeck;
 

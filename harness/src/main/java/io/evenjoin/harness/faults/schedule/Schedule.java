@@ -44,6 +44,10 @@ public final class Schedule {
                         .map(client -> intoNew(client, SubmitMode.FOLDER, calmQuery()))
                         .toList();
             case OVERWRITE_RACE -> overwriters();
+            case AS_OF ->
+                clients.stream()
+                        .map(client -> intoNew(client, SubmitMode.FOLDER, asOfQuery()))
+                        .toList();
             default -> behind(first(scenario, drawn));
         };
         previous = submissions.get(0);
@@ -98,13 +102,17 @@ public final class Schedule {
         return random.oneOf(List.copyOf(EnumSet.range(Query.INNER, Query.FULL_WITHOUT_PLACEHOLDER)));
     }
 
+    private Query asOfQuery() {
+        return random.oneOf(Stream.of(Query.values()).filter(Query::isAsOf).toList());
+    }
+
     private Query blindQuery() {
         return random.oneIn(2) ? Query.FULL_CRAMPED : random.oneOf(Query.withSecondRound());
     }
 
     private Query anyQuery(SubmitMode mode) {
         return random.oneOf(Stream.of(Query.values())
-                .filter(query -> query != Query.FULL_CRAMPED && query.suits(mode))
+                .filter(query -> query != Query.FULL_CRAMPED && !query.isAsOf() && query.suits(mode))
                 .toList());
     }
 }

@@ -18,7 +18,9 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
         NONE("true"),
         WINDOW("l.clicked_at BETWEEN r.shown_at AND r.shown_at + INTERVAL 20 MINUTE"),
         /** No range bounds it. */
-        MODULO("(l.click_id + r.impression_id) % 3 = 0");
+        MODULO("(l.click_id + r.impression_id) % 3 = 0"),
+        /** Each click's last impression, by {@code row_number}. Only {@link Sql#asOf} gives this. */
+        LAST_TOUCH("r.shown_at <= l.clicked_at");
 
         private final String sql;
 
@@ -32,6 +34,14 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
     private static final String JOIN = """
             SELECT l.*, impression_id, r.device_id AS device_id_right, shown_at, bid, slot
             FROM %s l %s JOIN %s r ON l.device_id = r.device_id AND %s""";
+
+    private static final String LAST_TOUCH = """
+        SELECT click_id, device_id, clicked_at, cost, impression_id, device_id_right, shown_at, bid, slot FROM (
+          SELECT *, row_number() OVER (PARTITION BY click_id ORDER BY shown_at DESC, impression_id) AS nth FROM (%s))
+        WHERE nth = 1""";
+
+    /** Clicks whose ids are unique; or, for an inner join, all but one, which takes our write another way. */
+    private static final String UNIQUE_CLICKS = "(SELECT * FROM clicks WHERE click_id %% 50 <> 0 OR click_id = %d)";
 
     /** Columns of one side, of both and of chance, a lookup in a broadcast table, and a filter on both sides. */
     private static final String COMPUTED = """
@@ -69,7 +79,9 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
     }
 
     public List<String> queries() {
-        String plain = JOIN.formatted(sides.left, how, sides.right, condition.sql);
+        String plain = condition == Condition.LAST_TOUCH
+                ? lastTouch()
+                : JOIN.formatted(sides.left, how, sides.right, condition.sql);
         String join = computed ? COMPUTED.formatted(plain) : plain;
         String always = computed ? "random() < 2" : "true";
         return switch (sink) {
@@ -95,6 +107,23 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
         };
         return "WITH written AS (%s) FROM written UNION ALL FROM target WHERE %s"
                 .formatted(queries().get(0), kept);
+    }
+
+    /** The same sink under an as-of join, unless it takes a statement of its own. Our write needs sides that are files. */
+    Sql asOf() {
+        return sink.overwrites() || sink == Sink.UPDATE
+                ? this
+                : new Sql(
+                        sink.ourWrite() || sides != Sides.DISTINCT ? Sides.TABLES : sides,
+                        how.equals("full") ? "left" : "inner",
+                        Condition.LAST_TOUCH,
+                        sink,
+                        computed);
+    }
+
+    private String lastTouch() {
+        String left = sides == Sides.TABLES ? UNIQUE_CLICKS.formatted(how.equals("inner") ? 100_000 : -1) : sides.left;
+        return LAST_TOUCH.formatted(JOIN.formatted(left, how, sides.right, condition.sql));
     }
 
     Sql into(Sink other) {

@@ -22,6 +22,11 @@ public record SqlEpisode(
 
     public record Run(Frontend frontend, List<PlannedFault> plannedFaults) {}
 
+    /** The same episode with an as-of join, unless it has a crash, whose statements must agree. */
+    public SqlEpisode asOf() {
+        return crash.isPresent() ? this : new SqlEpisode(number, scenario, sql.asOf(), settings, runs, crash);
+    }
+
     public SqlEpisode withoutControl() {
         return new SqlEpisode(
                 number,
