@@ -6,6 +6,8 @@ a key, a second round takes them from what the first map stage saw.
 
 **Since 0.1.** A tile or bucket that would emit more than was foreseen [hands the work back](load-bound.md).
 
+[Differences and disjunctions](window-spellings.md) are bands too, and so are [as-of joins](as-of-join.md).
+
 ## The problem
 
 The [`attribution`](../workloads/README.md) workload at scale 5 joins under a time window, and has a key with 3 million clicks and

@@ -3,6 +3,8 @@
 **Decision.** While Spark's optimizer runs, every join is Spark's own `Join`. Our one logical node, `PartialAggregation`, is unary, and its meaning
 holds over any child. The planner fuses it with the join after the last rule, and checks everything that the fusion needs again then.
 
+**Later,** [as-of joins](as-of-join.md#in-spark) added a second node of the same kind, `PartialFirstRows`.
+
 ## The problem
 
 An aggregate over a correlated subquery counted too many rows, with no fault and no skew: 150 for 30, in

@@ -21,8 +21,11 @@ import java.util.List;
  * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose value
  *     in the first bound is closest to its own
  * @param ties which of several equally near partners that is
+ * @param filtersOnlyEndless whether the join's filter passes every pair within the band, unless one of the pair's values
+ *     in the second bound is the least or the greatest long
  */
-public record Band(List<Bound> bounds, boolean asOf, TieOrder ties) implements Serializable {
+public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, boolean filtersOnlyEndless)
+        implements Serializable {
     public static final Band NONE = new Band(List.of());
 
     public Band {
@@ -33,7 +36,7 @@ public record Band(List<Bound> bounds, boolean asOf, TieOrder ties) implements S
 
     /** A band in which a row pairs with all its partners. */
     public Band(List<Bound> bounds) {
-        this(bounds, false, new TieOrder(List.of()));
+        this(bounds, false, new TieOrder(List.of()), false);
     }
 
     /**

@@ -34,7 +34,7 @@ import java.util.stream.LongStream;
  *                   this row matches the whole chunk, so no earlier one is nearest
  * </pre>
  *
- * The blocks' least and greatest values are those of real rows, so this is exact. Under a filter, or if two keys share
+ * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys share
  * the route, no row is known to match, and no block is too early.
  */
 final class AsOfTiler {
@@ -57,7 +57,7 @@ final class AsOfTiler {
         this.counts = counts;
         this.key = key;
         band = spec.band();
-        knowsMatches = !spec.filtered() && counts.isOneKey(key.hash());
+        knowsMatches = (!spec.filtered() || band.filtersOnlyEndless()) && counts.isOneKey(key.hash());
     }
 
     Tiling tile(Both<List<ShuffleBlock>> unsorted) {
@@ -124,7 +124,7 @@ final class AsOfTiler {
 
     /** Returns the nearest value of a right row that is known to match every one of the left rows. */
     private OptionalLong nearestMatchOfAll(List<ShuffleBlock> left, List<ShuffleBlock> right) {
-        if (!knowsMatches) {
+        if (!knowsMatches || left.stream().anyMatch(this::mayBeFiltered)) {
             return OptionalLong.empty();
         }
         Band.Bound first = band.bounds().get(0);
@@ -138,11 +138,18 @@ final class AsOfTiler {
                     .orElseThrow();
         }
         return right.stream()
-                .filter(block -> hardest.length == 1 || allPassSecondBound(block, hardest[1]))
+                .filter(block ->
+                        hardest.length == 1 || (allPassSecondBound(block, hardest[1]) && !mayBeFiltered(block)))
                 .flatMapToLong(block -> LongStream.of(
                         block.bandStats().least()[0], block.bandStats().greatest()[0]))
                 .filter(value -> first.holds(RIGHT, value, hardest[0]))
                 .reduce(first.lesser() == RIGHT ? Math::max : Math::min);
+    }
+
+    private boolean mayBeFiltered(ShuffleBlock block) {
+        return spec.filtered()
+                && (block.bandStats().least()[1] == Long.MIN_VALUE
+                        || block.bandStats().greatest()[1] == Long.MAX_VALUE);
     }
 
     private boolean allPassSecondBound(ShuffleBlock right, long leftValue) {

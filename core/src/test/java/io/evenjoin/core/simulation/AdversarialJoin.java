@@ -51,12 +51,7 @@ record AdversarialJoin(
                 pick(random, 1, 1, 1, 2),
                 pick(random, 1.0, 1.0, 1000.0, 0.001),
                 pick(random, JoinType.INNER, JoinType.FULL, pick(random, JoinType.values())),
-                pick(
-                        random,
-                        Condition.NONE,
-                        Condition.NEAR,
-                        Condition.LEFT_IN_WINDOW,
-                        pick(random, Condition.values())),
+                pick(random, Condition.NONE, Condition.NEAR, Condition.LEFT_IN_WINDOW, pick(random, Condition.usual())),
                 random.nextBoolean(),
                 random.nextBoolean(),
                 List.of(pick(random, KeySet.plain(8000, 1, 1), KeySet.plain(100, 80, 80)), KeySet.draw(random)));

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An as-of join gives each left row its one nearest partner on every path, and keeps the load bound. */
 class AsOfTest {
@@ -124,6 +126,28 @@ class AsOfTest {
                 assertThat(run(join).worst()).as("%s", join).isLessThanOrEqualTo(BOUND);
             }
         }
+    }
+
+    /** Every window holds all the later left rows. Whole ranges of right rows have endless windows, and fail the filter. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWideToleranceSkipsTheEarlyBlocksUnlessItsFilterMayRejectTheLateOnes(boolean endless) {
+        Both<Table> tables = Both.of(side -> Table.evenlySplit(
+                IntStream.range(0, side.of(300, 12_000))
+                        .mapToObj(id -> new Row(
+                                1L,
+                                0,
+                                id,
+                                side.of(40L, 1L) * id,
+                                endless && id / 1000 % 2 == 1 ? Long.MAX_VALUE : id + 1_000_000L))
+                        .toList(),
+                16));
+        Job job = new Job(JoinType.LEFT, Condition.NONE, false, new Tuning(8, 64 << 20, 256, 64, 64, 1), tables)
+                .asOf(Condition.WINDOW_UNLESS_ENDLESS);
+        check(job, new double[] {1, 1, 1, 1, 1, 1, 1, 1}, new Random(1), cluster -> {
+            cluster.run(job.profile());
+            assertThat(cluster.loadRatio()).isLessThanOrEqualTo(BOUND);
+        });
     }
 
     @Test

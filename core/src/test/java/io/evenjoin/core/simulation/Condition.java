@@ -10,6 +10,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Band;
+import java.util.Arrays;
 import java.util.List;
 
 /** The part of the ON clause that reads both sides: a band that the join understands, a filter that it does not, or both. */
@@ -26,7 +27,14 @@ enum Condition {
     /** A filter that passes few pairs, or all of them where rows share a place. */
     NEAR,
     /** Two windows, of which the join understands only the first. */
-    WINDOW_AND_NEAR;
+    WINDOW_AND_NEAR,
+    /** A window whose filter rejects some pairs of the rows at either end of all time, as that of a difference does. */
+    WINDOW_UNLESS_ENDLESS;
+
+    /** Those that any join may draw. The last is only for as-of joins, so that the others' seeds keep their cases. */
+    static Condition[] usual() {
+        return Arrays.copyOf(values(), WINDOW_UNLESS_ENDLESS.ordinal());
+    }
 
     boolean holds(Row left, Row right) {
         return switch (this) {
@@ -39,6 +47,8 @@ enum Condition {
             case WINDOW_AND_FILTER -> LEFT_IN_WINDOW.holds(left, right) && passes(left.id(), right.id());
             case NEAR -> areNear(left.place(), right.place());
             case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
+            case WINDOW_UNLESS_ENDLESS ->
+                LEFT_IN_WINDOW.holds(left, right) && neitherIsEndless(left.time(), right.end());
         };
     }
 
@@ -47,7 +57,7 @@ enum Condition {
                 switch (this) {
                     case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
                     case BEFORE -> List.of(bound(LEFT, TIME, TIME, true));
-                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR ->
+                    case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS ->
                         List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
                     case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
                     case OVERLAP -> List.of(bound(LEFT, TIME, END, false), bound(RIGHT, END, TIME, true));
@@ -55,7 +65,11 @@ enum Condition {
     }
 
     boolean isFiltered() {
-        return this == FILTER || this == FILTER_THAT_NONE_PASS || this == WINDOW_AND_FILTER || readsPlaces();
+        return this == FILTER
+                || this == FILTER_THAT_NONE_PASS
+                || this == WINDOW_AND_FILTER
+                || this == WINDOW_UNLESS_ENDLESS
+                || readsPlaces();
     }
 
     int retain(RowPairs pairs) {
@@ -66,7 +80,10 @@ enum Condition {
             int column = readsPlaces() ? Row.PLACE : Row.ID;
             long leftValue = Row.valueAt(pairs.left(), column, left);
             long rightValue = Row.valueAt(pairs.right(), column, right);
-            if (readsPlaces() ? areNear(leftValue, rightValue) : passes(leftValue, rightValue)) {
+            boolean passes = this == WINDOW_UNLESS_ENDLESS
+                    ? neitherIsEndless(Row.valueAt(pairs.left(), TIME, left), Row.valueAt(pairs.right(), END, right))
+                    : readsPlaces() ? areNear(leftValue, rightValue) : passes(leftValue, rightValue);
+            if (passes) {
                 pairs.leftRows()[kept] = left;
                 pairs.rightRows()[kept++] = right;
             }
@@ -76,6 +93,10 @@ enum Condition {
 
     private boolean readsPlaces() {
         return this == NEAR || this == WINDOW_AND_NEAR;
+    }
+
+    private static boolean neitherIsEndless(long time, long end) {
+        return time != Long.MIN_VALUE && end != Long.MAX_VALUE;
     }
 
     private static boolean areNear(long leftPlace, long rightPlace) {

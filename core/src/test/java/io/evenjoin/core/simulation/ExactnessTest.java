@@ -187,7 +187,7 @@ class ExactnessTest {
                         pick(random, Table.Order.values()),
                         collisions),
                 random));
-        Condition condition = random.nextInt(3) == 0 ? Condition.NONE : pick(random, Condition.values());
+        Condition condition = random.nextInt(3) == 0 ? Condition.NONE : pick(random, Condition.usual());
         return new Job(type, condition, random.nextInt(4) == 0, tuning, tables);
     }
 

@@ -53,7 +53,10 @@ record Job(
                 type,
                 Both.of(side -> Row.COLUMN_TYPES),
                 Both.of(side -> Row.key(nullsEqual)),
-                asOf ? new Band(condition.band().bounds(), true, Row.TIES) : condition.band(),
+                asOf
+                        ? new Band(
+                                condition.band().bounds(), true, Row.TIES, condition == Condition.WINDOW_UNLESS_ENDLESS)
+                        : condition.band(),
                 condition.isFiltered(),
                 tuning,
                 packing,

@@ -121,7 +121,8 @@ public final class OnClause {
         return new Operands(
                 type,
                 layouts,
-                asOf.map(marker -> new Band(bounds, true, marker.tieOrder(inputs.right())))
+                asOf.map(marker -> new Band(
+                                bounds, true, marker.tieOrder(inputs.right()), bands().filtersOnlyEndless(band)))
                         .orElseGet(() -> new Band(bounds)),
                 bands().residual(band),
                 errors.left());

@@ -16,7 +16,7 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
 
   /** A UDF is called only on pairs, as in Spark. */
   private val implied = conjuncts.asScala.toList.map { conjunct =>
-    conjunct -> (if (conjunct.exists(_.isInstanceOf[UserDefinedExpression])) ImpliedBounds(Nil, areEquivalent = false) else ImpliedBounds.of(conjunct, sides))
+    conjunct -> (if (conjunct.exists(_.isInstanceOf[UserDefinedExpression])) ImpliedBounds(Nil, ImpliedBounds.Implied) else ImpliedBounds.of(conjunct, sides))
   }
 
   /**
@@ -24,7 +24,7 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
    * bounds. Without any bound, the only one is empty.
    */
   val candidates: java.util.List[java.util.List[Inequality]] = {
-    val all = implied.map(_._2).sortBy(!_.areEquivalent).flatMap(_.bounds).distinct.take(MaxBounds)
+    val all = implied.map(_._2).sortBy(_.closeness.rank).flatMap(_.bounds).distinct.take(MaxBounds)
     val nearest = implied.collectFirst { case (conjunct, found) if asOf.filter(_ eq conjunct).isPresent => found.bounds.head }
     val pairs = nearest.fold(all.combinations(2).toList)(first => all.map(List(first, _)))
     val windows = pairs.filter(pair => pair(0).lesser != pair(1).lesser && affinity(pair) > 0).sortBy(-affinity(_))
@@ -36,6 +36,11 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
   /** The conjuncts that must still be evaluated on the pairs within a band. */
   def residual(band: java.util.List[Inequality]): java.util.List[Expression] = new java.util.ArrayList(
     implied.collect { case (conjunct, found) if !found.areEquivalent || !found.bounds.forall(band.contains) => conjunct }.asJava)
+
+  /** Whether the residual rejects only pairs in which a row has an endless window in the band's second bound. */
+  def filtersOnlyEndless(band: java.util.List[Inequality]): Boolean = band.size == 2 && implied.forall { case (conjunct, found) =>
+    !residual(band).contains(conjunct) || (found.closeness == ImpliedBounds.EquivalentUnlessEndless && found.bounds == Seq(band.get(1)))
+  }
 
   /** Scores how likely two bounds are to delimit the same range. */
   private def affinity(bounds: Seq[Inequality]): Int = {

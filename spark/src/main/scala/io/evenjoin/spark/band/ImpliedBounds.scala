@@ -20,27 +20,37 @@ import org.apache.spark.sql.types.{DayTimeIntervalType, IntegerType, LongType}
  *   l.a <= r.a OR r.a IS NULL                 l.a <= r.a, or the greatest long if that is null
  * }}}
  */
-private final case class ImpliedBounds(bounds: Seq[Inequality], areEquivalent: Boolean)
+private final case class ImpliedBounds(bounds: Seq[Inequality], closeness: ImpliedBounds.Closeness) {
+  def areEquivalent: Boolean = closeness == ImpliedBounds.Equivalent
+}
 
 private object ImpliedBounds extends PredicateHelper {
+
+  /** How well the bounds say what the conjunct does. The lower, the better. */
+  sealed abstract class Closeness(val rank: Int)
+  case object Equivalent extends Closeness(0)
+  case object EquivalentUnlessEndless extends Closeness(1)
+  case object Implied extends Closeness(2)
+
   def of(conjunct: Expression, sides: Sides): ImpliedBounds = conjunct match {
     case EqualTo(a, b) => ofAll(Seq(LessThanOrEqual(a, b), GreaterThanOrEqual(a, b)), sides)
-    case either: Or => ImpliedBounds(ofAny(splitDisjunctivePredicates(either), sides), areEquivalent = false)
+    case either: Or => ImpliedBounds(ofAny(splitDisjunctivePredicates(either), sides), Implied)
     case _ =>
-      Inequality.of(conjunct, sides).map(bound => ImpliedBounds(Seq(bound), areEquivalent = true))
+      Inequality.of(conjunct, sides).map(bound => ImpliedBounds(Seq(bound), Equivalent))
         .orElse(PassingRange.of(conjunct).flatMap(ofRange(_, sides)))
-        .getOrElse(ImpliedBounds(ofVaryingLimit(conjunct, sides), areEquivalent = false))
+        .getOrElse(ImpliedBounds(ofVaryingLimit(conjunct, sides), Implied))
   }
 
   private def ofAll(conjuncts: Seq[Expression], sides: Sides): ImpliedBounds =
-    conjuncts.map(of(_, sides)).reduce((a, b) => ImpliedBounds(a.bounds ++ b.bounds, a.areEquivalent && b.areEquivalent))
+    conjuncts.map(of(_, sides)).reduce((a, b) => ImpliedBounds(a.bounds ++ b.bounds, Seq(a.closeness, b.closeness).maxBy(_.rank)))
 
   /** The offsets go to the right side, which is usually the smaller. */
   private def ofRange(found: PassingRange, sides: Sides): Option[ImpliedBounds] =
     sides.ofOpposite(found.difference.minuend.value, found.difference.subtrahend.value).map { side =>
       val range = if (side == LEFT) found else found.negated
       val bounds = range.least.map(offset(range.difference, RIGHT, _)) ++ range.greatest.map(offset(range.difference, LEFT, _))
-      ImpliedBounds(bounds.toSeq, range.isSolid && bounds.nonEmpty && range.difference.isAlwaysExact)
+      val isTight = range.isSolid && bounds.nonEmpty && !range.difference.isFloating
+      ImpliedBounds(bounds.toSeq, if (!isTight) Implied else if (range.difference.isAlwaysExact) Equivalent else EquivalentUnlessEndless)
     }
 
   /** The bound between a left minuend and the right subtrahend plus an offset. */
@@ -48,7 +58,7 @@ private object ImpliedBounds extends PredicateHelper {
     val (left, right) = (difference.minuend, difference.subtrahend)
     val outwards = lesser.of(1, -1)
     // A sum that saturates keeps its meaning if the bound is strict where the offset points inwards.
-    val strict = by * outwards < 0 && !difference.isFloating
+    val strict = by * outwards < 0 && difference.isAlwaysExact
     val (point, end) =
       if (difference.isFloating) {
         (call("rank", left.number), call(lesser.of("rankAbove", "rankBelow"), right.number, Literal(Difference.asDouble(by + outwards))))
@@ -88,11 +98,10 @@ private object ImpliedBounds extends PredicateHelper {
     private def isCount(node: Expression) = node.dataType == IntegerType || node.dataType == LongType || node.dataType.isInstanceOf[DayTimeIntervalType]
   }
 
-  /** Gives a row outside the safe range an endless window. A strict bound would not let all pairs through, and is widened. */
+  /** Gives a row outside the safe range an endless window.  A bound with such rows is never strict. */
   private def guarded(side: Side, a: Operand, lesser: Expression, b: Operand, greater: Expression, strict: Boolean): Inequality = {
     def endlessIfUnsafe(operand: Operand, value: Expression, end: Long) = operand.unsafe.fold(value)(If(_, Literal(end), asLong(value)))
-    val isGuarded = a.unsafe.nonEmpty || b.unsafe.nonEmpty
-    Inequality.between(side, endlessIfUnsafe(a, lesser, Long.MinValue), endlessIfUnsafe(b, greater, Long.MaxValue), strict && !isGuarded, a.value.dataType)
+    Inequality.between(side, endlessIfUnsafe(a, lesser, Long.MinValue), endlessIfUnsafe(b, greater, Long.MaxValue), strict, a.value.dataType)
   }
 
   /**

@@ -45,7 +45,10 @@ object SparksAsOfJoin extends PredicateHelper {
         rest.foldLeft[Expression](AsOf(first, Nil))(And)
     }
     // Spark's sort stops at a row's partner, so a test that can fail must not meet other pairs than there.
-    val testsMayFail = node.condition.toSeq.flatMap(splitConjunctivePredicates).exists(each => !each.isInstanceOf[EqualTo] && !Infallible(each))
+    val testsMayFail = node.condition.toSeq.flatMap(splitConjunctivePredicates).exists {
+      case key @ EqualTo(a, b) if sides.of(key).isEmpty && sides.ofOpposite(a, b).nonEmpty => false
+      case test => !Infallible(test)
+    }
     NearestJoin.marked(node.asOfCondition, sides, SortOrder(node.orderExpression, Ascending), Nil).orElse(backward)
       .filter(_ => (node.joinType == Inner || node.joinType == LeftOuter) && !testsMayFail && sides.left.intersect(sides.right).isEmpty)
       .map(asOf => Join(node.left, node.right, node.joinType, Some((node.condition.toSeq :+ asOf).reduce(And)), JoinHint.NONE))

@@ -44,14 +44,17 @@ class BandFuzzTest {
     }
 
     private static String windowQuery(Dice dice) {
-        String on = " JOIN t1 r ON l.k = r.k AND " + new RandomWindow(dice).condition();
+        RandomWindow windows = new RandomWindow(dice);
+        String on = " JOIN t1 r ON l.k = r.k AND ";
         String outer = "FROM t0 l " + dice.pick("", "LEFT", "RIGHT", "FULL") + on;
         return dice.pick(
-                "SELECT l.id AS a, r.id AS b " + outer,
-                "SELECT l.id AS a, r.id AS b " + outer,
-                "SELECT l.id FROM t0 l " + dice.pick("SEMI", "ANTI") + on,
+                "SELECT l.id AS a, r.id AS b " + outer + windows.condition(),
+                "SELECT l.id AS a, r.id AS b " + outer + windows.condition(),
+                "SELECT l.id FROM t0 l " + dice.pick("SEMI", "ANTI") + on + windows.condition(),
                 "SELECT %s AS g, count(*) AS n, sum(l.m) AS a, sum(r.id) AS b, count(r.s) AS c, min(r.ts) AS d %s GROUP BY 1"
-                        .formatted(dice.pick("l.g", "r.g", "l.id", "l.k"), outer));
+                        .formatted(
+                                dice.pick("l.g", "r.g", "l.id", "l.k"),
+                                outer + (dice.oneIn(4) ? windows.condition() : windows.plain())));
     }
 
     private void check(Function<Dice, String> queries, Event... expected) {

@@ -105,7 +105,17 @@ final class RandomWindow {
                         : "abs(" + value + ")" + dice.pick(" < ", " <= ", " <= ", " > ") + high));
     }
 
-    String comparison() {
+    /** An inequality or a window that a band can decide alone. */
+    String plain() {
+        return sided(dice.pick(
+                "@.t" + comparison() + "#.t",
+                "@.d" + comparison() + "#.d",
+                "@.ts" + comparison() + "#.ts AND @.g > 1",
+                "@.m - #.m BETWEEN -1 AND 3",
+                "@.m BETWEEN #.m AND #.m + #.life"));
+    }
+
+    private String comparison() {
         return dice.pick(" < ", " <= ", " > ", " >= ");
     }
 

@@ -48,7 +48,7 @@ class AttributionTest {
     @BeforeAll
     static void start() {
         sessions = new TestSessions(folder);
-        write("clicks", "id AS a", "id * 10 + 3", "IF(id = 77777, 77778, id) AS twin");
+        write("clicks", "id AS a", "id * 10 + 3", "IF(id = 77777, 277778, id) AS twin");
         write("impressions", "id AS b", "id * 10", "5 AS life");
     }
 
@@ -87,7 +87,9 @@ class AttributionTest {
                 "SELECT a, max_by(b, i.ts) AS b FROM " + BEFORE + " GROUP BY a",
                 "SELECT a, max(i.t) div 10 AS b FROM impressions i JOIN clicks c ON c.k = i.k AND c.t > i.t GROUP BY c.k, a",
                 "SELECT a, min_by(b, c.ts - i.ts) AS b FROM " + BEFORE
-                        + " AND c.ts - i.ts < INTERVAL 7 DAYS GROUP BY a");
+                        + " AND c.ts - i.ts < INTERVAL 7 DAYS GROUP BY a",
+                "SELECT a, max_by(b, i.t) AS b FROM " + BEFORE.replace("ts", "t")
+                        + " AND c.t - i.t < 604800 GROUP BY a");
     }
 
     @ParameterizedTest
@@ -101,11 +103,11 @@ class AttributionTest {
 
     /** No sample finds the one repeated id. */
     @ParameterizedTest
-    @ValueSource(strings = {"twin", "CAST(twin AS STRING)", "IF(twin = 77778, NULL, twin)"})
+    @ValueSource(strings = {"twin", "CAST(twin AS STRING)", "IF(twin = 277778, NULL, twin)"})
     void ourWriteKeepsOneOfTwoClicksWithTheSameId(String id) {
         Dataset<Row> written = writtenByUs(session().sql(ROW_NUMBER.formatted(id)));
         assertEachClickHasItsImpression(written, ROWS - 1);
-        assertThat(sorted(written.where("a IN (77777, 77778)"))).containsExactly("[77778,77778]");
+        assertThat(sorted(written.where("a IN (77777, 277778)"))).containsExactly("[277778,277778]");
     }
 
     @Test
@@ -161,6 +163,22 @@ class AttributionTest {
             results.add(merged);
         }
         assertThat(sorted(results.get(0))).hasSize(50).isEqualTo(sorted(results.get(1)));
+    }
+
+    /** We cannot know in time that the join will be Spark's, so its own as-of operator must be able to run it. */
+    @Test
+    void mergeAsOfUnderARandomSplitFallsBack() throws ReflectiveOperationException {
+        SparkLine.assumeAtLeast("4.3", "An as-of join that reaches the planner");
+        SparkSession spark = session();
+        Dataset<Row> merged = mergeAsOf(
+                spark.table("clicks").where("a < 50"),
+                spark.table("impressions").where("b < 50"),
+                "ts",
+                "INTERVAL 1 HOUR",
+                "backward");
+        Dataset<Row> all = merged.select("a", "b").randomSplit(new double[] {1})[0];
+        assertThat(all.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin");
+        assertEachClickHasItsImpression(all, 50);
     }
 
     @Test
