@@ -4,6 +4,7 @@ import io.evenjoin.core.aggregate.PartialAggregate
 import io.evenjoin.core.batch.{Batch, Both, LongColumn, Side}
 import io.evenjoin.core.spec.{JoinType, Packing, Tuning}
 import io.evenjoin.spark.execution.JoinInput.Coverage
+import io.evenjoin.spark.execution.JoinRun
 import io.evenjoin.spark.rows.{Expressions, JavaSerialized}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
@@ -22,13 +23,17 @@ private object UniqueIds {
     val sameIds = copies(0).output.zip(copies(1).output).map(EqualNullSafe.tupled).reduce[Expression](And)
     val selfJoin = EvenJoinExec(JoinType.INNER, sameIds, copies(0), copies(1)).newRunForSpark(Packing.AGGREGATED)
     val isNumber = Seq(Seq(IntegerType), Seq(LongType)).contains(ids.map(_.dataType))
-    try (if (isNumber) byBitmaps(copies(0), selfJoin.spec.tuning) else None).getOrElse {
-        var input = 0L
-        val count = new PartialAggregate(Both.of(_ => Expressions.list[Integer](Nil)), Expressions.list(Nil), Side.RIGHT)
-        val pairs = selfJoin.aggregated(count, Expressions.list(Seq(AttributeReference("pairs", LongType)())), report => input = report.counts.left)
-        pairs.map(_.getLong(0).toDouble).fold(0)(_ + _) == input
-      }
-    finally selfJoin.close()
+    try {
+      val known = if (isNumber) byBitmaps(copies(0), selfJoin.spec.tuning) else None
+      known.getOrElse(byPairs(selfJoin))
+    } finally selfJoin.close()
+  }
+
+  private def byPairs(selfJoin: JoinRun): Boolean = {
+    var rows = 0L
+    val count = new PartialAggregate(Both.of(_ => Expressions.list[Integer](Nil)), Expressions.list(Nil), Side.RIGHT)
+    val pairs = selfJoin.aggregated(count, Expressions.list(Seq(AttributeReference("pairs", LongType)())), report => rows = report.counts.left)
+    pairs.map(_.getLong(0).toDouble).fold(0)(_ + _) == rows
   }
 
   /** None if an id is null, or the bitmaps are too large. */

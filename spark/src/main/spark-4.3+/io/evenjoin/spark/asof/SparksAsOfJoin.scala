@@ -58,7 +58,9 @@ object SparksAsOfJoin extends PredicateHelper {
   private object KeepUntilPlanner extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AS_OF_JOIN)) {
       case node: AsOfJoin if !conf.useSortMergeAsOfJoinOperator(node.requiresSortMergeAsOfJoin) && hasOwnColumns(node) && isOurs(node) =>
-        val kept = node.copy(requiresSortMergeAsOfJoin = true)
+        // Should the planner leave the join to Spark after all, its own as-of operator sorts by these.
+        val (left, right) = splitConjunctivePredicates(node.asOfCondition).head.children.partition(_.references.subsetOf(node.left.outputSet))
+        val kept = node.copy(leftSortExprs = left, rightSortExprs = right, requiresSortMergeAsOfJoin = true)
         kept.copyTagsFrom(node)
         kept.setTagValue(Kept, ())
         kept

@@ -166,17 +166,19 @@ class AttributionTest {
     }
 
     /** We cannot know in time that the join will be Spark's, so its own as-of operator must be able to run it. */
-    @Test
-    void mergeAsOfUnderARandomSplitFallsBack() throws ReflectiveOperationException {
+    @ParameterizedTest
+    @ValueSource(strings = {"backward", "forward"})
+    void mergeAsOfUnderARandomSplitFallsBack(String direction) throws ReflectiveOperationException {
         SparkLine.assumeAtLeast("4.3", "An as-of join that reaches the planner");
         SparkSession spark = session();
         Dataset<Row> merged = mergeAsOf(
                 spark.table("clicks").where("a < 50"),
-                spark.table("impressions").where("b < 50"),
+                spark.table("impressions").where("b < 60"),
                 "ts",
-                "INTERVAL 1 HOUR",
-                "backward");
-        Dataset<Row> all = merged.select("a", "b").randomSplit(new double[] {1})[0];
+                "INTERVAL 1 MINUTE",
+                direction);
+        Dataset<Row> all = merged.selectExpr("a", direction.equals("forward") ? "b - 1 AS b" : "b")
+                .randomSplit(new double[] {1})[0];
         assertThat(all.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin");
         assertEachClickHasItsImpression(all, 50);
     }
