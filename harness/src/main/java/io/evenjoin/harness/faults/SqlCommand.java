@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -60,6 +61,12 @@ final class SqlCommand implements Callable<Integer> {
 
     @Option(names = "--auto", description = "Let evenjoin choose its joins, as it does by default.")
     private boolean auto;
+
+    @Option(
+            names = "--hive",
+            paramLabel = "JARS",
+            description = "Keep the tables in a Hive metastore. Takes the folder jars of a stock Spark or PySpark.")
+    private Optional<Path> hive = Optional.empty();
 
     @Option(names = "--no-control", description = "Halves the time. No failure is then excused by the control's.")
     private boolean noControl;
@@ -107,6 +114,7 @@ final class SqlCommand implements Callable<Integer> {
         cluster.store().put(reference.impressions(), Store.IMPRESSIONS, workers);
 
         Map<String, String> settings = new TreeMap<>(runner.tables().settings());
+        hive.ifPresent(jars -> settings.put(StockSpark.HIVE_JARS, jars.toAbsolutePath() + "/*"));
         if (auto) {
             settings.putAll(Map.of(SqlRequest.MODE, "auto", "spark.evenjoin.minPairs", "100000"));
         }

@@ -6,6 +6,7 @@ import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.sql.Dataset;
@@ -35,6 +36,9 @@ public final class StockProgram {
                 declareTarget(spark, request);
             }
             request.queries().forEach(query -> execute(spark.sql(query), request));
+            if (request.sink().hasOldRows() && request.settings().containsKey(StockSpark.HIVE_JARS)) {
+                requireListedInCatalog(spark, request);
+            }
             awaitListeners(spark);
             SqlProgram.exit(Reply.COMMITTED, Map.of("status", "finished"));
         } catch (Exception failure) { // Scala throws checked exceptions unannounced.
@@ -71,13 +75,33 @@ public final class StockProgram {
         spark.sparkContext().listenerBus().waitUntilEmpty(TimeUnit.MINUTES.toMillis(1));
     }
 
-    /** The catalog dies with the driver, and knows no old partition. So a statement that reads them finds them by listing. */
+    /**
+     * Spark's own catalog dies with the driver, and knows no old partition. So a statement that reads them finds them by listing. A table
+     * in Hive's format cannot be replaced as a whole.
+     */
     private static void declareTarget(SparkSession spark, SqlRequest request) {
-        spark.conf().set("spark.sql.hive.manageFilesourcePartitions", request.sink() != Sink.UPDATE);
-        spark.conf().set(OVERWRITE_MODE, request.sink() == Sink.REPLACE_TABLE ? "static" : "dynamic");
-        spark.sql("""
-                CREATE TABLE target (click_id BIGINT, impression_id BIGINT, cost DECIMAL(9, 2), day BIGINT)
-                USING parquet PARTITIONED BY (day) LOCATION '%s/%s'""".formatted(Store.RESULTS, request.out()));
+        boolean hive = request.settings().containsKey(StockSpark.HIVE_JARS);
+        boolean whole = request.sink() == Sink.REPLACE_TABLE;
+        spark.conf().set("spark.sql.hive.manageFilesourcePartitions", hive || request.sink() != Sink.UPDATE);
+        spark.conf().set(OVERWRITE_MODE, whole ? "static" : "dynamic");
+        if (!spark.catalog().tableExists("target")) {
+            spark.sql("""
+                    CREATE TABLE target (click_id BIGINT, impression_id BIGINT, cost DECIMAL(9, 2), day BIGINT)
+                    %s parquet PARTITIONED BY (day) LOCATION '%s/%s'""".formatted(hive && !whole ? "STORED AS" : "USING", Store.RESULTS, request.out()));
+            if (hive) {
+                spark.catalog().recoverPartitions("target");
+            }
+        }
+    }
+
+    /** The harness reads the folder, so it must hold just what the catalog lists. */
+    private static void requireListedInCatalog(SparkSession spark, SqlRequest request) {
+        Set<String> listed = Set.of(spark.table("target").inputFiles());
+        Set<String> stored =
+                Set.of(spark.read().parquet(Store.RESULTS + "/" + request.out()).inputFiles());
+        if (!listed.equals(stored)) {
+            throw new IllegalStateException("The catalog has %s, and the folder %s".formatted(listed, stored));
+        }
     }
 
     private static void insertOverwrite(Dataset<Row> rows, String table) {

@@ -27,6 +27,9 @@ public record StockSpark(
         Path home, Path evenjoin, SparkJars build, List<String> workers, String nameNode, String nameNodeProxy) {
     public static final String MASTER = "stock-master";
 
+    /** The setting under which a run gives its drivers Hive's jars, and so asks for Hive's catalog. */
+    public static final String HIVE_JARS = "spark.driver.extraClassPath";
+
     /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
     static final Map<String, String> AS_IF_LARGE =
             Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", SqlRequest.MODE, "always");
@@ -70,8 +73,19 @@ public record StockSpark(
     List<String> submit(SqlRequest request, Map<String, String> given) throws IOException {
         List<String> command =
                 java(home.resolve("driver"), "-Xmx1g", "org.apache.spark.deploy.SparkSubmit", "--master", URL);
-        command.set(command.indexOf("-cp") + 1, home.resolve("jars/*") + ":" + build.harness());
         Map<String, String> settings = new TreeMap<>(given);
+        String classPath = home.resolve("jars/*") + ":" + build.harness();
+        if (settings.containsKey(HIVE_JARS)) {
+            classPath += ":" + settings.get(HIVE_JARS);
+            settings.put("spark.sql.catalogImplementation", "hive");
+            settings.put("spark.hadoop.hive.exec.dynamic.partition.mode", "nonstrict");
+            // Each table has a metastore of its own, which outlives a killed driver.
+            settings.put(
+                    "spark.hadoop.javax.jdo.option.ConnectionURL",
+                    "jdbc:derby:%s;create=true"
+                            .formatted(home.resolve("metastores").resolve(request.out())));
+        }
+        command.set(command.indexOf("-cp") + 1, classPath);
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().hasOldRows() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
