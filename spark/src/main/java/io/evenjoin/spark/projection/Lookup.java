@@ -46,6 +46,10 @@ record Lookup(
         private final Function<InternalRow, Iterator<InternalRow>> rowsByKey = table.open();
         private final InternalRow nulls = new GenericInternalRow(output.size());
         private final JoinedRow joined = new JoinedRow();
+
+        /** Spark then computes none, and so meets none of their errors. */
+        private final boolean needsNoKey = type != JoinType.LEFT && table.isEmpty();
+
         private final UnsafeProjection keyOf;
         private final BasePredicate predicate;
         private final UnsafeProjection used;
@@ -61,8 +65,8 @@ record Lookup(
 
         @Override
         public InternalRow first(InternalRow input) {
-            UnsafeRow key = keyOf.apply(input);
-            candidates = key.anyNull() ? null : rowsByKey.apply(key);
+            UnsafeRow key = needsNoKey ? null : keyOf.apply(input);
+            candidates = key == null || key.anyNull() ? null : rowsByKey.apply(key);
             joined.withLeft(input);
             InternalRow match = nextMatch();
             if (match == null) {

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.joins.EmptyHashedRelation$;
 import org.apache.spark.sql.execution.joins.HashedRelation;
 import scala.collection.Iterator;
 
@@ -17,6 +18,10 @@ public final class BroadcastTable implements Serializable {
     /** Waits until the join's build side has been broadcast. */
     public BroadcastTable(SparkPlan buildSide) {
         table = buildSide.executeBroadcast();
+    }
+
+    public boolean isEmpty() {
+        return EmptyHashedRelation$.MODULE$.equals(table.value());
     }
 
     /** Finds the rows that have a key, or null if there are none. For use in one task. */

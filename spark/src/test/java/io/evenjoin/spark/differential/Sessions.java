@@ -18,6 +18,7 @@ import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.optimizer.InferFiltersFromConstraints;
 import org.apache.spark.sql.catalyst.optimizer.PushDownPredicates;
 import org.apache.spark.sql.catalyst.optimizer.PushExtraPredicateThroughJoin;
+import org.apache.spark.sql.catalyst.optimizer.PushPredicateThroughJoin;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AQEPropagateEmptyRelation;
 import org.apache.spark.sql.types.DataTypes;
@@ -108,6 +109,7 @@ final class Sessions {
                         String.join(
                                 ",",
                                 PushDownPredicates.ruleName(),
+                                PushPredicateThroughJoin.ruleName(),
                                 PushExtraPredicateThroughJoin.ruleName(),
                                 InferFiltersFromConstraints.ruleName()));
         try {
