@@ -31,3 +31,17 @@ broadcasts the join and so uses them all.
 | Run the columns of tiles in turn, on the rows that are still unmatched | A stage for each column, and a second way to schedule a join. |
 | Estimate from the sample how soon rows match | The sample keeps only hashes of keys, and Spark's shuffle not even those. |
 | **Leave those cases to Spark** | Chosen. The 16 cores come from this count, and are not tuned. A `NOT EXISTS` that seldom matches loses by it, and needs the hint. |
+
+## Afterwards
+
+`harness/run queries first_rows --scale 0.25 --cores 4 --repeats 4` on `a1b1836b`, over a key of 150,000 x 45,000 rows. Medians in seconds; all rows were equal. Only the third query is ours, so the other ratios are noise.
+
+| | stock Spark | with the jar |
+| --- | --- | --- |
+| `LIMIT 20` under a general condition | 1.52 | 1.24 |
+| `NOT EXISTS` over the whole join, as `isEmpty` asks | 3.13 | 2.85 |
+| `EXISTS` an earlier impression | 4.14 | **1.97** |
+| `EXISTS`, true for one pair in 8 | 3.70 | 3.52 |
+| `EXISTS`, true for one pair in 4,096 | 6.45 | 6.61 |
+
+The general conditions have not been timed on 16 cores or more, where they are ours.

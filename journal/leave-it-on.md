@@ -96,9 +96,27 @@ In the query's own thread it was 12 ms a query. A third of that is spent once, o
 Single queries of TPC-DS ranged from 0.61 to 1.59 with the jar, **and from 0.60 to 1.57 for the twin.** Except in q72's part, the worst query and the twin's worst ran five more times. Those 13 came out between 0.74 and 1.11
 with the jar, and between 0.80 and 1.12 for the twin. Two parts, of 14 and 8 queries, ran out of time in these repeats, before their rows were compared. All other rows were equal.
 
+q72 ran again by itself on `a1b1836b`: medians of three were 19.4 s and 20.1, a ratio of 1.04.
+
 **Wrong guess.** An earlier run without a twin gave 1.04 for TPC-H, and 1.29 for its q7 even in five repeats, and we suspected our [warm-up](start-up.md). This time q7 was at 0.95. Two JVMs differ by as much.
 
 We had hoped to be twice as fast on the skewed suite. But each of its keys has 5% of a table, which is less than one of 16 cores' share, so Spark has no straggler to lose.
+
+## Deduplicated sides
+
+`harness/run queries deduplicated --scale 0.5 --executors 4 --heap 1500m --repeats 1 --baseline DIR`: `a1b1836b` against `d87c592`, the five sides at once, each on four cores of its own. Seconds of one warm run.
+All ten statements were on our operator, with equal rows.
+
+| | write, then | now | ratio | report, then | now | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| `row_number` | 20.4 | 19.5 | 0.96 | 13.3 | 12.3 | 0.93 |
+| `dropDuplicates` | 21.3 | 24.9 | **1.16** | 14.8 | 14.0 | 0.95 |
+| `max_by` | 22.2 | 23.4 | **1.05** | 16.7 | 13.3 | 0.79 |
+| `lag` | 20.1 | 21.3 | **1.06** | 4.8 | 3.9 | 0.83 |
+| `DISTINCT` | 18.3 | 22.5 | **1.23** | 13.6 | 14.7 | **1.08** |
+
+All ten together took 1.02 times as long warm, and 0.92 cold. The goal was no slower, and **the writes miss it by 9%,** in single runs. They now sort such a side and copy it to disk, so that a
+[rerun repeats it](repeatable-sides.md); we have not profiled whether that is the cause. No statement ran out of memory, nor did one in a single process of 1.5 GB with four or eight tasks.
 
 ## What is left
 

@@ -195,6 +195,15 @@ public final class QueriesCommand implements Callable<Integer> {
                         ? !control.answers.get(query).equals(ours.answers.get(query))
                         : Collections.disjoint(control.answers.get(query), ours.answers.get(query)))
                 .toList();
+        for (String query : different) {
+            Stream.of(control, ours)
+                    .flatMap(each -> each.answers.get(query).stream().flatMap(List::stream))
+                    .filter(row -> Stream.of(control, ours)
+                            .flatMap(each -> each.answers.get(query).stream())
+                            .anyMatch(answer -> !answer.contains(row)))
+                    .limit(4)
+                    .forEach(row -> System.out.printf("%s, not in every answer: %s%n", query, row));
+        }
         System.out.printf(
                 "of %d, on our operator: %s; with other rows: %s%n", queries.size(), ours.onOurOperator, different);
         return different.isEmpty() ? 0 : 1;
