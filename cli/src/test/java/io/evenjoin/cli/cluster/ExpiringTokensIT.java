@@ -17,7 +17,7 @@ class ExpiringTokensIT {
     @Test
     void aJobOutlastsItsTokensOnlyWithAKeytab(@TempDir Path scratch) throws Exception {
         try (KerberizedHadoop site = new KerberizedHadoop(scratch)) {
-            site.start(TOKEN_LIFETIME);
+            site.start(2, TOKEN_LIFETIME);
             Workspace tables = new Workspace(scratch.resolve("tables"))
                     .tables("SELECT i, i k FROM range(1000) t(i)", "SELECT i k FROM range(2000) t(i)");
             site.shell("-put", tables.folder(), "/user/analyst/tables");

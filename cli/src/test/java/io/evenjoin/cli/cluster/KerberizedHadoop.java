@@ -28,7 +28,6 @@ import org.apache.kerby.kerberos.kerb.server.SimpleKdcServer;
  * the queue {@code nightly}; {@code stranger} has only a principal. Neither is a superuser.
  */
 final class KerberizedHadoop implements AutoCloseable {
-    private static final int WORKERS = 2;
     private static final String HDFS = "org.apache.hadoop.hdfs.server.";
     private static final String YARN = "org.apache.hadoop.yarn.server.";
 
@@ -36,6 +35,7 @@ final class KerberizedHadoop implements AutoCloseable {
     private final String subnet;
     private final SimpleKdcServer kdc = new SimpleKdcServer();
     private final TestCluster processes;
+    private final List<List<ProcessHandle>> daemonsByWorker = new ArrayList<>();
 
     KerberizedHadoop(Path scratch) throws KrbException {
         this.scratch = scratch;
@@ -43,7 +43,7 @@ final class KerberizedHadoop implements AutoCloseable {
         processes = new TestCluster(scratch, "-Djava.security.krb5.conf=" + scratch.resolve("realm.conf"));
     }
 
-    void start(Duration tokenLifetime) throws Exception {
+    void start(int workers, Duration tokenLifetime) throws Exception {
         startKdc();
         writeSiteFiles(tokenLifetime);
         assertThat(hadoop("master", HDFS + "namenode.NameNode", "-format")
@@ -52,12 +52,17 @@ final class KerberizedHadoop implements AutoCloseable {
                 .isZero();
         hadoop("master", HDFS + "namenode.NameNode");
         hadoop("master", YARN + "resourcemanager.ResourceManager");
-        for (int worker = 0; worker < WORKERS; worker++) {
-            hadoop("worker-" + worker, HDFS + "datanode.DataNode");
-            hadoop("worker-" + worker, YARN + "nodemanager.NodeManager");
+        for (int worker = 0; worker < workers; worker++) {
+            daemonsByWorker.add(List.of(
+                    hadoop("worker-" + worker, HDFS + "datanode.DataNode")
+                            .process()
+                            .toHandle(),
+                    hadoop("worker-" + worker, YARN + "nodemanager.NodeManager")
+                            .process()
+                            .toHandle()));
         }
-        eventually("the data nodes", () -> count(9870, "FSNamesystemState", "NumLiveDataNodes") == WORKERS);
-        eventually("the node managers", () -> count(8088, "ClusterMetrics", "NumActiveNMs") == WORKERS);
+        eventually("the data nodes", () -> count(9870, "FSNamesystemState", "NumLiveDataNodes") == workers);
+        eventually("the node managers", () -> count(8088, "ClusterMetrics", "NumActiveNMs") == workers);
         shell("-mkdir", "-p", "/user/analyst");
         shell("-chown", "analyst", "/user/analyst");
     }
@@ -112,6 +117,17 @@ final class KerberizedHadoop implements AutoCloseable {
                     return line.contains("-Dspark.yarn.app.container.log.dir=" + scratch) && line.contains(main);
                 })
                 .toList();
+    }
+
+    /** All the processes of the worker that runs a container: its daemons, and its containers. */
+    List<ProcessHandle> machineOf(ProcessHandle container) {
+        return daemonsByWorker.stream()
+                .map(daemons -> daemons.stream()
+                        .flatMap(daemon -> Stream.concat(Stream.of(daemon), daemon.descendants()))
+                        .toList())
+                .filter(machine -> machine.contains(container))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Override

@@ -28,7 +28,7 @@ class YarnIT {
     @BeforeAll
     static void start(@TempDir Path scratch) throws Exception {
         site = new KerberizedHadoop(scratch);
-        site.start(Duration.ofDays(1));
+        site.start(2, Duration.ofDays(1));
         Workspace tables = new Workspace(scratch.resolve("tables"))
                 .tables(
                         "SELECT i, CASE WHEN i < 300000 THEN i % 100 ELSE i END k FROM range(400000) t(i)",
