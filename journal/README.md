@@ -94,6 +94,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## Where it runs
 
 - [The command line on the user's cluster](own-cluster.md): our Spark with the site's settings; YARN's cluster mode, Kerberos, and a folder on S3.
+- [Executors that come late](elastic.md): a join is planned for the cluster that it wants, and Spark asks for it.
 - [The wheel](wheel.md): it borrows Spark from PySpark, and adds to a site's settings.
 
 ## The cluster launcher

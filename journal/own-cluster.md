@@ -41,6 +41,9 @@ of a token, and there was none. `ExpiringTokensIT` has a control: the same job w
 - A queue that the user may not use was exit code 4, "run it again": any error from Hadoop's RPC counted as a machine's fault.
 - After SIGTERM in a full queue, Spark left the application there. It has no id by then, so we tag it and kill it by the tag.
 
+`YarnFaultsIT` failed twice at first, both times by its own fault. Its sleep was on a row of a hot key, and so ran for each of thousands of pairs. And it gave a new driver 30 s to start
+in place of ten minutes, in which YARN's own download waited 60 s for the frozen data node; the command then rightly said 5. HDFS's time for a stale node is now shortened with it.
+
 Spark's shuffle service for YARN is a jar of its own, which we could not get. The external shuffle service is tested under Spark standalone only.
 
 ## A folder on S3
