@@ -3,6 +3,26 @@
 This is the full record behind [the promises](../../docs/promises.md) for the code after 0.1. [The harness](../../harness/README.md)
 explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier runs.
 
+## The first runs of the wider harness
+
+These are no audit: the author of the fixes ran them, each once, on one machine at a load average of 20 to 100. The harness now keeps what the next section's variants and scripts did.
+Each row is `harness/run faults COMMAND --seed N`. The first three ran on a build shortly before `dc5de21`, the next two on `5a07a9d`, and the last two shortly before `bf7da75`.
+
+| command | seed | options | jobs (faulted) | broadcast | highest load ratio | flagged |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sql` | 81001 | `--scenarios KILLED_DRIVER --computed --tables TEXT --sides TABLES,DISTINCT --episodes 8` | 16 (8) | 0 | 1.38 | `EXACT`: **all four reruns of an append doubled rows** |
+| `sql` | 73006 | `--auto --tables TEXT --no-control --episodes 14`, and its options below | 14 (14) | 0 | 1.16 | |
+| `run` | 81002 | `--tables SMALL --scenarios MINORITY,STAGGERED,DRIVER,SLOW_WORKERS,MINORITY --episodes 11` | 27 (17) | 13 | 1.65 | |
+| `sql` | 81001 | as above, after [the fix](../appends-and-readers.md#an-append-whose-driver-dies) | 16 (8) | 0 | 1.50 | |
+| `sql` | 81003 | `--tables SMALL --no-control --scenarios KILLED_DRIVER,LOST_EXECUTORS,SHRINKING --sides TABLES --sinks UPDATE,APPEND,REPLACE_TABLE,WRITE --episodes 10` | 13 (10) | 5 | 1.23 | |
+| `sql` | 81004 | `--hive JARS --computed --scenarios KILLED_DRIVER --sides TABLES,MAX_BY --episodes 10` | 20 (10) | 0 | 1.44 | |
+| `sql` | 81005 | `--auto --computed --tables TEXT --no-control --scenarios LOST_EXECUTORS,SHRINKING,KILLED_DRIVER,ALL_EXECUTORS --sides TABLES,ROW_NUMBER,DROP_DUPLICATES,LAG,SUMMED --sinks WRITE,APPEND,NEW_PARTITION,REPLACE_PARTITIONS,SLOW_EXPRESSION,DELTA_TABLE --episodes 11` | 14 (11) | 0 | 1.46 | |
+
+One statement of seed 73006 failed, as the docs allow: `lag` over ties under Spark's own write. `TEXT` does get dictionaries: a full join's shuffle has 11.8 MB, and 18.7 with batches of the usual size.
+
+The fuzzers ran on new seeds too. Of 4,800 queries of `SqlFuzzTest` (from seeds 8100000 and 8300000), two [failed where Spark stops reading early](../errors-in-conditions.md#where-spark-may-still-finish-and-we-fail).
+Of 3,590 of `ProjectionFuzzTest` (from 8200000 and 8400000), one computed the key of a lookup in an empty table and failed on it, which is mended. No row was wrong.
+
 ## The audit of the new shuffle, writer and placement
 
 An auditor who wrote none of the code ran it on one machine of 32 cores, up to eleven runs at once, at a load average of up to 66. The limits are unchanged.
