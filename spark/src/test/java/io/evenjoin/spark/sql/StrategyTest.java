@@ -105,7 +105,7 @@ class StrategyTest {
             Right(it feeds evenjoin's write | SELECT * FROM l LEFT JOIN range(3) ON k = id
             Left(its right side is small    | SELECT * FROM l JOIN r USING (k) LEFT JOIN range(3) ON day = id
             Left(its right side is small    | SELECT * FROM l JOIN range(3) ON k = id
-            Left(its sides have under 500   | FROM range(3) FULL JOIN range(5) USING (id)
+            Left(its sides have under 500   | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
             Left(a side is already bucketed | SELECT * FROM l JOIN bucketed ON a = bucketed.k
             """)
     void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {

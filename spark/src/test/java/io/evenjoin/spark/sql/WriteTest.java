@@ -12,9 +12,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.reflect.MethodUtils;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +187,29 @@ class WriteTest {
 
         spark.sparkContext().clearJobGroup();
         assertThat(out).doesNotExist();
+    }
+
+    /** Spark 3.5 gives this error no name, so there it is known by its text. */
+    @Test
+    void aWriteThatIsCancelledWhileItRunsIsNotStartedOver() {
+        spark.udf().register("cancel", (UDF1<Long, Long>) WriteTest::cancelOwnJob, DataTypes.LongType);
+        spark.sparkContext().setJobGroup("running", "", false);
+
+        assertThatThrownBy(() -> spark.sql("SELECT /*+ EVENJOIN */ cancel(a) FROM l FULL JOIN r USING (k)")
+                        .write()
+                        .parquet(out.toString()))
+                .hasMessageStartingWith("[INTERRUPTED]");
+
+        spark.sparkContext().clearJobGroup();
+        assertThat(out).doesNotExist();
+    }
+
+    private static Long cancelOwnJob(Long value) throws InterruptedException {
+        SparkContext.getOrCreate().cancelJobGroup("running");
+        while (!TaskContext.get().isInterrupted()) {
+            Thread.sleep(10);
+        }
+        return value;
     }
 
     @Test
