@@ -15,7 +15,7 @@ Compiled against 3.5.10, the tree had 7 errors in `storage`, then 101 in Scala a
     src/main/java, src/main/scala          all lines
     src/main/spark-4.x   | spark-3.5          SinceSpark40, PythonRunner, CachedPlans, DeltaRelease, SizeStatistics, ZstdParameters
     src/main/spark-4.1+  | spark-before-4.1   SinceSpark41, KeySorter
-    src/main/spark-4.3+  | spark-before-4.3
+    src/main/spark-4.3+  | spark-before-4.3   SparksAsOfJoin
 
 This is Comet's layout. A tree for each line, as in Iceberg, would have five copies of every fix. Reflection would give one jar for all of Spark 4, but it hides each
 difference from the compiler and from the check at start. Each line is built in `target/spark-LINE`, so the lines can be tested side by side in one checkout.
@@ -44,7 +44,8 @@ Vendors change Spark's internals and keep its version number, so the number prov
 errors that no reference shows: a new abstract method in a class that we extend, and one that has become final.
 
 - It reads class files and loads nothing. Reflection would load the types of all of a class's methods, some of which belong to libraries that a user need not have.
-- On one thread it took 0.83 s, on two 0.39 s, and on 32 threads 0.59 s with a fifth more processor time (a busy machine). Most of that is the search through 250 jars. It uses three.
+- On one thread it took 0.83 s, on two 0.39 s, and on 32 threads 0.59 s with a fifth more processor time (a busy machine). Most of that is the search through 250 jars. It uses three,
+  and about 3 s of processor time with the JIT's. With four times as many runnable threads as cores it took 2 to 3 s.
 - The class that Spark names must itself load anywhere. It is Scala, which for 3.5 is compiled for Java 8, and it refers to our rules only through another class.
   `ResultSource` is split in the same way, because Spark instantiates every data source for any `spark.read`.
 - It cannot see a method that we override and that Spark no longer calls, nor one that behaves differently. That is why a vendor's build needs a setting.
@@ -60,7 +61,7 @@ it stays on. The tests and the fault runs assert that the plan is ours.
 ## What compiled and was still wrong
 
 - **`SparkPlan.execute()` is not memoised in 3.5.** `JoinBeforeOverwriteExec` runs the join before Spark's overwrite deletes the input, and relies on the write getting the
-  same RDD. Our operators now remember their RDD themselves (`Memoized`).
+  same RDD. Our operators now remember their RDD themselves (`Memoized`). Without that, two cases of `WriteTest` fail on 3.5 with `INPUT_CHANGED`, after the input is gone.
 - **Delta 3.3's constraint checks** keep the columns for their error message outside their children, so our planner did not bind them, and a violation became an internal error.
 - **Iceberg's private method** for a scan's columns has another name in its connectors for 3.5 and 4.0. It is called by reflection, so only a test showed it.
 - **Spark 3.5 refuses ancient dates by default** in files that are not its own, so our reader gave every such date and timestamp column to Spark's slower one. It now

@@ -51,7 +51,8 @@ class SqlFuzzTest {
                     .containsKeys(Stream.of(Event.values()).map(Event::name).toArray(String[]::new));
             assertThat(counts).containsKey("failed on both");
             // Spark 3.5 can decorrelate fewer subqueries.
-            assertThat(counts.getOrDefault("refused by Spark", 0)).isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 8));
+            assertThat(counts.getOrDefault("refused by Spark", 0))
+                    .isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 8));
         }
     }
 
