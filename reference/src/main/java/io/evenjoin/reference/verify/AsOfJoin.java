@@ -17,11 +17,19 @@ import java.util.stream.Collectors;
  * @param order of the right rows, the preferred first
  */
 record AsOfJoin(String comparison, String time, String order) implements Serializable {
-    private static final String QUERY = """
+    /** One row stands for a right group, whose rows are alike in all that the result shows. */
+    private static final String ONE_ROW = """
+        * REPLACE (1 AS "#rows", "#first" // "#rows" AS "#first", "#second" // "#rows" AS "#second")""";
+
+    private static final String WITHOUT_WHERE = """
+        SELECT %10$s FROM (%1$s) "left" ASOF %11$s JOIN (
+          SELECT %12$s FROM (%2$s) QUALIFY row_number() OVER (PARTITION BY %6$s, %4$s ORDER BY %3$s) = 1) "right"
+        ON %7$s AND %8$s""";
+
+    private static final String WITH_WHERE = """
             WITH l AS MATERIALIZED (SELECT *, row_number() OVER () AS "#id" FROM (%1$s)),
               r AS MATERIALIZED (
-                SELECT * REPLACE (1 AS "#rows", "#first" // "#rows" AS "#first", "#second" // "#rows" AS "#second"),
-                  row_number() OVER (ORDER BY %3$s) AS "#rank"
+                SELECT %12$s, row_number() OVER (ORDER BY %3$s) AS "#rank"
                 FROM (%2$s) WHERE %4$s IS NOT NULL),
               nearest AS MATERIALIZED (
                 SELECT "#id", "#rank", (%5$s
@@ -53,17 +61,19 @@ record AsOfJoin(String comparison, String time, String order) implements Seriali
 
     /** @param on all that a pair must pass besides the comparison */
     String query(GroupJoin join, String left, String right, String on) {
-        return QUERY.formatted(
-                left,
-                right,
-                order,
-                time,
-                join.where().isEmpty() ? "true" : join.where(),
-                String.join(", ", join.keys()) + ", " + GroupJoin.MATCHABLE,
-                join.sameKeys("\"left\"", "\"right\""),
-                comparison,
-                on,
-                join.sums(),
-                join.how());
+        return (join.where().isEmpty() ? WITHOUT_WHERE : WITH_WHERE)
+                .formatted(
+                        left,
+                        right,
+                        order,
+                        time,
+                        join.where(),
+                        String.join(", ", join.keys()) + ", " + GroupJoin.MATCHABLE,
+                        join.sameKeys("\"left\"", "\"right\""),
+                        comparison,
+                        on,
+                        join.sums(),
+                        join.how(),
+                        ONE_ROW);
     }
 }
