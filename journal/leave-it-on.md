@@ -96,7 +96,8 @@ In the query's own thread it was 12 ms a query. A third of that is spent once, o
 Single queries of TPC-DS ranged from 0.61 to 1.59 with the jar, **and from 0.60 to 1.57 for the twin.** Except in q72's part, the worst query and the twin's worst ran five more times. Those 13 came out between 0.74 and 1.11
 with the jar, and between 0.80 and 1.12 for the twin. Two parts, of 14 and 8 queries, ran out of time in these repeats, before their rows were compared. All other rows were equal.
 
-q72 ran again by itself on `a1b1836b`: medians of three were 19.4 s and 20.1, a ratio of 1.04.
+q72 ran again by itself on `a1b1836b`: medians of three were 19.4 s and 20.1, a ratio of 1.04. That run also reported other rows. So did a repeat elsewhere, which showed the one extra "row": a warning of the JVM's
+collector, on standard output. The harness now sends those to the log.
 
 **Wrong guess.** An earlier run without a twin gave 1.04 for TPC-H, and 1.29 for its q7 even in five repeats, and we suspected our [warm-up](start-up.md). This time q7 was at 0.95. Two JVMs differ by as much.
 

@@ -120,6 +120,8 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
             throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(Shell.JAVA, "@" + Shell.HOME + "/config/spark-jvm.options"));
         command.add(options.heap.map(heap -> "-Xmx" + heap).orElse("-XX:MaxRAMPercentage=50"));
+        // The JVM's own warnings would otherwise be among the rows.
+        command.addAll(List.of("-Xlog:disable", "-Xlog:all=warning:stderr"));
         if (!engine.isDefaultSpark()) {
             command.add("-XX:+UseParallelGC");
         }
