@@ -43,7 +43,7 @@ class MetricsTest {
         sessions = new TestSessions(folder);
         SparkSession session = sessions.newSession();
         session.range(0, LEFT_ROWS, 1, 3)
-                .selectExpr("id k", "sha2(string(id), 512) a", "id % 3 day")
+                .selectExpr("id k", "sha2(string(id), 512) a", "id % 40 day")
                 .write()
                 .parquet(folder.resolve("big_l").toString());
         session.range(0, RIGHT_ROWS, 1, 2)
@@ -109,7 +109,7 @@ class MetricsTest {
         assertThat(oursByDay.shown("EvenJoinWrite", "number of written files"))
                 .containsExactly(String.valueOf(files("ours_by_day").size()));
         assertThat(oursByDay.shown("EvenJoinWrite", "written output").get(0)).endsWith(" MiB");
-        // Rows wait on disk until their folder's turn.
+        // There are more folders than writers, so some rows wait on disk for their turn.
         assertThat(oursByDay.sum(TaskMetrics::diskBytesSpilled)).isPositive();
     }
 
