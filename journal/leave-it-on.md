@@ -125,4 +125,4 @@ All ten together took 1.02 times as long warm, and 0.92 cold. The goal was no sl
   swells its partition by a quarter.
 - Adaptive execution refuses a new plan with more shuffles. Ours loses the partitioning by key, so a join that only the shuffle has shown stays Spark's if the next operator needs that partitioning.
 - Iceberg tables are not sampled: their scan does not exist yet when the aggregate is rewritten.
-- TPC-DS has not been timed at scale 10. No total is faster for the jar, since it takes none of these joins.
+- TPC-DS has not been timed at scale 10, where the initial plans of all 103 queries also have Spark's own operators. No total is faster for the jar, since it takes none of these joins.
