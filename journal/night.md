@@ -13,7 +13,7 @@ nothing, and the expected finish is useful. We tried each as a user would.
     harness/night batch calm --cluster C
     harness/night verify calm --cluster C
 
-All figures are single runs of these 60 jobs, on four one-core workers of a busy machine. The giant job has half of all input
+These are the commands of 0.1, whose night had nothing to [share](shared-joins.md). All figures are single runs of its 60 jobs, on four one-core workers of a busy machine. The giant job has half of all input
 bytes. [The benchmarks](runs/benchmarks-0.1.md#on-400-machines) have such a batch on separate machines.
 
 ## Does the giant starve the others?

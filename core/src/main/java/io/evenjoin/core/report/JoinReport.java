@@ -1,8 +1,13 @@
 package io.evenjoin.core.report;
 
+import io.evenjoin.core.batch.Volume;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * What a join did, from measured counts in the attempts that won.
@@ -65,6 +70,18 @@ public record JoinReport(
                 shuffledBytes,
                 sentRatio,
                 seed);
+    }
+
+    /** Returns this report with more output for some workers, by their names. One that has been replaced counts for its host. */
+    public JoinReport withOutput(Map<String, Volume> byWorker) {
+        List<WorkerLoad> loads = new ArrayList<>(workers);
+        byWorker.forEach((name, output) -> IntStream.range(0, loads.size())
+                .boxed()
+                .filter(index -> name.endsWith("@" + loads.get(index).host()))
+                .max(Comparator.comparing(
+                        index -> name.startsWith(loads.get(index).id() + "@")))
+                .ifPresent(index -> loads.set(index, loads.get(index).plusOutput(output))));
+        return new JoinReport(counts, loads, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed);
     }
 
     public long keysOn(KeyPath path) {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sharing;
 
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
@@ -7,6 +8,7 @@ import io.evenjoin.core.result.RowKind;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -22,8 +24,12 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
     /** A job's files, and how many rows it was given for them. */
     record Written(ArrayList<DataFile> files, long rows) implements Serializable {}
 
-    /** @param widestRows the rows of the widest join's own result */
-    record Result(long widestRows, HashMap<Integer, Written> byJob) implements Serializable {}
+    /**
+     * @param widestRows the rows of the widest join's own result
+     * @param narrowerOutput that of all narrower joins, which is load of the worker too
+     */
+    record Result(String worker, long widestRows, Volume narrowerOutput, HashMap<Integer, Written> byJob)
+            implements Serializable {}
 
     record Factory(List<JobOutput> jobs, List<NarrowerJoin.Spec> narrowerJoins, JoinType widest, Tuning tuning)
             implements SinkFactory<Result> {
@@ -39,6 +45,7 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
     private final JoinType widest;
     private final List<Branch> branches = new ArrayList<>();
     private long widestRows;
+    private Volume narrowerOutput = Volume.NONE;
 
     private SharedSink(Factory plan, String attemptName, long memoryBytes) {
         widest = plan.widest();
@@ -53,7 +60,10 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
                     jobs.stream().flatMap(job -> job.kinds().stream()).collect(Collectors.toSet());
             NarrowerJoin narrower = index < 0
                     ? null
-                    : new NarrowerJoin(plan.narrowerJoins().get(index), index, plan.tuning(), kinds, writers::accept);
+                    : new NarrowerJoin(plan.narrowerJoins().get(index), index, plan.tuning(), kinds, (kind, rows) -> {
+                        narrowerOutput = narrowerOutput.plus(new Volume((double) rows.rows(), rows.bytes()));
+                        writers.accept(kind, rows);
+                    });
             branches.add(new Branch(narrower, writers, new Isolation()));
         });
     }
@@ -77,7 +87,7 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
         branches.forEach(branch -> branch.isolation().execute(branch.writers()::flush));
         branches.forEach(branch -> branch.isolation()
                 .execute(() -> branch.writers().finish((job, files) -> byJob.put(job.index(), files))));
-        return new Result(widestRows, byJob);
+        return new Result(ExecutorState.self().name(), widestRows, narrowerOutput, byJob);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sharing;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.profile.Profile;
@@ -172,15 +173,18 @@ public final class SharedWrite {
      */
     private static Optional<JoinOutcome<List<DataFile>>> outcomeOf(int job, JoinOutcome<SharedSink.Result> all) {
         List<List<DataFile>> files = new ArrayList<>();
+        Map<String, Volume> narrowerOutput = new HashMap<>();
         long addedRows = 0;
         for (SharedSink.Result task : all.taskResults()) {
             SharedSink.Written written = task.byJob().get(job);
             if (written == null) {
                 return Optional.empty();
             }
+            narrowerOutput.merge(task.worker(), task.narrowerOutput(), Volume::plus);
             files.add(written.files());
             addedRows += written.rows() - task.widestRows();
         }
-        return Optional.of(new JoinOutcome<>(files, all.report().withProjected(addedRows)));
+        return Optional.of(
+                new JoinOutcome<>(files, all.report().withProjected(addedRows).withOutput(narrowerOutput)));
     }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -125,7 +126,36 @@ class SharedJoinPropertyTest {
                         "l_id, r_id",
                         new Both<>("l_id > 3", "true")))
                 .toList();
-        share(tables, queries, Map.of(Setting.BATCH_ROWS, 16), JoinProgress.NONE);
+        JoinReport report = share(tables, queries, Map.of(Setting.BATCH_ROWS, 16), JoinProgress.NONE);
+        assertThat(report.workers().get(0).rowsOut())
+                .as("the load, with that of the narrower joins")
+                .isEqualTo(Reference.rows(
+                                tables,
+                                new Query(
+                                        JoinType.FULL,
+                                        "l_k0 = r_k0",
+                                        "*",
+                                        queries.get(0).filters()))
+                        + queries.stream()
+                                .mapToLong(query -> Reference.rows(tables, query))
+                                .sum());
+    }
+
+    @Test
+    void aJobWhoseFolderIsGoneFailsNoOther() {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query plain = new Query(JoinType.LEFT, "l_k0 = r_k0", "*");
+        SparkSession session = Trial.of(spark, tables, plain, Map.of()).spark();
+        List<Job> jobs = IntStream.range(0, 3)
+                .mapToObj(job -> job(session.sql(plain.sql()), folder.resolve("parent" + job + "/out")))
+                .toList();
+        Map<Job, StagedJoin> staged = SharedWrite.run(jobs, new JobMonitor(session), (stage, done) -> {
+            if (stage.equals("route 1")) {
+                FileUtils.deleteQuietly(folder.resolve("parent1").toFile());
+            }
+        });
+        assertThat(staged).containsOnlyKeys(jobs.get(0), jobs.get(2));
+        staged.values().forEach(StagedJoin::close);
     }
 
     /** It is last for the reason given in {@link JoinPropertyTest}. */
