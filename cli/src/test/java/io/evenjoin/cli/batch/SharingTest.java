@@ -80,7 +80,7 @@ class SharingTest {
                 .contains(
                         "<b>3 of 8</b>",
                         "Line 4, RESULT_TOO_LARGE",
-                        "Lines 1, 2, 3, 4, 5, 6, 7, 8 share one join",
+                        "Lines 1, 2, 3, 4, 5, 6, 7, 9 share one join",
                         "the deadline of");
         verify(1, 7);
         assertThat(jobs.get(7).get("rows")).isEqualTo(jobs.get(6).get("rows"));

@@ -21,6 +21,9 @@ import java.util.function.UnaryOperator;
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 final class JobWriters implements AutoCloseable {
+    /** Larger row groups take fewer bytes, so a writer whose bytes are copied into several results gets more memory. */
+    private static final int MAX_SHARES = 3;
+
     private final List<Writer> jobs = new ArrayList<>();
     private final List<SharedWriter.Target> targets = new ArrayList<>();
 
@@ -37,17 +40,20 @@ final class JobWriters implements AutoCloseable {
         long givenRows;
     }
 
-    /** How many writers these jobs need, each with its buffers. */
-    static int count(List<JobOutput> outputs) {
-        int own = (int) outputs.stream().filter(job -> !job.isCopied()).count();
-        return own < outputs.size() ? own + 1 : own;
+    /** How many shares of the task's memory these jobs need. */
+    static int memoryShares(List<JobOutput> outputs) {
+        int copied = (int) outputs.stream().filter(JobOutput::isCopied).count();
+        return outputs.size() - copied + Math.min(MAX_SHARES, copied);
     }
 
-    /** @param memoryBytes for each writer */
+    /** @param memoryBytes one share */
     JobWriters(List<JobOutput> outputs, String attemptName, long memoryBytes, int batchRows) {
         outputs.forEach(job -> jobs.add(open(job, attemptName, memoryBytes, batchRows)));
-        shared =
-                targets.isEmpty() ? null : new SharedWriter(targets, bytes -> StagingSinks.reserve(bytes, memoryBytes));
+        shared = targets.isEmpty()
+                ? null
+                : new SharedWriter(
+                        targets,
+                        bytes -> StagingSinks.reserve(bytes, memoryBytes * Math.min(MAX_SHARES, targets.size())));
     }
 
     void accept(RowKind kind, OutputBatch rows) {

@@ -52,7 +52,7 @@ final class SharedSink implements OutputSink<SharedSink.Result> {
         Map<Integer, List<JobOutput>> byJoin =
                 plan.jobs().stream().collect(Collectors.groupingBy(JobOutput::narrowerJoin));
         long bytesEach = memoryBytes
-                / byJoin.values().stream().mapToInt(JobWriters::count).sum();
+                / byJoin.values().stream().mapToInt(JobWriters::memoryShares).sum();
         byJoin.forEach((index, jobs) -> {
             JobWriters writers =
                     new JobWriters(jobs, attemptName, bytesEach, plan.tuning().batchRows());

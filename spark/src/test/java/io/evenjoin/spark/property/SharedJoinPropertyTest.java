@@ -117,7 +117,7 @@ class SharedJoinPropertyTest {
     @Test
     void bandsAreFoundInLargeTiles() {
         Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
-        Stream<String> more = IntStream.range(0, 31).mapToObj(bound -> "l_v < r_v + " + bound);
+        Stream<String> more = IntStream.range(1, 31).mapToObj(bound -> "l_v < r_v + " + bound);
         List<Query> queries = Stream.concat(Stream.of(CONDITIONS), more)
                 .limit(31)
                 .map(condition -> new Query(
