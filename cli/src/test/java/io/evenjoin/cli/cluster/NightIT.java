@@ -1,7 +1,6 @@
 package io.evenjoin.cli.cluster;
 
 import static io.evenjoin.cli.cluster.TestCluster.eventually;
-import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -42,7 +41,7 @@ class NightIT {
         Path jobs = jobs(scratch, "/night", "device_id", "campaign_id");
         Started first = startUntilItWrites(jobs);
         for (JsonNode pid : cluster.node("worker-1").get("pids")) {
-            signal("KILL", pid.asLong());
+            ProcessHandle.of(pid.asLong()).ifPresent(ProcessHandle::destroyForcibly);
         }
         eventually("the first group", () -> first.errSoFar().contains("4 committed, 0 failed"));
         first.process().destroyForcibly().waitFor();
