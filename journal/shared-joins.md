@@ -41,3 +41,30 @@ A failure of a machine is thrown instead, so that Spark runs the task again for 
 - **RoaringBitmap's `forEach` skips a run that begins just above 2^31.** With 27 bits for the row, the 16th narrower join had its bits there, and three matched rows were also padded. No count could
   notice that, and random groups of up to nine jobs never reached it. A test with every condition at once did. The sign bit now stays clear.
 - HDFS reserves a whole block for each open file. 38 files a task on two cores, three times each, would reserve 29 GB of a 20 GB disk. A group now asks for smaller blocks.
+
+## The figures
+
+Whole commands on 32 idle cores with a local disk, single runs unless two are given. The row counts with and without sharing were equal, but these results were not checked against DuckDB.
+
+    harness/night generate --night NIGHT --scale S --seed N      # then: batch NAME, apart NAME
+
+| night, scale, seed | shared | apart | CPU seconds | result | goal |
+| --- | --- | --- | --- | --- | --- |
+| `analysts`, 0.5, 90212: 60 jobs | 16.2 s | 44.4 s | 241 for 987 | 6.5 GB for 6.2 | 2.7x; the goal of 2.5x, or better 5x, is for 32 machines, **where it has not run** |
+| `columns`, 2, 90211: 12 jobs | 9.1, 8.2 s | 20.8 s | 151, 110 for 533 | 5.5 GB for 5.4 | 1.2 times its widest job alone (7.3, 7.0 s); at most 4 was asked |
+| `unrelated`, 0.2, 90213: 10 jobs | 9.7 s | 9.2 s | 164 for 163 | equal | no slower; one run cannot tell its 5% from noise. Each job is planned once more. |
+
+This disk took the night's bytes in 2.0 s, so the night is far from that floor. On HDFS each byte is stored three times and none of that is shared, so expect less there. The results are up to 4% larger,
+probably because the writers of a task divide its memory and make smaller row groups. The parts of a job's time in `BatchPlan` are guesses: they predicted 3.2x.
+In a profile of a smaller night, encoding took 35% of the samples and the narrower joins' filters 9%. The six jobs that add a column took 14%, since each encodes all its columns itself.
+
+The 60 jobs thus cost as much as 15 (by CPU) to 22 (by time) of their average. A night of H hours needs that many times the machine-hours of one job, divided by H.
+
+**Faults.** On a local cluster of four workers, at scale 0.05, a worker was killed in the join stage, and the driver after 16 commits. The second run confirmed those, and shared the other 44 in groups of 38 and 6.
+DuckDB agreed with all 60. With two of twelve targets over their HDFS quota, those two failed and the others committed from their groups.
+
+## Twenty clients of one server
+
+`harness/connect 0.02 6 --driver-memory 30g` starts a stock Spark's Connect server with a fair default pool, on the same 32 cores. The slowest of 20 small joins at once took 4.5, 4.5 and 4.3 s, and
+beside a giant 6.0, 5.3 and 6.8 s: 1.2 to 1.6 times, where 2 was allowed. The giant took only 8 to 11 s. One with tasks of minutes would hold its cores for that long, which we did not measure.
+That run reached its time limit before its last step, in which the giant is cancelled. In two smaller runs, the cancelled giant left no result and all 20 others had the right number of rows.

@@ -13,9 +13,7 @@ import java.util.stream.Collectors;
 
 /** Which jobs of a batch run as one join, in the order of their first lines. */
 final class BatchPlan {
-    /*
-     * The parts of the time of a join by itself, as measured in journal/shared-joins.md. A group reads once, though more columns.
-     */
+    // Rough parts of the time of a join by itself. A group reads once, though more columns.
     private static final double READING = 0.5;
     private static final double ENCODING = 0.35;
     private static final double STORING = 0.15;
