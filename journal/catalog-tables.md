@@ -88,7 +88,9 @@ bare write. These runs were not checked; the same forms had been, against DuckDB
 | `dynamic-day`, 2 partitions | 4.7, 4.8 | 1.17 | 128 | 2.7 |
 | `dynamic-hours`, 25 partitions | 11.5, 11.6 | **2.87** | 322 | 4.8 |
 
-The last misses the goal: its partitions [cut every tile](partitioned-writes.md#few-open-writers). One warm `INSERT OVERWRITE` of `uniform` 5 took 4.0 s; tuned Spark was not timed beside it.
+The last misses the goal: its partitions [cut every tile](partitioned-writes.md#few-open-writers). It has since [come down to 2.02](partitioned-writes.md#a-writer-for-each-of-32-folders).
+
+On `uniform` 5 (seed 50211, `--workload uniform static-partition`), a warm `INSERT OVERWRITE` took 3.2 and 3.3 s. With `--engine spark-tuned`, Spark took 26.8 s for it in its warm-up round, and 22.1 s for the bare write after that.
 
 ## How it is tested
 

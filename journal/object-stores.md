@@ -32,4 +32,5 @@ Spark deletes first, so a query that fails leaves nothing. We delete last, so re
 again. A query that reads its own output would then read both, and so stays Spark's. An append leaves a list of its files until it is complete, for
 [its rerun](appends-and-readers.md#an-append-whose-driver-dies). There are no leases, so a list counts as a dead job's if it outlasts the rerun's whole join.
 
-`CommitterCommitTest` cuts the store off at every change that a commit makes, and runs it again. `ObjectStoreWriteTest` uses S3Proxy, with both committers. Nothing was timed on an object store.
+`CommitterCommitTest` cuts the store off at every change that a commit makes, and runs it again. `ObjectStoreWriteTest` uses S3Proxy, with both committers. 
+`harness/run pipelines --format s3` times a write to S3Proxy on the same machine. Of `nightly` 5 there is only its warm-up run: 12.3 s, where the warm bare write took about 5.

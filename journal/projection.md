@@ -108,3 +108,19 @@ At `0316bf72`, on 32 idle cores, two warm runs each of `nightly` 5 (seed 840217;
 
 The goals were 1.3, and 3 for a column of both sides, so three of the four miss them. That column has a value for each pair, and makes the result 11 times as large. These runs were not checked, to save
 time; all forms had been, against DuckDB, at scale 0.2 on a build of an hour before.
+
+At `051b0624`, with `ColumnLoop` but before `ResultCache` (seed 528045; the bare write took 3.7 and 3.8 s, 102 CPU seconds and 2.7 GB; not checked at this scale):
+
+| form | seconds | against the bare write | CPU seconds | GB |
+| --- | --- | --- | --- | --- |
+| `create-table` | 3.7, 3.7 | 1.00 | 100 | 2.7 |
+| `constants` | 3.9, 3.9 | 1.05 | 105 | 2.7 |
+| `filter-over` | 4.2, 4.3 | 1.14 | 116 | 2.7 |
+| `one-sided` | 5.1, 5.1 | **1.36** | 140 | 3.1 |
+| `lookup` | 5.2, 5.3 | **1.40** | 139 | 2.8 |
+| `both-flag` | 5.5, 5.8 | 1.50 | 152 | 3.1 |
+| `both-decimal` | 9.0, 9.7 | 2.48 | 263 | 3.5 |
+| `both-filter` | 9.9, 10.0 | 2.66 | 284 | 4.3 |
+
+With `ResultCache` there is only a run on a machine whose cores were often taken away (seed 61877): the bare write took 5.4 and 6.1 s, `lookup` 6.9 and 7.4 (1.24), and `one-sided` 7.4 and 10.1 (1.52).
+So the cache's gain at this size is not shown. In the same run the command line took 10.7 and 10.9 s as a whole process.
