@@ -177,11 +177,8 @@
               <suites.version>${suites.version}</suites.version>
               <scala.binary.version>${scala.binary.version}</scala.binary.version>
               <spark.ui.enabled>false</spark.ui.enabled>
-              <!-- Each fork takes the next port that it can bind. -->
+              <!-- The kernel picks the ports. In a fixed range, a fork would soon take the port of an executor that another has killed. -->
               <spark.driver.host>127.0.0.1</spark.driver.host>
-              <spark.driver.port>15800</spark.driver.port>
-              <spark.blockManager.port>16000</spark.blockManager.port>
-              <spark.port.maxRetries>199</spark.port.maxRetries>
             </systemPropertyVariables>
             <environmentVariables>
               <!-- For the workers that a test starts. -->

@@ -30,14 +30,8 @@ import org.apache.spark.sql.SparkSession;
 record Warehouse(Tables tables) {
     static final String RESULT = "ads.joined";
 
-    /** Forks that start together try different ports: both could bind one, and Spark does not retry a failed listen. */
-    private static final long PORT_OFFSET = ProcessHandle.current().pid() % 100;
-
     static final SparkSession SPARK = SparkSession.builder()
             .master("local[2]")
-            .config("spark.driver.port", 15800 + PORT_OFFSET)
-            .config("spark.blockManager.port", 16000 + PORT_OFFSET)
-            .config("spark.port.maxRetries", 99)
             .config("spark.sql.shuffle.partitions", 2)
             .getOrCreate();
 

@@ -118,8 +118,6 @@ class ParquetScanTest {
         root = SparkSession.builder()
                 .master("local[2]")
                 .config("spark.ui.enabled", false)
-                .config("spark.driver.port", 7460)
-                .config("spark.blockManager.port", 7480)
                 .getOrCreate();
     }
 
