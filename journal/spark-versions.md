@@ -77,3 +77,8 @@ We could not get the jar of tests for Spark 3.5, so every line runs the golden f
 line, it must equal that Spark's own output with the operator off.
 
 [The docs](../docs/versions.md#what-was-tried) say what ran on which release.
+
+## The fuzzers
+
+They found no wrong row on any line. On 3.5, 1,280 queries from new seeds gave one difference, which was the fuzzer's: `raise_error` has no SQL state there, so Spark's
+error was taken for a refusal of the query, which we would have had to repeat. The fuzzer now knows that error.

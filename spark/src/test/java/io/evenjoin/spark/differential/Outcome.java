@@ -35,6 +35,10 @@ record Outcome(List<String> lines, Throwable failure) {
                     && String.valueOf(error.getSqlState()).matches("22...|P0001|39000")) {
                 return Optional.of(SinceSpark40.conditionOf(error));
             }
+            // Spark 3.5 gives no state to the raise_error of RandomCondition.
+            if (cause.getClass() == RuntimeException.class && "bad".equals(cause.getMessage())) {
+                return Optional.of("USER_RAISED_EXCEPTION");
+            }
             if (cause instanceof ArithmeticException) {
                 return Optional.of("ARITHMETIC_OVERFLOW");
             }

@@ -52,7 +52,7 @@ class SqlFuzzTest {
             assertThat(counts).containsKey("failed on both");
             // Spark 3.5 can decorrelate fewer subqueries.
             assertThat(counts.getOrDefault("refused by Spark", 0))
-                    .isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 8));
+                    .isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 15));
         }
     }
 
