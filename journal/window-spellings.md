@@ -56,6 +56,9 @@ So the kernel covers a key's windows with tiles, as a segment tree does, for a f
 The first run of `BETWEEN` also compiled the band's code, so the second runs compare better: the slowest takes 1.13 times as long, where the goal was 1.2. We had expected a difference to be slower than
 `BETWEEN`, and it is quicker. Our guess is that adding two longs is cheaper than Spark's `+ INTERVAL`, which goes through the calendar.
 
+A second series, with seed 892032 and `BETWEEN` warmed up first (5.2 s), **missed that goal twice:** casts to `BIGINT` and the `OR` each took 1.25 times as long.
+A difference took 0.94 times, `abs` 0.95, and `datediff` 1.08.
+
 A count and a sum under `shown_at <= clicked_at`, which is 1.35 trillion pairs, took 10.9 and 9.7 s.
 
 
