@@ -60,7 +60,8 @@ class SharedClusterIT {
                 /right /right --on impression_id --out /small/3
                 /right /right --on impression_id --out /small/4
                 """);
-        Started batch = cluster.startOnCluster("batch", jobs, "--jobs=2", "--conf=spark.evenjoin.cores=3000");
+        Started batch =
+                cluster.startOnCluster("batch", jobs, "--jobs=2", "--no-sharing", "--conf=spark.evenjoin.cores=3000");
         eventually(
                 "the small jobs, or the giant",
                 () -> batch.errSoFar().lines().anyMatch(line -> line.matches("line [15]: .*")));
