@@ -48,7 +48,8 @@ final class ScheduleRunner {
 
     @Option(
             names = "--tables",
-            description = "PLAIN; TEXT, which gets dictionaries; or SMALL, which gets broadcast joins too.")
+            description =
+                    "PLAIN; TEXT, which gets dictionaries; SMALL, which gets broadcast joins too; or HEX, with hexadecimal ids.")
     private Tables tables = Tables.PLAIN;
 
     @Option(names = "--launcher", description = "The evenjoin to test.")

@@ -69,6 +69,7 @@ record FaultGenerator(RandomChoices random, Setup setup, List<String> clients) {
             case STRAGGLER -> straggler(minority);
             case SECOND_ROUND -> List.of(betweenRounds(workers(random.between(1, minority))));
             case HIDDEN_INPUT -> List.of(onHolders());
+            case SHARING -> draw(random.oneIn(3) ? Scenario.DRIVER : Scenario.MINORITY);
         };
     }
 

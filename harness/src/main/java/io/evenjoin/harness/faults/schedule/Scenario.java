@@ -42,7 +42,9 @@ public enum Scenario {
     /** The faults come by other means, and are merged into the history afterwards. */
     OUTSIDE(0),
     /** Every client runs an as-of join, and a minority of the workers fails. */
-    AS_OF(0);
+    AS_OF(0),
+    /** The first client runs a batch, whose jobs share a join if they can. A minority of the workers fails, or its driver. */
+    SHARING(0);
 
     private final int cardsInDeck;
 
@@ -52,6 +54,9 @@ public enum Scenario {
 
     /** A report is Spark's own query, which is promised to outlive the loss of a few workers and no more. */
     List<SubmitMode> modes() {
+        if (this == SHARING) {
+            return List.of(SubmitMode.BATCH);
+        }
         return Stream.concat(Collections.nCopies(3, SubmitMode.FOLDER).stream(), Stream.of(SubmitMode.values()))
                 .filter(mode -> mode != SubmitMode.EMBEDDED)
                 .filter(mode -> mode != SubmitMode.REPORT

@@ -55,7 +55,7 @@ public final class Schedule {
     }
 
     private Submission first(Scenario scenario, List<PlannedFault> drawn) {
-        boolean overwrite = previous.mode().detailed() && random.oneIn(4);
+        boolean overwrite = scenario != Scenario.SHARING && previous.mode().detailed() && random.oneIn(4);
         SubmitMode asBefore = previous.mode() == SubmitMode.TABLE ? SubmitMode.TABLE : SubmitMode.FOLDER;
         SubmitMode mode = overwrite ? asBefore : random.oneOf(scenario.modes());
         boolean betweenRounds =

@@ -9,13 +9,26 @@ public enum Tables {
     /** Both have text that travels as ids in a dictionary, with nulls, empty strings and values too rare for it. */
     TEXT(Tables.WITH_TEXT),
     /** The same with one impression in 500, so that many joins are broadcast. */
-    SMALL(Tables.WITH_TEXT + "DELETE FROM impressions WHERE impression_id % 500 <> 7;");
+    SMALL(Tables.WITH_TEXT + "DELETE FROM impressions WHERE impression_id % 500 <> 7;"),
+    /** The key and a column of each are hexadecimal ids, which travel as numbers. Some are null, short or in capitals. */
+    HEX(Tables.WITH_HEX);
 
     private static final String WITH_TEXT = """
             CREATE MACRO words(x, kinds) AS
               CASE WHEN x < 0.03 THEN NULL WHEN x < 0.06 THEN '' WHEN x < 0.08 THEN 'rare ' || x ELSE 'a usual value, number ' || (x * kinds)::INTEGER END;
             CREATE OR REPLACE TABLE clicks AS SELECT *, words(u(click_id, 21), 5) AS country, words(u(click_id, 22), 40) AS browser FROM clicks;
             CREATE OR REPLACE TABLE impressions AS SELECT * REPLACE (words(u(impression_id, 23), 20) AS bid) FROM impressions;
+            """;
+
+    private static final String WITH_HEX = """
+            CREATE MACRO misspelt(id, x) AS
+              CASE WHEN x < 0.01 THEN NULL WHEN x < 0.03 THEN upper(id) WHEN x < 0.06 THEN id[1:(x * 997)::INTEGER % 20] ELSE id END;
+            CREATE MACRO hashed(device) AS
+              CASE WHEN device = 'unknown-device' THEN device WHEN device LIKE '%77' THEN upper(md5(device)) ELSE md5(device) END;
+            CREATE OR REPLACE TABLE clicks AS
+              SELECT * REPLACE (hashed(device_id) AS device_id), misspelt(md5('' || click_id)::UUID::VARCHAR, u(click_id, 21)) AS visit FROM clicks;
+            CREATE OR REPLACE TABLE impressions AS
+              SELECT * REPLACE (hashed(device_id) AS device_id, misspelt(md5('' || impression_id)[1:17], u(impression_id, 23)) AS bid) FROM impressions;
             """;
 
     private final String change;
