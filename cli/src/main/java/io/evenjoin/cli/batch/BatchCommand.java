@@ -181,8 +181,13 @@ public final class BatchCommand implements Callable<Integer> {
             } catch (Exception failure) {
                 // Some jobs may be committed by now, so report each line's outcome instead of one error.
                 console.tell(JobFailures.of(failure).problem());
-                return;
+                break;
             }
+        }
+        if (dropped) {
+            EvenJoinException error =
+                    new EvenJoinException(ErrorCode.JOB_FAILED, "The cluster has dropped the batch.", "Run it again.");
+            jobsByLine.values().forEach(job -> job.failIfWaiting(error));
         }
     }
 

@@ -138,6 +138,13 @@ final class BatchJob {
         fractionDone = 0;
     }
 
+    /** Called if the batch ends without an application in which the job could run. */
+    synchronized void failIfWaiting(EvenJoinException error) {
+        if (state instanceof Waiting) {
+            state = new Failed(error);
+        }
+    }
+
     private synchronized void end(State outcome, Clock clock) {
         fractionDone = outcome instanceof Done ? 1 : fractionDone;
         attempt = new Attempt(attempt.group(), attempt.start(), Optional.of(clock.instant()));

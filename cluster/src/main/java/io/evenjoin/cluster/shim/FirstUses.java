@@ -1,5 +1,7 @@
 package io.evenjoin.cluster.shim;
 
+import io.evenjoin.cluster.layout.PollTimer;
+import java.time.Duration;
 import java.util.List;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -26,10 +28,20 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Runs parts of Spark that are slow the first time, while the context is still starting. The public API needs a context for each. */
 public final class FirstUses {
+    /** Spark's stop waits 30 s or more for dead machines. */
+    private static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
+
     private FirstUses() {}
 
-    /** Like {@code getOrCreate}, but without holding the lock for which SQL's settings would wait. */
+    /**
+     * Like {@code getOrCreate}, but without holding the lock for which SQL's settings would wait. A context that another thread
+     * is stopping stays the active one until that is done, so this waits for it.
+     */
     public static SparkContext context(SparkConf conf) {
+        PollTimer timer = new PollTimer(STOP_TIMEOUT);
+        while (SparkContext$.MODULE$.getActive().exists(SparkContext::isStopped) && !timer.isExpired()) {
+            timer.pause();
+        }
         return SparkContext$.MODULE$.getActive().isEmpty() ? new SparkContext(conf) : SparkContext.getOrCreate(conf);
     }
 
