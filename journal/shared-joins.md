@@ -50,7 +50,7 @@ Whole commands on 32 idle cores with a local disk, single runs unless two are gi
 
 | night, scale, seed | shared | apart | CPU seconds | result | goal |
 | --- | --- | --- | --- | --- | --- |
-| `analysts`, 0.5, 90212: 60 jobs | 16.2 s | 44.4 s | 241 for 987 | 6.5 GB for 6.2 | 2.7x; the goal of 2.5x, or better 5x, is for 32 machines, **where it has not run** |
+| `analysts`, 0.5, 90212: 60 jobs | 16.2 s | 44.4 s | 241 for 987 | 6.5 GB for 6.2 | 2.7x; the goal is for 32 machines; see below |
 | `columns`, 2, 90211: 12 jobs | 9.1, 8.2 s | 20.8 s | 151, 110 for 533 | 5.5 GB for 5.4 | 1.2 times its widest job alone (7.3, 7.0 s); at most 4 was asked |
 | `unrelated`, 0.2, 90213: 10 jobs | 9.7 s | 9.2 s | 164 for 163 | equal | no slower; one run cannot tell its 5% from noise. Each job is planned once more. |
 
@@ -59,6 +59,10 @@ probably because the writers of a task divide its memory and make smaller row gr
 In a profile of a smaller night, encoding took 35% of the samples and the narrower joins' filters 9%. The six jobs that add a column took 14%, since each encodes all its columns itself.
 
 The 60 jobs thus cost as much as 15 (by CPU) to 22 (by time) of their average. A night of H hours needs that many times the machine-hours of one job, divided by H.
+
+**On 32 separate machines** of four cores, with three copies in HDFS, `analysts` at scale 3 (seed 4711, `c105f980`) took **62.6 s shared and 203.9 s apart: 3.3x**, where 2.5x was required and 5x the aim.
+Those are single runs. It ran as two joins, of 38 and 22 jobs, with load ratios of 1.67 and 1.54. All 60 row counts were equal both ways, and DuckDB verified the first three results.
+The night thus cost 18 of its average jobs. If each were as dear as [the full-size join is predicted to be](full-size.md#the-rehearsal), six hours would need 100 to 150 cores; the disks would need far more machines.
 
 **Faults.** On a local cluster of four workers, at scale 0.05, a worker was killed in the join stage, and the driver after 16 commits. The second run confirmed those, and shared the other 44 in groups of 38 and 6.
 DuckDB agreed with all 60. With two of twelve targets over their HDFS quota, those two failed and the others committed from their groups.

@@ -10,7 +10,19 @@ number of rows, in both versions, and one was verified.
 A *warm* job is a later one of a `batch --jobs 1`, from one commit to the next. The *floor* is `ClusterFloor` in `harness/peers`: on the same Spark and HDFS, it reads the input's bytes,
 shuffles as many as the join did, and writes and forces as many as the result has.
 
-## 32 machines of four cores
+## 32 machines of four cores, with packed ids and local scans
+
+This is `c105f980`, seed 2611. Each version had its own daemons and its own copy of the tables on the same machines, and they ran in turn. Our last `nightly` result was verified.
+
+| seconds | 0.1 | now | faster by | goal | load ratio: 0.1 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uniform` 40 | 46.7, 44.5, 43.4 | 29.6, 30.8, 30.9 | **1.44: a miss** | 1.7 | 1.30 to 1.34 | 1.50 to 1.65 |
+| `nightly` 40 | 43.2, 45.5, 45.7 | 32.4, 31.2, 32.4 | **1.40: a miss** | 1.7 | 1.03 | 1.35 to 1.64 |
+
+The load ratios keep the promise of 2, but are higher than on the machines below and far from the aim of 1.25. We did not find out why; we suspect that these machines differed more in speed.
+The warm jobs, the floor, the peers and the faults were not repeated.
+
+## 32 machines of four cores, before that
 
 The code is that of `9a7e89bd` but for a few commits just before it, and it ran in turn with 0.1.
 
