@@ -3,6 +3,67 @@
 This is the full record behind [the promises](../../docs/promises.md) for the code after 0.1. [The harness](../../harness/README.md)
 explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier runs.
 
+## The audit of shared joins, as-of joins and packed ids
+
+An auditor who wrote none of that code ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
+**No row was wrong, no result was lost, and nothing hung.** The 183 joins (111 faulted) and 43 statements (29 faulted, 14 by a killed driver) raised three flags. One is mended.
+
+Each row is `harness/run faults COMMAND --seed N`, with three workers unless it says otherwise. Runs went on for a fixed time. The tables `HEX` and the scenario `SHARING` are new; the harness has them from `6bc0f40b`.
+The engine of `3c60a2e1` differs from that of `c4e74eda` only by the mend.
+
+| engine | command | seed | options | jobs (faulted) | highest load ratio | flagged |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c4e74eda` | `run` | 91007 | as below, again after the mend | 13 (9) | 1.53 | |
+| | `run` | 91012 | `--tables HEX --scenarios DRIVER,SHARING,COORDINATOR` | 23 (10) | 1.07 | |
+| | `sql` | 91013 | `--as-of --sides TABLES --no-control --scenarios LOST_EXECUTORS,SHRINKING --sinks WRITE,NEW_PARTITION` | 6 (6) | 1.17 | |
+| `3c60a2e1` | `run` | 91007 | `--tables HEX --scenarios AS_OF,SHARING --episodes 5` | 15 (9) | 1.63 | `EXPLICIT_FAILURE` |
+| | `run` | 91008 | `--coordinators 3 --tables TEXT` | 40 (28) | 1.60 | |
+| | `run` | 91010 | `--tables SMALL`; 13 joins were broadcast | 33 (20) | 1.51 | |
+| | `sql` | 91009 | `--auto --computed --tables HEX --no-control --scenarios LOST_EXECUTORS,SHRINKING,KILLED_DRIVER --sinks WRITE,APPEND,NEW_PARTITION,REPLACE_PARTITIONS,DELTA_TABLE` | 14 (10) | 1.27 | |
+| `5889037f` | `run` | 91001 | `--coordinators 3 --workers 5 --tables TEXT`; stopped by hand in its second episode, to free memory | 3 (0) | 1.41 | `EVEN_LOAD` |
+| | `sql` | 91002 | `--auto --computed --tables TEXT --no-control` | 4 (3) | | |
+| | `run` | 91003 | `--tables HEX --scenarios SHARING,SHARING,SHARING,AS_OF` | 13 (7) | 1.07 | `SURVIVES_MINORITY` |
+| | `run` | 91004 | `--clients 3 --scenarios OVERWRITE_RACE,OVERWRITE_RACE,MAJORITY` | 27 (16) | 1.25 | |
+| | `sql` | 91005 | `--scenarios KILLED_DRIVER --computed` | 19 (10) | 1.41 | |
+| | `run` | 91006 | `--workers 7 --tables SMALL --scenarios HIDDEN_INPUT,MINORITY,SHARING,DRIVER` | 16 (12) | 1.43 | |
+
+The slowest join that had to survive took 71 s, against 7 to 9 s when calm. Of the 111 faulted joins, 85 had shown no stage when the fault came: they were starting or waiting for their turn, or were
+batches or programs, which show none. During seeds 91001 to 91003 the machine was out of memory, at a load average of up to 680. So their calm times, and with them their limit on delay, mean nothing.
+
+### The three flags
+
+- **A dropped batch failed to submit itself again** (91007, mended in `c4e74eda`). Its driver heard nothing for 42 s, so the master dropped it. The old `SparkContext` was still stopping, and Spark handed it out again:
+  "Cannot call methods on a stopped SparkContext". The jobs then said `not started`, with no error. The exit code was 4, and a rerun committed. `join` starts Spark by the same code.
+  Now a new application waits for the old one to stop, and jobs that are left get `JOB_FAILED`. `DroppedBatchTest` failed with that same message before the mend. In the seed's second run the batch was dropped again, and committed.
+- **A report listed eight workers for five machines** (91001, not mended). Executors were replaced during the job, after some of their tasks had counted, and the load is kept by executor.
+  Such a machine's load is thus split, and may be understated. By host, from Spark's event log, the ratio was at most 1.41.
+- **A job without an injected fault failed while it started** (91003, not mended), with `JOB_FAILED`, "Future timed out after [30 seconds]". The machine was out of memory; we did not find which call it was. A rerun committed.
+
+### Attacks from outside
+
+These scripts are not kept.
+
+| attack | against | size | differences |
+| --- | --- | --- | --- |
+| Batches of 30 random jobs: all types, with their own windows, filters and columns, six of them as-of joins with ties, nulls and duplicates. Keys and values were hexadecimal, of 7 to 66 characters, in formats that change within a file, with capitals, other characters, empty strings and nulls. | DuckDB | 14 batches; 284 of the 420 jobs shared a join. Twelve ran on three workers, and in 11 an executor was killed or frozen once files were being written. | none |
+| `row_number`, `max_by` and the like over inequalities, and windows in 23 spellings; with NaN, a change of the clocks, and ANSI mode on and off | stock Spark | 600 queries, of which 246 became as-of joins and 299 were written | none |
+| The same over 300,000 rows, of which a few repeat an id | stock Spark | 50 writes, 33 of them ours | none |
+
+One more batch ran but was not compared: its keys made a product that DuckDB's check could not hold. The harness's plain keys do reach `HexPacker`, but only where a batch happens to have one shape.
+
+### The tests that changed
+
+The auditor also read each change to an existing test or check from `54db7880` to `56a4889a`. None hides a wrong row. These ask less than they did, or than they seem to:
+
+- On Spark 3.5 only, `SqlFuzzTest` lets Spark refuse one query in 15 and not 20, two assertions of `WriteTest` are skipped, and Delta is tested in the JVM's time zone. Before 4.3, a golden file may agree with that Spark instead of the record.
+- `BandFuzzTest` gives three in four of its aggregates a plain band, so fewer meet an unusual window. Before, none took the aggregated path.
+- `InterruptedAppendTest` expects a rerun with a UDF to complete the first run. That is a new promise, and is checked as strictly.
+- Under `--auto`, the harness excuses Spark's "indeterminate" error in a join that stayed Spark's, without a control, and asks only that some join of the run be ours.
+- `YarnFaultsIT` failed at first, and then got other timing and a name node that avoids stale data nodes, which is not HDFS's default. Its first form was not kept, so the two could not be compared.
+  It does not assert that its kill came before the commit.
+
+**Not tried:** separate machines, YARN, object stores, `MERGE`, a Hive metastore, older lines of Spark, and the controls of `--auto` and as-of statements. Scan tasks by host were only run, not aimed at.
+
 ## The first runs of the wider harness
 
 These are no audit: the author of the fixes ran them, each once, on one machine at a load average of 20 to 100. The harness now keeps what the next section's variants and scripts did.
