@@ -1,5 +1,60 @@
 # On one machine: the new data path against 0.1 and the peers
 
+## The latest run
+
+Commit `3c60a2e1`, on 2027-01-05, on two machines of 32 idle cores, with new seeds. Each figure is a median of whole processes, with its range, and the engines ran in turn.
+*0.1* is `d87c592`. `54db7880` is an earlier build with the new data path. Our times include forcing the result to disk, and the peers' do not.
+
+    harness/run bench uniform:15 nightly:15 uniform:0.00005 --engines evenjoin,baseline --baseline CHECKOUT
+    harness/run bench uniform:15 uuids:5 small-groups:8 --engines evenjoin,sail,baseline --baseline CHECKOUT
+    harness/run bench long-text:5 --engines evenjoin,datafusion
+
+We changed the harness for this run, so that it took two older builds at once and skipped some checks. Every value of every result below was checked, except on `nightly` 15.
+There the rows of all nine results were counted, and our last was checked in full, all 11.2 billion rows. Each machine's first job was counted and discarded: they took 14.0 and 21.0 s.
+
+| the first machine | runs | seconds | CPU seconds | result MB | shuffle MB |
+| --- | --- | --- | --- | --- | --- |
+| **`uniform` 15**, seed 164573 | 4 | **11.7** (11.7-11.8) | 266 (265-267) | 7,929 | 8,590 |
+| `54db7880` | 4 | 13.5 (13.2-14.5) | 288 (283-294) | 7,932 | 11,721 |
+| 0.1 | 4 | 20.8 (20.7-21.7) | 481 (471-493) | 8,854 | 14,573 |
+| **`nightly` 15**, seed 754052 | 3 | **13.0** (12.5-13.1) | 302 (288-303) | 8,008 | 9,592 |
+| `54db7880` | 3 | 13.4 (12.8-13.7) | 303 (285-314) | 7,996 | 11,924 |
+| 0.1 | 3 | 23.3 (21.7-24.9) | 525 (497-556) | 8,958 | 14,651 |
+| **a thousand rows** (`uniform` 0.00005), seed 965473 | 5 | **2.5** (2.4-2.7) | 12 (11-12) | | |
+| `54db7880` | 5 | 2.8 (2.7-3.0) | 13 (12-14) | | |
+| 0.1 | 5 | 2.6 (2.5-2.9) | 13 (12-14) | | |
+
+Against `54db7880`, `uniform` is faster, and `nightly` is the same within the range.
+
+| the second machine | runs | seconds | CPU seconds | result MB | shuffle MB |
+| --- | --- | --- | --- | --- | --- |
+| **`uniform` 15**, seed 779028 | 3 | **13.0** (12.7-13.8) | 289 (273-291) | 7,929 | 8,590 |
+| Sail | 3 | 21.7 (20.9-22.1) | 618 (598-627) | 14,491 | |
+| **`uuids` 5**, seed 76890 | 3 | **9.8** (9.3-9.9) | 201 (194-207) | 3,642 | 6,076 |
+| Sail | 3 | 11.2 (10.8-11.3) | 309 (298-312) | 7,830 | |
+| 0.1 | 3 | 16.6 (16.5-17.2) | 369 (365-372) | 4,006 | 15,124 |
+| **`small-groups` 8**, seed 99046 | 3 | **8.4** (8.3-8.6) | 161 (153-162) | 3,108 | 5,214 |
+| Sail | 3 | 10.4 (9.7-10.6) | 283 (261-291) | 6,084 | |
+| 0.1 | 3 | 11.1 (10.7-11.4) | 244 (240-255) | 3,159 | 7,704 |
+| **`long-text` 5**, seed 840893 | 3 | **11.8** (11.3-18.4) | 250 (240-256) | 9,526 | 131 |
+| DataFusion | 3 | 9.7 (9.6-14.7) | 269 (261-428) | 9,512 | |
+
+Only the peer that was the fastest in the earlier run was timed. On `long-text`, the first run of both engines was the slow one, and we do not know why.
+The same build took 11% longer for `uniform` 15 on the second machine, so compare only within a table.
+
+| | required | aim | measured |
+| --- | --- | --- | --- |
+| CPU time of `uniform` 15 and `nightly` 15, against 0.1 | 0.5 | 0.35 | 0.55 and 0.58: missed |
+| the same on each new workload | 0.6 | 0.4 | `uuids` 0.55: met. `small-groups` 0.66: missed. The others were not timed again against 0.1. |
+| `uniform` 15 against the fastest peer | 2x | 3x | 1.67x: missed |
+| every workload on which the fastest peer needs 10 s | 1.3x | 2x | `uniform` 1.67x: met. `uuids` 1.14x and `small-groups` 1.24x: missed. `long-text` is lost, at 0.82x, where the peer needs just under 10 s. |
+| the geometric mean of those | 3.5x | 6x | 1.33x for the three, and 1.18x with `long-text`: missed. The skewed workloads, where we lead most, were not timed again against peers. |
+| shuffle bytes of `uniform` and `nightly`, against 0.1 | 0.85 | 0.65 | 0.59 and 0.655: met, and the aim on `uniform` |
+| a join of a thousand rows | no slower | 2 s | 2.5 s against 2.6: met, but not the aim |
+| the result's size, against 0.1 | at most 1.1 | | 0.89 to 0.98: met |
+
+## An earlier run, with more workloads
+
 Commit `0316bf72`, on 2027-01-05, on 32 idle cores. Each figure is of the whole process, and the engines ran in turn. *0.1* is `d87c592`, and *before* is `ca96c7b`,
 where the work on the data path began. Our times include forcing the result to disk, and the peers' do not. The peers have [their fastest settings](../peers.md).
 
@@ -9,7 +64,7 @@ To fit into half an hour, we changed the harness for this run: each peer ran onc
 second table ran once or twice. Every value of our results and of the peers' was checked, except on `nightly` 15. There all runs were counted, and our first
 was checked but for its heaviest key. A peer was stopped once it was slower than another, and only those named here ran.
 
-## The main workloads
+### The main workloads
 
 | | runs | seconds | CPU seconds | result MB | shuffle MB |
 | --- | --- | --- | --- | --- | --- |
@@ -26,7 +81,7 @@ was checked but for its heaviest key. A peer was stopped once it was slower than
 
 Our 25.9 s was the first run on the machine. Its CPU time was like the others', and we do not know what it waited for.
 
-## The other workloads
+### The other workloads
 
 These are single runs, but for our two on `long-text`. Our CPU time and bytes are given as parts of 0.1's.
 
@@ -43,7 +98,7 @@ These are single runs, but for our two on `long-text`. Our CPU time and bytes ar
 
 In an earlier run, all four other peers were slower than Polars on `grocery` and on `day-window` 1. The remaining workloads were not timed.
 
-## Against the goals
+### Against the goals
 
 | | required | measured |
 | --- | --- | --- |
