@@ -77,3 +77,16 @@ one delete file makes all of it slow, and so does S3. Choosing file by file is t
 
 PyIceberg 0.12 read a result with the right row count, and changed its schema. Two processes raced for one table on S3Proxy. One
 committed, the other got exit code 2 and left only its unused metadata file, and `verify` passed.
+
+## One partition
+
+A nightly job fills one day of a table. With `--partition`, its snapshot is Iceberg's overwrite by that filter, and the swap is as before.
+
+| question | choice |
+| --- | --- |
+| Do the files hold the partition's column? | Yes, as a constant. Iceberg's readers would take it from the manifest, but its specification asks for all columns, and so does our own reader. |
+| When does a job lose? | Only if its partition's files or the table's definition change. The whole table's rule, any new snapshot, would let just one day of a backfill commit. |
+| Where is the partition's manifest? | In the latest ancestor snapshot that names the partition, provided that it still has the same files. The current snapshot is usually another day's. |
+
+The first test of several jobs that create one table ended with unknown outcomes: Iceberg does not mark `AlreadyExistsException` as a refusal. We now take it for one, and the loser builds on the winner's table.
+A loser's clean-up had deleted all manifests of its snapshot, which was right only while a snapshot shared none.

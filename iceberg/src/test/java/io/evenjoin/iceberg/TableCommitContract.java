@@ -228,7 +228,7 @@ abstract class TableCommitContract {
         return SPARK.read().parquet(folder.toString());
     }
 
-    private static Dataset<Row> join(String how) {
+    static Dataset<Row> join(String how) {
         return left.join(right, expr("a = b"), how);
     }
 
@@ -249,7 +249,7 @@ abstract class TableCommitContract {
                 0);
     }
 
-    private static JoinProgress at(String stage, Runnable event) {
+    static JoinProgress at(String stage, Runnable event) {
         AtomicBoolean happened = new AtomicBoolean();
         return (reached, fraction) -> {
             if (reached.equals(stage) && !happened.getAndSet(true)) {
@@ -277,7 +277,7 @@ abstract class TableCommitContract {
         return records(IcebergGenerics.read(warehouse.result())).size();
     }
 
-    private List<String> dataFiles() {
+    List<String> dataFiles() {
         Table table = warehouse.result();
         List<String> files = new ArrayList<>();
         ((SupportsPrefixOperations) table.io())

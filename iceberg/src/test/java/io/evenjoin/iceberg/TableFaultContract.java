@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Commits to a table when the swap is delayed or repeated, or the catalog's reply is lost or wrong. */
-abstract class TableFaultContract extends TableCommitContract {
+abstract class TableFaultContract extends PartitionCommitContract {
     /** What other writers do to the table while a swap is in flight. */
     enum Change {
         COLUMN,

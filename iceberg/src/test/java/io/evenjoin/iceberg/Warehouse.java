@@ -72,7 +72,7 @@ record Warehouse(Tables tables) {
     }
 
     Committed commit(Dataset<Row> joined, WriteRequest request, JoinProgress progress) {
-        return CommittedJoin.of(joined, new TableOutput(tables, RESULT, joined.schema()), request)
+        return CommittedJoin.of(joined, new TableOutput(tables, request.out(), joined.schema()), request)
                 .run(() -> PlannedJoin.of(joined), progress);
     }
 }

@@ -6,6 +6,7 @@ import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.SparkSession;
 
 /** A join's definition and its two tables, listed and checked. */
@@ -17,6 +18,10 @@ record InputTables(JoinDefinition definition, InputTable left, InputTable right)
     }
 
     JoinQuery query(SparkSession spark) {
-        return new JoinQuery(definition, left.read(spark), right.read(spark));
+        return query(spark, List.of());
+    }
+
+    JoinQuery query(SparkSession spark, List<Column> constants) {
+        return new JoinQuery(definition, left.read(spark), right.read(spark), constants);
     }
 }

@@ -54,7 +54,7 @@ public final class JobOptions {
             names = "--partition",
             paramLabel = "COLUMN=VALUE",
             description =
-                    "Writes one partition of the table in --out. Repeat it for each partition column, outermost first.")
+                    "Writes one partition of the table in --out or --out-table. Repeat it for each partition column, outermost first.")
     private Map<String, String> partition = new LinkedHashMap<>();
 
     @Option(
@@ -94,10 +94,14 @@ public final class JobOptions {
                 tables.apply(definition().right()));
         SparkSession spark = session.spark();
         Map<String, String> options = manifestOptions(spark);
-        JoinQuery query = inputs.query(spark);
+        JoinQuery query = inputs.query(
+                spark,
+                outTable.isPresent() && !partition.isEmpty()
+                        ? IcebergCatalog.of(session.hadoop()).partitionColumns(destination)
+                        : List.of());
         options.putAll(query.optionsAsRun());
         size.requireStorable(query);
-        requireNewColumns(List.of(query.joined().columns()));
+        requireNewColumns(query.selectedNames());
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
@@ -137,6 +141,12 @@ public final class JobOptions {
                     "The result needs exactly one destination.",
                     "Give either --out DIR or --out-table NAME.");
         }
+        if (outTable.filter(name -> name.contains("/")).isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "'" + outTable.get() + "' is not a table name.",
+                    "Give one such as ads.joined, and name a partition with --partition.");
+        }
         if (outTable.isPresent() && size.isPacked()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
@@ -149,16 +159,14 @@ public final class JobOptions {
                     "A packed result cannot be committed to an object store.",
                     "Leave --packed out, or write to a local disk or to hdfs://.");
         }
-        if (!partition.isEmpty() && (outTable.isPresent() || size.isPacked())) {
+        if (!partition.isEmpty() && size.isPacked()) {
             throw new EvenJoinException(
-                    ErrorCode.BAD_OPTION,
-                    "--partition does not go with " + (size.isPacked() ? "--packed." : "--out-table."),
-                    "Leave one of them out. Spark SQL can write a partition of an Iceberg table.");
+                    ErrorCode.BAD_OPTION, "--partition does not go with --packed.", "Leave one of them out.");
         }
         return out.isPresent()
                 ? TableFiles.qualified(session.hadoop(), out.get() + partitionFolder())
                         .toString()
-                : IcebergCatalog.SCHEME + outTable.get();
+                : IcebergCatalog.SCHEME + outTable.get() + partitionFolder();
     }
 
     /** The partition's path within its table, escaped as Spark and Hive expect. */

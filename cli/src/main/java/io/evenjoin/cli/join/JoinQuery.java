@@ -37,7 +37,8 @@ final class JoinQuery {
     private final List<OutputColumn> selection;
     private final FixedQuery fixed;
 
-    JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right) {
+    /** @param constants follow the selected columns */
+    JoinQuery(JoinDefinition definition, Dataset<Row> left, Dataset<Row> right, List<Column> constants) {
         this.definition = definition;
         this.left = filtered(left, Side.LEFT);
         this.right = filtered(right, Side.RIGHT);
@@ -46,13 +47,17 @@ final class JoinQuery {
         Dataset<Row> join =
                 join(definition.asOf().map(asOf -> comparison(asOf).and(onKeys)).orElse(onKeys));
         fixed = new FixedQuery(
-                join.select(
-                        selection.stream().map(column -> selected(column, join)).toArray(Column[]::new)),
+                join.select(Stream.concat(selection.stream().map(column -> selected(column, join)), constants.stream())
+                        .toArray(Column[]::new)),
                 definition.asOf().isPresent());
     }
 
     Dataset<Row> joined() {
         return fixed.joined();
+    }
+
+    List<String> selectedNames() {
+        return selection.stream().map(OutputColumn::name).toList();
     }
 
     boolean computesColumns() {

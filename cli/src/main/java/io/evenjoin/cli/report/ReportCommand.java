@@ -31,7 +31,7 @@ public final class ReportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "DIR", description = "A committed result, or iceberg:NAME[@SNAPSHOT].")
+    @Parameters(paramLabel = "DIR", description = "A committed result, or iceberg:NAME[@SNAPSHOT][/COLUMN=VALUE].")
     private String folder;
 
     @Option(names = "--out", paramLabel = "FILE", description = "By default, NAME-report.html in the current folder.")
@@ -51,7 +51,7 @@ public final class ReportCommand implements Callable<Integer> {
                 ? IcebergCatalog.of(hadoop).manifest(folder)
                 : Manifest.read(hadoop, TableFiles.qualified(hadoop, folder));
         String name = table
-                ? folder.substring(IcebergCatalog.SCHEME.length())
+                ? folder.substring(IcebergCatalog.SCHEME.length()).replace('/', '-')
                 : TableFiles.qualified(hadoop, folder).getName();
         Path page = out.orElse(Path.of(name + "-report.html")).toAbsolutePath();
         try {

@@ -2,6 +2,7 @@ package io.evenjoin.cli.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.ParquetExport;
 import io.evenjoin.iceberg.read.PinnedTable;
@@ -13,10 +14,13 @@ import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.StructType;
 
 /**
@@ -53,14 +57,25 @@ public final class IcebergCatalog {
         return new TableOutput(tables, location.substring(SCHEME.length()), columns);
     }
 
+    /** The values of the partition that a location names, as constant columns. Iceberg wants them in the files too. */
+    public List<Column> partitionColumns(String location) {
+        return TablePartition.find(tables, location.substring(SCHEME.length())).values().stream()
+                .map(value -> functions
+                        .lit(value.text().orElse(null))
+                        .cast(value.sparkType())
+                        .as(value.column()))
+                .toList();
+    }
+
     public Manifest manifest(String location) {
         PinnedTable pinned = PinnedTable.open(tables, location);
         return pinned.snapshot()
-                .flatMap(snapshot -> SnapshotManifest.read(pinned.table(), snapshot))
+                .flatMap(snapshot -> SnapshotManifest.read(pinned.table(), snapshot, pinned.partition()))
                 .orElseThrow(() -> new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
                         pinned.location() + " is not a join's result.",
-                        "Name the snapshot that a join committed, as " + SCHEME + "NAME@SNAPSHOT."));
+                        "Name the snapshot that a join committed, as " + SCHEME + "NAME@SNAPSHOT, or its partition, as "
+                                + SCHEME + "NAME/COLUMN=VALUE."));
     }
 
     /** The location of the table's snapshot, which no later commit changes. */

@@ -45,7 +45,7 @@ public final class ColumnTypes {
                 .fields());
     }
 
-    private static DataType toSpark(Type type, String column) {
+    static DataType toSpark(Type type, String column) {
         return switch (type.typeId()) {
             case STRUCT ->
                 new StructType(type.asStructType().fields().stream()

@@ -2,10 +2,9 @@ package io.evenjoin.iceberg.read;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.storage.commit.InputDescription;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +15,6 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -24,19 +22,27 @@ import org.apache.spark.sql.SparkSession;
 /**
  * A table at one snapshot, whatever is committed to it later.
  *
- * @param location {@code iceberg:NAME@SNAPSHOT#SCHEMA}, which finds the same rows and columns again
+ * @param location {@code iceberg:NAME@SNAPSHOT#SCHEMA}, and a partition's path if it is only that. It finds the same
+ *     rows and columns again.
+ * @param schema lacks the partition's columns, as the files in a partition's folder do
  */
 public record PinnedTable(
-        String location, Table table, Optional<Snapshot> snapshot, Schema schema, List<FileScanTask> files) {
+        String location,
+        Table table,
+        Optional<Snapshot> snapshot,
+        TablePartition partition,
+        Schema schema,
+        List<FileScanTask> files) {
     /** The prefix of a location that names a table. */
     public static final String SCHEME = "iceberg:";
 
     /** The snapshot id in the location of a table that has no snapshot yet. */
     private static final String EMPTY = "none";
 
-    /** Opens {@code iceberg:NAME} at its current snapshot, or {@code iceberg:NAME@SNAPSHOT} at an older one. */
+    /** Opens {@code iceberg:NAME} at its current snapshot, or {@code iceberg:NAME@SNAPSHOT} at an older one. The path of a {@link TablePartition} may follow. */
     public static PinnedTable open(Tables tables, String location) {
-        String[] parts = location.substring(SCHEME.length()).split("[@#]", 3);
+        String[] parts =
+                TablePartition.tableIn(location).substring(SCHEME.length()).split("[@#]", 3);
         Table table = tables.require(Tables.identifier(parts[0]));
         Optional<Snapshot> snapshot =
                 parts.length > 1 ? snapshot(table, parts[1]) : Optional.ofNullable(table.currentSnapshot());
@@ -46,12 +52,18 @@ public record PinnedTable(
                         .map(older -> table.schemas().get(older.schemaId()))
                         .orElse(table.schema());
         String id = snapshot.map(found -> Long.toString(found.snapshotId())).orElse(EMPTY);
+        TablePartition partition = TablePartition.in(location, schema);
         return new PinnedTable(
-                SCHEME + parts[0] + "@" + id + "#" + schema.schemaId(),
+                SCHEME + parts[0] + "@" + id + "#" + schema.schemaId() + partition.path(),
                 table,
                 snapshot,
-                schema,
-                snapshot.map(found -> files(table, found)).orElse(List.of()));
+                partition,
+                partition.isWholeTable()
+                        ? schema
+                        : new Schema(schema.columns().stream()
+                                .filter(column -> !partition.columns().contains(column.name()))
+                                .toList()),
+                snapshot.map(found -> files(table, found, partition)).orElse(List.of()));
     }
 
     public Dataset<Row> read(SparkSession spark) {
@@ -72,7 +84,8 @@ public record PinnedTable(
     }
 
     LiveRowReader rows() {
-        return new LiveRowReader(table.io(), schema, new HashMap<>(table.properties()));
+        return new LiveRowReader(
+                table.io(), partition.isWholeTable() ? schema : table.schema(), new HashMap<>(table.properties()));
     }
 
     private static Optional<Snapshot> snapshot(Table table, String id) {
@@ -94,14 +107,8 @@ public record PinnedTable(
                 .orElseThrow(() -> missing(table, "schema " + id));
     }
 
-    private static List<FileScanTask> files(Table table, Snapshot snapshot) {
-        List<FileScanTask> files = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> planned =
-                table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
-            planned.forEach(files::add);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static List<FileScanTask> files(Table table, Snapshot snapshot, TablePartition partition) {
+        List<FileScanTask> files = new ArrayList<>(partition.files(table, snapshot));
         if (files.stream().anyMatch(task -> task.file().format() == FileFormat.ORC)) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT, table.name() + " has ORC files.", "Rewrite them as Parquet.");

@@ -1,15 +1,19 @@
 package io.evenjoin.iceberg.write;
 
+import io.evenjoin.iceberg.catalog.TablePartition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -26,18 +30,29 @@ import org.apache.iceberg.io.FileIO;
  * @param base the metadata to replace, if the table exists
  */
 record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base) {
-    static PendingMetadata toCreate(Catalog catalog, TableIdentifier name, Schema schema) {
-        return new PendingMetadata((BaseTransaction) catalog.newCreateTableTransaction(name, schema), Optional.empty());
+    static PendingMetadata toCreate(Catalog catalog, TableIdentifier name, Schema schema, PartitionSpec spec) {
+        return new PendingMetadata(
+                (BaseTransaction) catalog.newCreateTableTransaction(name, schema, spec), Optional.empty());
+    }
+
+    /** Builds on a table's content. */
+    static PendingMetadata toUpdate(Table table) {
+        return startingFrom(table, base -> base);
     }
 
     /** Replaces a table's content. Keeps its history and properties, and the ids of the columns whose names stay. */
     static PendingMetadata toReplace(Table table, Schema schema) {
+        return startingFrom(
+                table,
+                base -> base.buildReplacement(
+                        schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), base.location(), Map.of()));
+    }
+
+    private static PendingMetadata startingFrom(Table table, UnaryOperator<TableMetadata> start) {
         TableOperations operations = ((HasTableOperations) table).operations();
         TableMetadata base = operations.current();
-        TableMetadata empty = base.buildReplacement(
-                schema, PartitionSpec.unpartitioned(), SortOrder.unsorted(), base.location(), Map.of());
         return new PendingMetadata(
-                (BaseTransaction) Transactions.replaceTableTransaction(table.name(), operations, empty),
+                (BaseTransaction) Transactions.replaceTableTransaction(table.name(), operations, start.apply(base)),
                 Optional.of(base));
     }
 
@@ -50,11 +65,19 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
     }
 
     /** Writes the new snapshot's manifests, which nothing points to yet. */
-    Snapshot addSnapshot(List<DataFile> files, Map<String, String> summary) {
-        AppendFiles append = transaction.newFastAppend();
-        files.forEach(append::appendFile);
-        summary.forEach(append::set);
-        append.commit();
+    Snapshot addSnapshot(TablePartition replaced, List<DataFile> files, Map<String, String> summary) {
+        SnapshotUpdate<?> update;
+        if (replaced.isWholeTable()) {
+            AppendFiles append = transaction.newFastAppend();
+            files.forEach(append::appendFile);
+            update = append;
+        } else {
+            OverwriteFiles overwrite = transaction.newOverwrite().overwriteByRowFilter(replaced.filter());
+            files.forEach(overwrite::addFile);
+            update = overwrite;
+        }
+        summary.forEach(update::set);
+        update.commit();
         return transaction.currentMetadata().currentSnapshot();
     }
 
@@ -63,11 +86,14 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         transaction.underlyingOps().commit(base.orElse(null), transaction.currentMetadata());
     }
 
-    /** Deletes the snapshot's manifests. Must not be called once the swap has been sent. */
+    /** Deletes the manifests that the new snapshot does not share. Must not be called once the swap has been sent. */
     void discard() {
         Snapshot snapshot = transaction.currentMetadata().currentSnapshot();
-        if (snapshot != null) {
-            snapshot.allManifests(io()).forEach(manifest -> io().deleteFile(manifest.path()));
+        if (snapshot != null
+                && base.map(old -> old.snapshot(snapshot.snapshotId())).isEmpty()) {
+            snapshot.allManifests(io()).stream()
+                    .filter(manifest -> Long.valueOf(snapshot.snapshotId()).equals(manifest.snapshotId()))
+                    .forEach(manifest -> io().deleteFile(manifest.path()));
             io().deleteFile(snapshot.manifestListLocation());
         }
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.iceberg.write;
 
+import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.ByteArrayInputStream;
@@ -8,17 +9,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /**
  * Stores a job's manifest in its snapshot's summary, so that both are committed and expired together. Every reader of
@@ -27,18 +32,67 @@ import org.apache.iceberg.io.CloseableIterable;
 public final class SnapshotManifest {
     private static final String JOB_ID = "evenjoin.job-id";
     private static final String MANIFEST = "evenjoin.manifest";
+    private static final String PARTITION = "evenjoin.partition";
 
     private SnapshotManifest() {}
 
-    /** Reads a snapshot's manifest. Empty if another program made the snapshot. */
-    public static Optional<Manifest> read(Table table, Snapshot snapshot) {
-        String encoded = snapshot.summary() == null ? null : snapshot.summary().get(MANIFEST);
-        if (encoded == null) {
-            return Optional.empty();
+    /**
+     * The manifest of the job whose result a table or partition is, in a snapshot. Empty if another program has written
+     * there since, or if the job's own snapshot has expired.
+     *
+     * @param snapshot null for a table that has none
+     */
+    public static Optional<Manifest> read(Table table, Snapshot snapshot, TablePartition partition) {
+        return writer(table, snapshot, partition).map(written -> decode(table, written, partition));
+    }
+
+    /** The same, unless the table's columns have changed since. */
+    static Optional<Manifest> current(Table table, TablePartition partition) {
+        return writer(table, table.currentSnapshot(), partition)
+                .filter(snapshot -> Integer.valueOf(table.schema().schemaId()).equals(snapshot.schemaId()))
+                .map(written -> decode(table, written, partition));
+    }
+
+    /** A partition's data files and delete files, which decide its rows. */
+    static Set<String> locations(Table table, Snapshot snapshot, TablePartition partition) {
+        return Stream.ofNullable(snapshot)
+                .flatMap(found -> partition.files(table, found).stream())
+                .flatMap(task -> Stream.concat(
+                        Stream.of(task.file().location()),
+                        task.deletes().stream().map(DeleteFile::location)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Later snapshots may have changed other partitions, so a partition's job is looked for among the ancestors. */
+    private static Optional<Snapshot> writer(Table table, Snapshot snapshot, TablePartition partition) {
+        if (snapshot == null || partition.isWholeTable()) {
+            return Optional.ofNullable(snapshot).filter(only -> wrote(only, partition));
         }
+        return StreamSupport.stream(
+                        SnapshotUtil.ancestorsOf(snapshot.snapshotId(), table::snapshot)
+                                .spliterator(),
+                        false)
+                .filter(ancestor -> wrote(ancestor, partition))
+                .findFirst()
+                .filter(written -> locations(table, written, partition).equals(locations(table, snapshot, partition)));
+    }
+
+    private static boolean wrote(Snapshot snapshot, TablePartition partition) {
+        Map<String, String> summary = snapshot.summary();
+        return summary != null
+                && summary.containsKey(MANIFEST)
+                && partition.path().equals(summary.getOrDefault(PARTITION, ""));
+    }
+
+    private static Manifest decode(Table table, Snapshot snapshot, TablePartition partition) {
+        String encoded = snapshot.summary().get(MANIFEST);
+        List<DataFile> files = partition.files(table, snapshot).stream()
+                .map(task -> new DataFile(
+                        DataFile.baseName(task.file().location()), task.file().recordCount(), task.length()))
+                .toList();
         try (InputStream json =
                 new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(encoded)))) {
-            return Optional.of(Manifest.fromJson(json.readAllBytes()).withFiles(files(table, snapshot)));
+            return Manifest.fromJson(json.readAllBytes()).withFiles(files);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -48,23 +102,18 @@ public final class SnapshotManifest {
         return snapshot.summary() != null && jobId.equals(snapshot.summary().get(JOB_ID));
     }
 
-    static Map<String, String> summary(Manifest manifest) {
+    static Map<String, String> summary(Manifest manifest, TablePartition partition) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (OutputStream json = new GZIPOutputStream(bytes)) {
             json.write(manifest.withFiles(List.of()).toJson());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Map.of(JOB_ID, manifest.jobId(), MANIFEST, Base64.getEncoder().encodeToString(bytes.toByteArray()));
-    }
-
-    private static List<DataFile> files(Table table, Snapshot snapshot) throws IOException {
-        List<DataFile> files = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> tasks =
-                table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
-            tasks.forEach(task -> files.add(new DataFile(
-                    DataFile.baseName(task.file().location()), task.file().recordCount(), task.length())));
+        Map<String, String> summary = new HashMap<>(
+                Map.of(JOB_ID, manifest.jobId(), MANIFEST, Base64.getEncoder().encodeToString(bytes.toByteArray())));
+        if (!partition.isWholeTable()) {
+            summary.put(PARTITION, partition.path());
         }
-        return files;
+        return summary;
     }
 }

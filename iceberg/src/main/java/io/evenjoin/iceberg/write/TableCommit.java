@@ -25,8 +25,10 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
@@ -47,38 +49,29 @@ import org.slf4j.LoggerFactory;
  * <pre>
  *   the table has our snapshot               committed
  *   swap refused, other rows or columns      not committed: a concurrent writer has won
- *   swap refused, the same rows and columns  only properties or history have changed: rebase and retry
+ *   swap refused, the same rows and columns  only properties, history or other partitions have changed: rebase and retry
  *   anything else                            unknown
  * </pre>
  */
 final class TableCommit implements PendingCommit {
-    private static final int ATTEMPTS = 5;
-
     private final TableOutput output;
+    private final Replacement replacement;
     private final JobDescription job;
     private final String jobId = UUID.randomUUID().toString();
-    private final Optional<Content> replaced;
+    private final boolean existed;
+    private final Replacement.Start start;
     private final JobFiles folder;
     private PendingMetadata pending;
     private boolean swapSent;
     private Optional<RuntimeException> refusal = Optional.empty();
 
-    /** Identifies a table's content: equal while it has the same rows and columns, and has assigned no new field id. */
-    private record Content(UUID table, Optional<Long> snapshot, int schemaId, int lastFieldId) {
-        static Content of(Table table) {
-            return new Content(
-                    table.uuid(),
-                    Optional.ofNullable(table.currentSnapshot()).map(Snapshot::snapshotId),
-                    table.schema().schemaId(),
-                    ((HasTableOperations) table).operations().current().lastColumnId());
-        }
-    }
-
-    TableCommit(TableOutput output, JobDescription job, Optional<Table> found) {
+    TableCommit(TableOutput output, Replacement replacement, JobDescription job, Optional<Table> found) {
         this.output = output;
+        this.replacement = replacement;
         this.job = job;
-        this.replaced = found.map(Content::of);
-        this.pending = output.prepare(found);
+        this.existed = found.isPresent();
+        this.pending = replacement.prepare(found);
+        this.start = replacement.start(found, pending);
         this.folder = output.dataFolder(pending).begin(jobId);
     }
 
@@ -104,20 +97,20 @@ final class TableCommit implements PendingCommit {
         keepOnly(winners);
         steps.accept(CommitStep.STAGED);
         var listed = entries(winners);
-        Map<String, String> summary = SnapshotManifest.summary(manifest);
+        Map<String, String> summary = SnapshotManifest.summary(manifest, replacement.partition());
         for (int attempt = 1; ; attempt++) {
             Optional<Table> found = reload();
             if (hasOurSnapshot(found)) {
                 break;
             }
-            if (found.isPresent() && !isUnchanged(found)) {
+            if (found.isPresent() && !start.holdsIn(found)) {
                 return output.earlierResult(job, found.get(), "was taken during this job by");
             }
             rebase(found, attempt);
-            Snapshot snapshot = pending.addSnapshot(listed, summary);
+            Snapshot snapshot = pending.addSnapshot(replacement.partition(), listed, summary);
             steps.accept(CommitStep.CHECKED);
             // Check once more before the swap: a job that has sent nothing can still delete its files.
-            if (isUnchanged(reload()) && swap(snapshot)) {
+            if (start.holdsIn(reload()) && swap(snapshot)) {
                 break;
             }
         }
@@ -134,10 +127,12 @@ final class TableCommit implements PendingCommit {
 
     private List<org.apache.iceberg.DataFile> entries(List<DataFile> files) {
         Table table = pending.table();
-        FileMetrics metrics = new FileMetrics(table.schema(), MetricsConfig.forTable(table));
+        FileMetrics metrics = new FileMetrics(output.fileSchema(table), MetricsConfig.forTable(table));
+        StructLike partition = replacement.partition().tuple(table.spec());
         return files.stream()
                 .map(file -> DataFiles.builder(table.spec())
                         .withPath(folder.location(file))
+                        .withPartition(partition)
                         .withFormat(FileFormat.PARQUET)
                         .withFileSizeInBytes(file.bytes())
                         .withMetrics(metrics.of(file))
@@ -165,12 +160,12 @@ final class TableCommit implements PendingCommit {
     }
 
     /**
-     * Rebuilds the pending metadata on the table's current history and properties. Creating a table is tried only once.
+     * Rebuilds the pending metadata on the table's current history, properties and other partitions. Creating a table is tried only once.
      */
     private void rebase(Optional<Table> found, int attempt) {
-        if (found.isPresent() && attempt <= ATTEMPTS) {
-            pending = output.prepare(found);
-        } else if (replaced.isPresent() || attempt > 1) {
+        if (found.isPresent() && attempt <= replacement.attempts()) {
+            pending = replacement.prepare(found);
+        } else if (existed || attempt > 1) {
             throw StorageFailure.committing(
                     output,
                     refusal.orElseGet(() -> new IllegalStateException("Another program dropped or changed it")));
@@ -189,7 +184,7 @@ final class TableCommit implements PendingCommit {
             if (hasOurSnapshot(found)) {
                 return true;
             }
-            if (!(failure instanceof CleanableFailure)
+            if (!(failure instanceof CleanableFailure || failure instanceof AlreadyExistsException)
                     || found.filter(table -> mayHaveExpired(snapshot, table)).isPresent()) {
                 throw StorageFailure.unknown(output, failure);
             }
@@ -212,10 +207,6 @@ final class TableCommit implements PendingCommit {
         return found.stream()
                 .flatMap(table -> StreamSupport.stream(table.snapshots().spliterator(), false))
                 .anyMatch(snapshot -> SnapshotManifest.isOf(snapshot, jobId));
-    }
-
-    private boolean isUnchanged(Optional<Table> found) {
-        return found.map(Content::of).equals(replaced);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.evenjoin.iceberg.write;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.ColumnTypes;
+import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.iceberg.IcebergObjects;
 import io.evenjoin.storage.commit.BeginResult;
@@ -22,13 +23,18 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.hadoop.HadoopCatalog;
 import org.apache.spark.sql.types.StructType;
 
-/** An output table. It decides whether a job may write there, by the rules of a {@link FolderOutput}. */
+/** An output table, or one partition of it. It decides whether a job may write there, by the rules of a {@link FolderOutput}. */
 public final class TableOutput implements Output {
     private final Tables tables;
     private final TableIdentifier name;
     private final Schema schema;
+    private final Replacement replacement;
 
-    public TableOutput(Tables tables, String name, StructType columns) {
+    /**
+     * @param location the table's name, perhaps with the path of a {@link TablePartition}
+     * @param columns those of the job's files, a partition's among them
+     */
+    public TableOutput(Tables tables, String location, StructType columns) {
         if (tables.catalog() instanceof HadoopCatalog) {
             throw new EvenJoinException(
                     ErrorCode.NO_ATOMIC_RENAME,
@@ -36,8 +42,12 @@ public final class TableOutput implements Output {
                     "Use a JDBC or REST catalog.");
         }
         this.tables = tables;
-        this.name = Tables.identifier(name);
+        this.name = Tables.identifier(TablePartition.tableIn(location));
         this.schema = ColumnTypes.toIceberg(columns);
+        TablePartition partition = TablePartition.in(location, schema);
+        this.replacement = partition.isWholeTable()
+                ? new TableReplacement(tables.catalog(), name, schema)
+                : new PartitionReplacement(tables.catalog(), name, schema, partition);
     }
 
     /** Accepts any inputs: a commit deletes no file, so a job may even replace the table that it reads. */
@@ -46,17 +56,20 @@ public final class TableOutput implements Output {
 
     @Override
     public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
-        return ifExists == IfExists.KEEP
-                ? find().map(table -> earlierResult(job, table, "already holds"))
-                : Optional.empty();
+        Optional<Table> found = find();
+        Optional<Committed> earlier = kept(job, found, ifExists);
+        if (earlier.isEmpty()) {
+            found.ifPresent(any -> replacement.start(found, replacement.prepare(found)));
+        }
+        return earlier;
     }
 
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
         Optional<Table> found = find();
-        return found.isPresent() && ifExists == IfExists.KEEP
-                ? earlierResult(job, found.get(), "already holds")
-                : new TableCommit(this, job, found);
+        return kept(job, found, ifExists)
+                .<BeginResult>map(earlier -> earlier)
+                .orElseGet(() -> new TableCommit(this, replacement, job, found));
     }
 
     @Override
@@ -71,21 +84,23 @@ public final class TableOutput implements Output {
 
     @Override
     public long freeBytes(long wantedBytes) {
-        return dataFolder(prepare(find())).freeBytes(wantedBytes);
+        return dataFolder(replacement.prepare(find())).freeBytes(wantedBytes);
     }
 
     @Override
     public String toString() {
-        return "the table " + name;
+        return "the table " + name + replacement.partition().path();
     }
 
     Optional<Table> find() {
         return tables.find(name);
     }
 
-    PendingMetadata prepare(Optional<Table> found) {
-        return found.map(table -> PendingMetadata.toReplace(table, schema))
-                .orElseGet(() -> PendingMetadata.toCreate(tables.catalog(), name, schema));
+    /** The columns of the job's files, in their order, with the field ids that the table gives them. */
+    Schema fileSchema(Table table) {
+        return new Schema(schema.columns().stream()
+                .map(column -> table.schema().asStruct().field(column.name()))
+                .toList());
     }
 
     DataFolder dataFolder(PendingMetadata pending) {
@@ -93,11 +108,9 @@ public final class TableOutput implements Output {
                 pending.table().locationProvider()::newDataLocation, tables.hadoop(), new IcebergObjects(pending.io()));
     }
 
-    /** Returns the table's content if it is the result of the same job, and otherwise throws. */
+    /** Returns what the job would replace if it is the result of the same job, and otherwise throws. */
     Committed earlierResult(JobDescription job, Table table, String holds) {
-        Manifest manifest = Optional.ofNullable(table.currentSnapshot())
-                .filter(snapshot -> Integer.valueOf(table.schema().schemaId()).equals(snapshot.schemaId()))
-                .flatMap(snapshot -> SnapshotManifest.read(table, snapshot))
+        Manifest manifest = SnapshotManifest.current(table, replacement.partition())
                 .orElseThrow(() -> outputExists(holds + " something other than a join's result"));
         Optional<String> difference = job.differenceFrom(manifest.job());
         if (difference.isPresent()) {
@@ -106,10 +119,15 @@ public final class TableOutput implements Output {
         return new Committed(manifest, true);
     }
 
+    private Optional<Committed> kept(JobDescription job, Optional<Table> found, IfExists ifExists) {
+        return found.filter(table -> ifExists == IfExists.KEEP && replacement.isTaken(table))
+                .map(table -> earlierResult(job, table, "already holds"));
+    }
+
     private EvenJoinException outputExists(String problem) {
         return new EvenJoinException(
                 ErrorCode.OUTPUT_EXISTS,
-                "The table " + name + " " + problem + ".",
+                "The table " + name + replacement.partition().path() + " " + problem + ".",
                 "Choose another --out-table, or pass --overwrite to replace it.");
     }
 }

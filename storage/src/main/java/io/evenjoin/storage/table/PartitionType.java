@@ -22,7 +22,7 @@ public enum PartitionType {
 
     private static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
 
-    static PartitionType of(Collection<String> values) {
+    public static PartitionType of(Collection<String> values) {
         if (values.isEmpty()) {
             return STRING;
         }

@@ -1,0 +1,28 @@
+package io.evenjoin.iceberg.write;
+
+import io.evenjoin.iceberg.catalog.TablePartition;
+import java.util.Optional;
+import org.apache.iceberg.Table;
+
+/** What a job's snapshot replaces: the whole table, or one partition of it. */
+interface Replacement {
+    TablePartition partition();
+
+    /** The metadata to commit, built on the table as it was found. Throws if the result does not fit into it. */
+    PendingMetadata prepare(Optional<Table> found);
+
+    /** Whether the table holds something that only an overwrite may replace. */
+    boolean isTaken(Table table);
+
+    /** Looks at the table when a job begins. */
+    Start start(Optional<Table> found, PendingMetadata pending);
+
+    /** How often a job builds its snapshot anew, because other commits came first. */
+    int attempts();
+
+    /** What a job found when it began. */
+    interface Start {
+        /** Whether the job may still commit to the table as it is now, which does not undo another writer's work. */
+        boolean holdsIn(Optional<Table> found);
+    }
+}
