@@ -62,6 +62,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The commit protocol for a folder](commit.md): one rename, forced files, and fencing of zombies and concurrent writers.
 - [One version of the inputs](input-versions.md): how a changed file is noticed, and when a repeated command is the same job.
 - [Partitioned writes](partitioned-writes.md): tiles are cut by partition value, and one folder is written at a time.
+- [A rerun or the next load](rerun-or-next-load.md): a run compares its rows with those of an interrupted one, and asks if that does not settle it.
 - [Appends, and what readers see](appends-and-readers.md): only a rerun of the same job replaces an interrupted append; which writes are atomic, and which cannot be.
 - [Tables of the catalog](catalog-tables.md): partitions are swapped one by one, and a rerun finishes an overwrite of its own input.
 - [Plain Parquet on an object store](object-stores.md): Hadoop's committers, with the driver committing the winning tasks.

@@ -1,6 +1,6 @@
 # Appends, and what readers see
 
-**Decision.** An append to an existing folder stays ours. Its last move is its commit. One that stops earlier is completed
+**Decision.** An append to an existing folder stays ours. Deleting its record of the moves is its commit. One that stops earlier is completed
 by a rerun of the very same job, which so adds its rows once, and nothing else touches its rows. Only a write that creates a folder, or commits to a table, is called
 all or nothing. For every other write the plan says what a reader may see.
 
@@ -19,23 +19,22 @@ the user had to move the rest by hand.
 | **A rerun of the same job finishes the dead append** | Chosen. All its files were on disk before the first move. It never deletes a row, and saves the join. |
 
 An append now writes into an ordinary staging directory, inside the folder that it adds to, with the same lease and the same fence as any commit.
-Whoever finds that directory dead fences it. If some of its data files have moved and some have not, the append is *interrupted*, and the directory stays
+Whoever finds that directory dead fences it. If some of its data files have moved and its record of the moves is still there, the append is *interrupted*, and the directory stays
 as the record of that. There is no separate commit record, so an append that is one new partition is still one rename. A later append reads the record's manifest. If it is
 the same job, it takes the directory over by one rename, and moves the other files. Otherwise it warns. A live job does not take its own files back either:
 it tries a failed move three times, and then reports an unknown outcome.
 
-*The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`). A rerun that is not recognised
-adds rows twice, and a stranger that is taken for a rerun does not add its own; both log a warning. The digest walks the plan's fields.
+*The same job* is a digest of the optimized plan and of the name and version of every file that it scans, subqueries included (`StatementDigest`).
+The digest walks the plan's fields.
 
-- **A UDF** counts by its serialised code and state. A loader whose UDF holds the ids that the table has already is thus another statement, and adds just what is missing.
+- **A UDF** counts by its serialised code and state.
 - **A seed** counts only if it is small. Spark and PySpark draw 64 bits where the user gives none, and a loop over the seeds 1 to 10 makes ten statements.
-- **The current time** does not count, unless the query rounds it to minutes or more, as to a date (`ClockUse`). So tomorrow's `WHERE day = current_date()` is another statement, and so is a rerun after midnight.
-  No rule can tell a rerun from the next scheduled run if both filter by `now()` and no input has changed between them. We take it for a rerun, which is by far the likelier.
+- **The current time** does not count, unless the query rounds it to minutes or more, as to a date (`ClockUse`).
+- **A list of `VALUES`** counts by its rows. As a source without versions, it had doubled four of four appends that the fault harness killed.
 
-- **A source without versions,** such as a database, an RDD or a cached table, cannot tell a rerun from the next load. Such a statement fails if an interrupted one has the same plan. It
-  used to warn, and add its rows twice. The fault harness showed how easily that happens: a lookup in a list of `VALUES` was enough, in four of four killed appends. Those now count by their rows.
+At first the digest alone decided, which lost rows and doubled others. Now it only [saves a comparison of the rows](rerun-or-next-load.md).
 
-We also thought of joining again and comparing the row counts with the dead run's. But a sample or a time window rightly gives other counts. **A wrong guess:** that Spark's canonical
+**A wrong guess:** that Spark's canonical
 plan is the same in every run. It orders the operands of `AND` by their hashes, a UDF's hash is its address, and it keeps the id of an `IN` under `OR`. So the digest numbers the ids itself, and
 `RerunFuzzTest` plans random queries twice.
 
@@ -53,7 +52,7 @@ its first file moved in, and then run again. The right answer is 60,000 rows.
 
 We write a file for each task and partition, and so made seven times as many files as Spark's two tasks did.
 
-**What no design can do.** A driver may die after its last move and before its caller hears of it. The rows are then all there, and a repeat adds them
+**What no design can do.** A driver may die after its last step and before its caller hears of it. The rows are then all there, and a repeat adds them
 again. Moving the commit point only moves that moment; a table format has it too, unless the user gives each append an id.
 
 ## A reader across a swap

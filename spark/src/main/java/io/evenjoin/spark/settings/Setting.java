@@ -31,6 +31,10 @@ public enum Setting {
             "deltaEncodings",
             "true",
             "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries, for pyarrow's read_dictionary and for old readers."),
+    AMBIGUOUS_RERUN(
+            "ambiguousRerun",
+            "fail",
+            "What a statement does about an interrupted run of itself that gave other rows: fail; complete that run instead; replace its rows; or keep them and go on."),
     ALLOW_VENDOR_SPARK(
             "allowVendorSpark",
             "false",

@@ -22,14 +22,11 @@ private final class ClockUse(written: Seq[Expression]) {
   private val (fine, coarse) = written.flatMap(foldedClocks).partition(changesEachSecond)
   private val typesOfFineOnly = fine.map(_.dataType).toSet -- coarse.map(_.dataType)
 
-  /** Whether a constant of the optimized plan may differ in every run. The user's own constants are among the [[words]]. */
+  /** Whether a constant of the optimized plan may differ in every run. The user's own constants are in the statement's form. */
   def mayBeNow(constant: Literal): Boolean = constant match {
     case Literal(micros: Long, TimestampType | TimestampNTZType) if micros % SecondInMicros != 0 => true
     case _ => typesOfFineOnly.contains(constant.dataType)
   }
-
-  /** All that the optimizer may have folded into such a constant. */
-  def words: Seq[String] = written.flatMap(wordsOf)
 }
 
 private object ClockUse {
@@ -38,30 +35,23 @@ private object ClockUse {
   /** Half a minute into 12:46 on a day of 2001, so that the next second is in the same minute. */
   private val SomeTime = 1000039590 * SecondInMicros
 
-  def in(analyzed: Option[LogicalPlan]): Option[ClockUse] = analyzed
-    .map(_.collectWithSubqueries { case node => node.expressions }.flatten)
-    .filter(_.exists(_.exists(isClock)))
-    .map(new ClockUse(_))
+  def isClock(part: Expression): Boolean = part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp] || part.isInstanceOf[CurrentDate]
 
-  private def isClock(part: Expression): Boolean = part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp]
+  def dependsOnClockAlone(expression: Expression): Boolean = expression.exists(isClock) && at(SomeTime, expression).nonEmpty
 
   /** The largest parts that depend on the clock alone. */
   private def foldedClocks(expression: Expression): Seq[Expression] =
     if (!expression.exists(isClock)) Nil
-    else if (at(SomeTime, expression).nonEmpty) Seq(expression)
+    else if (dependsOnClockAlone(expression)) Seq(expression)
     else expression.children.flatMap(foldedClocks)
 
-  private def changesEachSecond(expression: Expression): Boolean = at(SomeTime, expression) != at(SomeTime + SecondInMicros, expression)
+  def changesEachSecond(expression: Expression): Boolean = at(SomeTime, expression) != at(SomeTime + SecondInMicros, expression)
 
   private def at(micros: Long, expression: Expression): Option[Literal] = Try {
-    val fixed = expression.transform { case clock if isClock(clock) => Literal(micros, clock.dataType) }
+    val fixed = expression.transform {
+      case today: CurrentDate => Cast(Literal(micros, TimestampType), today.dataType, today.timeZoneId)
+      case clock if isClock(clock) => Literal(micros, clock.dataType)
+    }
     ReplaceExpressions(Project(Seq(Alias(fixed, "value")()), OneRowRelation())).expressions.head.children.head
   }.filter(_.foldable).map(constant => Literal(constant.eval(), constant.dataType)).toOption
-
-  private def wordsOf(expression: Expression): Seq[String] = expression match {
-    case _: ExpressionWithRandomSeed => Nil
-    case constant: Literal => Seq(constant.sql)
-    case variable: LeafExpression if variable.foldable && !isClock(variable) => Try(String.valueOf(variable.eval())).toOption.toSeq
-    case _ => Seq(expression.nodeName).filter(_ => expression.foldable || expression.exists(isClock)) ++ expression.children.flatMap(wordsOf)
-  }
 }

@@ -2,11 +2,14 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.Partitioning
-import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output}
+import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, RerunPolicy}
 import io.evenjoin.storage.parquet.DataFile
 import java.io.FileNotFoundException
+import java.time.Instant
+import java.util.{Locale, Optional}
 import java.util.function.Consumer
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
@@ -35,6 +38,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   import FolderTarget._
 
   private val write = command.write
+  private val began = Instant.now
   private lazy val hadoop = spark.sessionState.newHadoopConf()
   private lazy val root: Path = write.outputPath.getFileSystem(hadoop).makeQualified(write.outputPath)
   private lazy val catalog = write.catalogTable.flatMap(CatalogPartitions.of(spark, _, root))
@@ -89,12 +93,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
     if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
   }
 
-  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
-    if (!effect.isInPlace && !isOnObjectStore) updateCatalog(manifest.files)
-    write.fileIndex.foreach(_.refresh())
-    spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
-    write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
-  }
+  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!effect.isInPlace && !isOnObjectStore) announce(manifest.files)
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
@@ -110,8 +109,10 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   }
 
   private def statement: InPlaceOutput.Statement = {
-    val register = catalog.map[Consumer[java.util.List[DataFile]]](_ => files => spark.withActive(updateCatalog(files)))
-    new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, register.toJava)
+    val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
+    val choice = Setting.AMBIGUOUS_RERUN.choice(spark.sessionState.conf, RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT)): _*)
+    val reruns = new RerunPolicy(RerunPolicy.Choice.valueOf(choice.toUpperCase(Locale.ROOT)), new AppendComparison(spark, root, write), began)
+    new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, Optional.of(register), reruns)
   }
 
   private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
@@ -124,6 +125,14 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
     else Some(StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
+
+  /** Does what Spark's command does last. A commit of many steps does it before its last, so that a crash here still counts as an interruption. */
+  private def announce(files: java.util.List[DataFile]): Unit = {
+    updateCatalog(files)
+    write.fileIndex.foreach(_.refresh())
+    spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
+    write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
+  }
 
   /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */
   private def updateCatalog(files: java.util.List[DataFile]): Unit = catalog.foreach { partitions =>

@@ -11,6 +11,7 @@ import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
+import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
 import org.apache.spark.unsafe.types.UTF8String
@@ -31,24 +32,46 @@ import scala.util.Try
  *   the current day or hour               itself: on another day it is another statement
  *   another source, or an unknown object  only that it is there
  * }}}
+ *
+ * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no files, no time and no
+ * function's code. Runs with the same form are runs of one statement, which may give other rows.
  */
 private final class StatementDigest(clock: Option[ClockUse]) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
-  private var reads = if (clock.nonEmpty) Reads.CHANCE else Reads.FILES
+  private var reads = Reads.FILES
 
   /** Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that differ between runs. */
   private val ids = mutable.Map.empty[ExprId, Int]
 
-  private def of(parts: Any*): Digest = {
+  private def of(parts: Any*): String = {
     add(parts)
-    new Digest(HexFormat.of.formatHex(digest.digest), reads)
+    HexFormat.of.formatHex(digest.digest)
+  }
+
+  private def addForm(plan: LogicalPlan): Unit = {
+    plan match {
+      case constants @ (_: LocalRelation | _: Range) => addSource(constants.asInstanceOf[LeafNode])
+      case _ => text(plan.nodeName)
+    }
+    plan.expressions.foreach(addForm)
+    (plan.children ++ plan.subqueries).foreach(addForm)
+  }
+
+  private def addForm(expression: Expression): Unit = expression match {
+    case random: ExpressionWithRandomSeed => all(random.nodeName, Some(random.seedExpression).filterNot(isDrawn).map(_.sql))
+    case _: Literal | _: AttributeReference => add(expression)
+    case variable: LeafExpression if variable.foldable && !ClockUse.isClock(variable) && !variable.containsPattern(CURRENT_LIKE) =>
+      text(Try(variable.eval()).getOrElse(""))
+    case _ =>
+      text(expression.nodeName)
+      expression.children.foreach(addForm)
   }
 
   private def add(part: Any): Unit = {
     part match {
-      case _: UserDefinedExpression | _: ScriptTransformation => note(Reads.FUNCTIONS)
+      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.FUNCTIONS)
       case expression: Expression if !expression.deterministic => note(Reads.CHANCE)
       case _ =>
     }
@@ -107,8 +130,17 @@ private object StatementDigest {
   def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
     val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
-    val clock = ClockUse.in(RunningStatement.analyzed(spark))
-    new StatementDigest(clock).of(whole, effect, whole.schema, files, clock.map(_.words))
+    val written = RunningStatement.query(spark)
+    val sources = written.map(new ColumnSources(_))
+
+    val coarse = new StatementDigest(None)
+    coarse.addForm(written.getOrElse(whole))
+    val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
+    val inputs = new StatementDigest(None).of(files)
+    val exact = new StatementDigest(sources.flatMap(_.clock))
+    sources.foreach(known => exact.note(known.reads))
+    val text = exact.of(whole, whole.schema, form, inputs)
+    new Digest(form, inputs, text, exact.reads)
   }
 
   /** Spark and PySpark draw a seed of 64 bits where the user gives none, and users choose small ones. */

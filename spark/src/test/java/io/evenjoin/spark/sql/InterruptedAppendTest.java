@@ -9,7 +9,9 @@ import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InterruptedAppendTest {
     private static final String JOIN = "SELECT a, b, day FROM l JOIN r USING (k)";
 
+    private static final Setting RERUN = Setting.AMBIGUOUS_RERUN;
+
     @AutoClose
     private static TestSessions sessions;
 
@@ -36,6 +40,7 @@ class InterruptedAppendTest {
 
     private long runs;
     private String zone = "UTC";
+    private String choice = RERUN.defaultValue();
 
     @BeforeAll
     static void start(@TempDir Path tables) {
@@ -130,7 +135,7 @@ class InterruptedAppendTest {
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
 
-    /** Each pair differs in a seed, in a time that the user wrote, in what is made of the clock, or in a function's state. */
+    /** Each pair differs in a seed, in a constant, or in what is made of the clock. */
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -140,8 +145,7 @@ class InterruptedAppendTest {
                 "(SELECT max(x) FROM VALUES (1), (2) t(x)) | (SELECT max(x) FROM VALUES (1), (3) t(x))",
                 "(SELECT max(id) FROM range(5)) | (SELECT max(id) FROM range(6))",
                 "least(now(), timestamp('2001-01-01 00:00:00.123')) | least(now(), timestamp('2001-01-01 00:00:00.456'))",
-                "now() - INTERVAL 1 DAY | now() + INTERVAL 1 DAY",
-                "day_of_run(a) | day_of_run(a)"
+                "now() - INTERVAL 1 DAY | now() + INTERVAL 1 DAY"
             })
     void anotherStatementIsNotTakenForARerun(String first, String second) throws IOException {
         String query = "SELECT a, b, %s c, day FROM l JOIN r USING (k)";
@@ -153,19 +157,151 @@ class InterruptedAppendTest {
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
     }
 
-    /** The zones are a day apart. */
+    /** The clock reaches a filter directly, through a column, through a common table, and as a special text. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                JOIN + " WHERE (now() > 'MOMENT') = (a % 2 = 0)",
+                JOIN + " WHERE (now() > timestamp('MOMENT') + make_dt_interval(0, 0, 0, a % 1)) = (a % 2 = 0)",
+                "SELECT a, b, day FROM (SELECT *, now() t FROM l) JOIN r USING (k) WHERE (unix_micros(t) > unix_micros(timestamp('MOMENT')) + a % 1) = (a % 2 = 0)",
+                "WITH c AS (SELECT *, now() t FROM l) SELECT a, b, day FROM c JOIN r USING (k) WHERE (t > 'MOMENT') = (a % 2 = 0)",
+                JOIN + " WHERE (cast('now' AS TIMESTAMP) > 'MOMENT') = (a % 2 = 0)"
+            })
+    void theNextRunOfAFilterByTheClockAddsItsOwnRowsAndCompletesTheOthers(String template) throws IOException {
+        Instant moment = Instant.now().plusSeconds(3600);
+        String query = template.replace("MOMENT", moment.toString().replace("Z", ""));
+        interrupt(query);
+        zone = "+12:00"; // In this zone the moment has passed.
+
+        append(query);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
     @Test
-    void theSameStatementOnAnotherDayIsNoRerun() throws IOException {
-        String query =
-                "SELECT a, b, date_format(now(), 'yyyy-MM-dd') c, unix_timestamp() at, day FROM l JOIN r USING (k)";
+    void theNextRunOfALookupWhoseAnswerHasChangedAddsItsOwnRows() throws IOException {
+        String query = JOIN + " WHERE is_wanted(a) = (a % 2 = 0)";
+        interrupt(query);
+        Files.createFile(folder.resolve("nothing is wanted"));
+
+        append(query);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    /** The zones are a day apart. */
+    @ParameterizedTest
+    @ValueSource(strings = {"current_date()", "to_date(now())", "cast('today' AS DATE)"})
+    void aRerunAfterMidnightThatSelectsTheSameRowsAddsThemOnce(String today) throws IOException {
+        String query = "SELECT a, b, now() c, day FROM l JOIN r USING (k) WHERE date_from_unix_date(int(a)) < " + today;
         zone = "-12:00";
-        List<String> seen = interrupt(query);
+        interrupt(query);
         zone = "+12:00";
 
         append(query);
 
+        assertThat(sorted(table().drop("c"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    /** The second run is on another day, its functions answer otherwise, and a file has been added to its input. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "complete | a, b, date_format(now(), 'yyyy-MM-dd') c, unix_timestamp() at, day FROM l JOIN r USING (k)",
+                "replace | a, b, current_date() c, day FROM l JOIN r USING (k)",
+                "keep | a, b, date_trunc('day', t) c, day FROM (SELECT *, now() t FROM l) JOIN r USING (k)",
+                "keep | a, b, day_of_run(a) c, day FROM l JOIN r USING (k)",
+                "replace | a, b, map(1, is_wanted(a)) c, day FROM l JOIN r USING (k)",
+                "complete | a, b, unix_micros(now()) - a c, day FROM l JOIN r USING (k)",
+                "replace | a, b, day FROM l JOIN r USING (k) WHERE a % 3 = 0 OR a % 2 = int(is_wanted(a)) OR a % 5 = 0",
+                "keep | k, b, n, day FROM (SELECT k, day, sum(a) n FROM l WHERE is_wanted(a) = (a < 1000) GROUP BY ALL) JOIN r USING (k)",
+                "replace | a, b, day FROM parquet.`INPUT` JOIN r USING (k)"
+            })
+    void aRunThatRepeatsSomeRowsAndHasOthersTooAsksWhatToDo(String answer, String rest) throws IOException {
+        String input = folder.resolve("input").toString();
+        String query = "SELECT " + rest.replace("INPUT", input);
+        session().table("l").where("a % 2 = 0").write().parquet(input);
+        zone = "-12:00";
+        long first = session().sql(query).count();
+        List<String> seen = interrupt(query);
+        zone = "+13:00";
+        Files.createFile(folder.resolve("nothing is wanted"));
+        session().table("l").where("a % 2 = 1").write().mode("append").parquet(input);
+        long second = session().sql(query).count();
+
+        assertThatThrownBy(() -> append(query)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", RERUN.key());
+        assertThat(sorted(table())).isEqualTo(seen);
+
+        choice = answer;
+        append(query);
         assertThat(table().count())
-                .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
+                .isEqualTo(answer.equals("complete") ? first : second + (answer.equals("keep") ? seen.size() : 0));
+        if (!answer.equals("replace")) {
+            assertThat(sorted(table())).containsAll(seen);
+        }
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
+    /** It may be the next night's copy of the same rows. */
+    @Test
+    void aRunThatRecordsAMuchLaterTimeAsksWhatToDo() throws IOException {
+        String query = "SELECT a, b, now() c, day FROM l JOIN r USING (k)";
+        List<String> seen = interrupt(query);
+        try (Stream<Path> files = Files.walk(out())) {
+            Path manifest = files.filter(file -> file.endsWith("_manifest.json"))
+                    .findAny()
+                    .orElseThrow();
+            Files.writeString(
+                    manifest, Files.readString(manifest).replaceFirst("(committedAt\" : \")\\d{4}", "$12001"));
+        }
+
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+    }
+
+    @Test
+    void aRunWithoutRowsDoesNotCompleteWhatWasMendedByHand() throws IOException {
+        String query = JOIN + " WHERE is_wanted(a)";
+        interrupt(query);
+        append(JOIN + " WHERE day = 2");
+        Files.createFile(folder.resolve("nothing is wanted"));
+
+        append(query);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    /** The rows behind an RDD have no version, and a rewritten file has another. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ids", "parquet.`INPUT`"})
+    void aRerunOnOtherVersionsThatGivesTheSameRowsAddsThemOnce(String ids) throws IOException {
+        String input = folder.resolve("input").toString();
+        String query =
+                "SELECT a, b, uuid() c, now() t, day FROM l JOIN r USING (k) WHERE a IS NULL OR a IN (SELECT * FROM "
+                        + ids.replace("INPUT", input) + ")";
+        session().table("ids").write().parquet(input);
+        interrupt(query);
+        session().table("ids").write().mode("overwrite").parquet(input);
+
+        append(query);
+
+        assertThat(sorted(table().drop("c", "t"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void aRerunOfAnAppendWhoseFilesHadAllArrivedAddsNothing() throws IOException {
+        interrupt(JOIN);
+        try (Stream<Path> files = Files.walk(out())) {
+            Files.move(files.filter(file -> file.endsWith("day=2")).findAny().orElseThrow(), out().resolve("day=2"));
+        }
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+
+        append(JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     /** The rest of the first run would not make a whole result. */
@@ -179,21 +315,18 @@ class InterruptedAppendTest {
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
-    /** The rows behind an RDD have no version. A function may have looked at the rows that are left. */
-    @ParameterizedTest
-    @ValueSource(strings = {"a IN (SELECT * FROM ids)", "is_wanted(a)"})
-    void aRerunThatCanNeitherCompleteNorReplaceTheFirstRunFailsUntilItsListIsDeleted(String condition)
-            throws IOException {
-        String query = JOIN + " WHERE a IS NULL OR " + condition;
+    /** A function may have looked at the rows that are left, and the rest of the first run would not make a whole result. */
+    @Test
+    void aRerunThatCanNeitherCompleteNorReplaceTheFirstRunFailsUntilItsListIsDeleted() throws IOException {
+        String query = JOIN + " WHERE is_wanted(a)";
         interrupt(query);
-        if (condition.contains("is_wanted")) {
-            FileUtil.fullyDelete(out().resolve("day=0").toFile());
-        }
+        FileUtil.fullyDelete(out().resolve("day=0").toFile());
         List<String> seen = sorted(table());
+        choice = "complete";
 
         Throwable failure = catchThrowable(() -> append(query));
 
-        assertThat(failure).hasMessageContaining("[OUTPUT_EXISTS]");
+        assertThat(failure).hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(sorted(table())).isEqualTo(seen);
         Files.delete(out().resolve(failure.getMessage().replaceAll("(?s).*files that (\\S+) in .*", "$1")));
         append(query);
@@ -219,6 +352,7 @@ class InterruptedAppendTest {
     private SparkSession session() {
         SparkSession spark = sessions.newSession();
         spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(RERUN.key(), choice);
         String flag = folder.resolve("nothing is wanted").toString();
         UDF1<Long, Boolean> isWanted = a -> !Files.exists(Path.of(flag));
         spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);

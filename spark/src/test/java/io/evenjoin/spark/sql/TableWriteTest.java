@@ -152,6 +152,23 @@ class TableWriteTest {
         both(statement);
     }
 
+    /** It might be the next update, which completing the first would drop. */
+    @Test
+    void aRunThatFiltersByTheClockAsksAboutAnInterruptedOverwriteOfItsOwnInput() throws Exception {
+        createPartitioned();
+        set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        String statement =
+                update().replace("dt, day", "IF(t.a = 1 AND timestamp_seconds(t.a) < now(), 'wed', dt), day");
+        Path obstacle = Files.createFile(folder.resolve(ours + "/dt=wed"));
+        assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+        spark.catalog().refreshTable(ours);
+
+        assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        set("spark.evenjoin.ambiguousRerun", "complete");
+        both(statement);
+    }
+
     @Test
     void aPartitionThatADeadJobHasSetAsideIsPutBackBeforeItIsRead() throws Exception {
         createPartitioned();

@@ -7,7 +7,8 @@ import static java.util.stream.Collectors.toSet;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.CommitterStaging.Task;
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
-import io.evenjoin.storage.commit.InPlaceOutput.Reads;
+import io.evenjoin.storage.commit.RerunPolicy.Action;
+import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Uninterrupted;
@@ -15,6 +16,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,8 +45,8 @@ import org.slf4j.LoggerFactory;
  * commits them.
  *
  * <p>A rerun of an interrupted overwrite takes all that it finds for old files. An append first writes a record of its
- * files, and deletes it last. Only a rerun of the same statement deletes the files of a record that has stayed, or fails
- * if it may not ({@link Reads}).
+ * files, and deletes it last. The files of a record that has stayed are deleted only by a run of the same statement
+ * whose plan shows that it gives the same rows, or if the user says so ({@link RerunPolicy}).
  */
 final class CommitterCommit implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(CommitterCommit.class);
@@ -56,7 +58,7 @@ final class CommitterCommit implements PendingCommit {
     private final FileSystem files;
     private final Task driver;
     /** There are no leases here. An append whose record outlasts this job's whole join is taken for dead. */
-    private final List<Path> earlierRecords;
+    private final List<FileStatus> earlierRecords;
 
     private boolean committed;
 
@@ -66,8 +68,7 @@ final class CommitterCommit implements PendingCommit {
         this.staging = staging;
         this.files = output.files();
         this.earlierRecords = list(output.root()).stream()
-                .map(FileStatus::getPath)
-                .filter(file -> file.getName().startsWith(RECORD))
+                .filter(file -> file.getPath().getName().startsWith(RECORD))
                 .toList();
         this.driver = staging.task("");
         driver.committer().setupJob(driver.context());
@@ -131,13 +132,11 @@ final class CommitterCommit implements PendingCommit {
     /** Settles the interrupted appends, and returns this one's record. */
     private Path beginAppend(List<DataFile> written) throws IOException {
         Optional<Digest> digest = output.statement().digest().apply(List.of());
-        Optional<String> statement = digest.map(Digest::text);
-        for (Path earlier : earlierRecords) {
-            if (statement.isPresent() && earlier.getName().startsWith(RECORD + statement.get())) {
-                if (!digest.get().reads().mayReplace() && files.exists(earlier)) {
-                    throw InPlaceOutput.cannotMend(output, earlier.getName());
-                }
-                undo(earlier);
+        String ofSameStatement = RECORD + digest.map(Digest::form).orElse("") + "-";
+        for (FileStatus status : earlierRecords) {
+            Path earlier = status.getPath();
+            if (digest.isPresent() && earlier.getName().startsWith(ofSameStatement)) {
+                settle(status, digest.get());
             } else if (files.exists(earlier)) {
                 LOG.warn(
                         "An earlier append was interrupted, and only some of the files that {} lists are there. Running it "
@@ -145,7 +144,7 @@ final class CommitterCommit implements PendingCommit {
                         earlier);
             }
         }
-        Path record = pathOf(RECORD + statement.orElse("") + "-" + staging.jobId());
+        Path record = pathOf(ofSameStatement + digest.map(Digest::text).orElse("") + "-" + staging.jobId());
         try (OutputStream list = files.create(record)) {
             list.write(
                     written.stream().map(DataFile::name).collect(joining("\n")).getBytes(UTF_8));
@@ -153,19 +152,36 @@ final class CommitterCommit implements PendingCommit {
         return record;
     }
 
-    /** Deletes only files with the job's id in their names, whatever the record lists. */
-    private void undo(Path record) throws IOException {
-        String jobId = record.getName().substring(record.getName().lastIndexOf('-'));
-        try (InputStream list = files.open(record)) {
-            List<String> names = new String(list.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(name -> name.endsWith(jobId + ".parquet"))
-                    .toList();
-            Concurrently.map(names, name -> files.delete(pathOf(name), false));
-        } catch (FileNotFoundException finishedMeanwhile) {
-            return;
+    /** The committer has the files that have not arrived, so such an append can be neither completed nor compared. */
+    private void settle(FileStatus record, Digest own) throws IOException {
+        String name = record.getPath().getName();
+        String[] parts = name.split("-", -1);
+        List<Path> arrived = arrived(record.getPath(), parts[parts.length - 1]);
+        if (!arrived.isEmpty()) {
+            Instant at = Instant.ofEpochMilli(record.getModificationTime());
+            Interrupted run = new Interrupted(parts[parts.length - 2], "", at, name, false, true);
+            RerunPolicy policy = output.statement().reruns();
+            if (policy.settle(policy.byPlan(own, run), run, output) == Action.REPLACE) {
+                Concurrently.map(arrived, file -> files.delete(file, false));
+            }
         }
-        files.delete(record, false);
+        files.delete(record.getPath(), false);
+    }
+
+    /** Finds only files with the job's id in their names, whatever the record lists. */
+    private List<Path> arrived(Path record, String jobId) throws IOException {
+        try (InputStream list = files.open(record)) {
+            List<Path> listed = new String(list.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(name -> name.endsWith("-" + jobId + ".parquet"))
+                    .map(this::pathOf)
+                    .toList();
+            return Concurrently.map(listed, file -> files.exists(file) ? List.of(file) : List.<Path>of()).stream()
+                    .flatMap(List::stream)
+                    .toList();
+        } catch (FileNotFoundException finishedMeanwhile) {
+            return List.of();
+        }
     }
 
     /** After a failure it waits for the tasks that are being committed, or their files could appear after a rerun's. */

@@ -66,6 +66,7 @@ public final class FolderCommit implements PendingCommit {
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
             Manifest manifest = staged.complete(files, report, steps);
+            steps.accept(CommitStep.CHECKED);
             if (vacateOutput(steps) && commitByRename()) {
                 steps.accept(CommitStep.PUBLISHED);
                 return new Committed(manifest, false);

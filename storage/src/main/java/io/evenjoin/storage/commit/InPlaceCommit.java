@@ -2,11 +2,13 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.InPlaceOutput.Digest;
-import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -17,23 +19,18 @@ import org.slf4j.LoggerFactory;
  * ({@link ReplacedPartitions}). No file system makes many changes in one step, so a reader may see only some of them.
  *
  * <pre>
- *   stage --> write moves.json --> move, move, ... move --> force --> tell the catalog --> delete the old files
- *                                  `------------------- interrupted ------------------'
+ *   stage --> write moves.json --> move, ... move --> force --> delete the old files --> tell the catalog --> delete moves.json
+ *                                  `------------------------------- interrupted ------------------------'
  * </pre>
  *
  * <p>A commit that stops in between is <i>interrupted</i>. What it has moved in stays, since a reader may have seen the
- * rows and acted on that. So does its {@link JobFolder}, as the record for a rerun of the same statement:
+ * rows and acted on that. So does its {@link JobFolder}, as the record for the next run of the same statement, whose
+ * {@link RerunPolicy} may make the remaining moves. An overwrite that does not read its own folder needs no record,
+ * since its rerun replaces the same partitions. Any other write only warns.
  *
- * <pre>
- *   interrupted                           the rerun
- *   append                                makes the remaining moves in place of a join, which might give other rows
- *   overwrite of what the query reads     does the same, since its input has changed
- *   other overwrite                       replaces the same partitions again, and needs no record
- *   append that has lost files since      joins again, and deletes the other files just before it moves its own
- * </pre>
- *
- * <p>A rerun that may not do that fails ({@link Reads}). Any other write only warns. Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome
- * of an interrupted commit is reported as unknown.
+ * <p>Once the record is deleted, a repeat of the statement is a new write. So all that can take long comes before that.
+ * Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome of an interrupted commit is
+ * reported as unknown.
  */
 record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult staged) implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(InPlaceCommit.class);
@@ -42,35 +39,40 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private static final int MOVE_ATTEMPTS = 3;
 
     /**
-     * Completes an interrupted commit of the same statement, and returns its result. Its files were on disk before its
-     * first move, so it can be completed unless something else has removed some, or written to the partitions that it replaces.
+     * Before the join, completes an interrupted commit of the same statement if that takes the join's place. An overwrite
+     * must be settled now, since it has changed the join's input.
      */
-    static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement, FolderOutput staging)
-            throws IOException {
-        ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(staging.store(), staging.name()));
+    static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement) throws IOException {
+        FolderOutput staging = output.stagingOutput();
         new DeadJobCleaner(staging.store()).cleanUp();
-        writers.remove(writers.awaitMoves(statement::hasBegun));
-        for (JobFolder dead : writers.interrupted()) {
-            Optional<Moves> moves = dead.moves().filter(statement::hasBegun);
-            Optional<Manifest> manifest = dead.manifest();
-            if (moves.isPresent() && statement.reads(moves.get()) == Reads.UNVERSIONED) {
-                throw InPlaceOutput.cannotMend(output, dead.manifestFile());
+        ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(staging.store(), staging.name()));
+        for (InterruptedRun run : InterruptedRun.of(statement, writers)) {
+            Action action = statement.reruns().byPlan(run.own(), run.facts());
+            if (run.moves().replacesPartitions()) {
+                action = statement.reruns().settle(action, run.facts(), output);
             }
-            if (moves.isPresent() && manifest.isPresent() && dead.isAsItWasLeft(moves.get(), manifest.get())) {
-                LOG.warn(
-                        "Completing the write to {} that the same statement began at {}, instead of joining again",
-                        output,
-                        manifest.get().committedAt());
-                try (InPlaceCommit commit = new InPlaceCommit(
-                        output,
-                        statement,
-                        StagedResult.takeOver(staging, manifest.get().job(), dead))) {
-                    commit.moveIntoPlace(moves.get(), manifest.get().files());
-                    return Optional.of(new Committed(manifest.get(), true));
-                }
+            if (action == Action.COMPLETE) {
+                return Optional.of(complete(output, statement, run));
+            }
+            if (action == Action.KEEP) {
+                run.forget();
             }
         }
         return Optional.empty();
+    }
+
+    private static Committed complete(InPlaceOutput output, Statement statement, InterruptedRun run)
+            throws IOException {
+        LOG.warn(
+                "Completing the write to {} that the same statement began at {}",
+                output,
+                run.manifest().committedAt());
+        StagedResult dead =
+                StagedResult.takeOver(output.stagingOutput(), run.manifest().job(), run.folder());
+        try (InPlaceCommit commit = new InPlaceCommit(output, statement, dead)) {
+            commit.moveIntoPlace(run.moves(), run.manifest().files());
+            return new Committed(run.manifest(), true);
+        }
     }
 
     @Override
@@ -80,18 +82,22 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
 
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
-        Manifest manifest;
         try {
-            manifest = staged.complete(files, report, steps);
+            Manifest manifest = staged.complete(files, report, steps);
             Moves moves = prepare(files);
-            staged.beginMoves(moves);
-            moveIntoPlace(moves, files);
+            Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
+            steps.accept(CommitStep.CHECKED);
+            Committed committed = apply(earlier).orElse(new Committed(manifest, false));
+            if (!committed.alreadyThere()) {
+                staged.beginMoves(moves);
+                moveIntoPlace(moves, files);
+            }
+            steps.accept(CommitStep.PUBLISHED);
+            warnOfInterruptedCommits();
+            return committed;
         } catch (IOException e) {
             throw StorageFailure.committing(output, e);
         }
-        steps.accept(CommitStep.PUBLISHED);
-        warnOfInterruptedCommits();
-        return new Committed(manifest, false);
     }
 
     @Override
@@ -102,34 +108,46 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     /** Settles the earlier jobs whose moves this one depends on, and plans its own. */
     private Moves prepare(List<DataFile> files) throws IOException {
         List<String> replaced = statement.replaced().apply(files);
-        String digest = statement.digest().apply(replaced).map(Digest::text).orElse("");
-        Moves moves = new Moves(digest, replaced, "", statement.catalog().isPresent());
+        Optional<Digest> digest = statement.digest().apply(replaced);
+        Moves moves = Moves.of(digest, replaced);
         ConcurrentWriters writers = new ConcurrentWriters(staged.folder());
-        writers.remove(writers.awaitMoves(other -> other.isOfSameStatementAs(moves) || other.overlaps(moves, files)));
+        writers.remove(writers.awaitMoves(other -> other.overlaps(moves, files)));
         if (!moves.replacesPartitions()) {
-            undoInterruptedAppends(writers, moves);
             return moves;
         }
         ReplacedPartitions partitions = partitions(moves);
         partitions.prepare();
-        return new Moves(digest, replaced, digest.isEmpty() ? "" : partitions.oldContent(), moves.catalog());
+        return digest.isEmpty() ? moves : moves.replacing(partitions.oldContent());
     }
 
-    private void undoInterruptedAppends(ConcurrentWriters writers, Moves own) throws IOException {
-        for (JobFolder dead : writers.interrupted()) {
-            Optional<Manifest> manifest = dead.manifest();
-            if (manifest.isPresent()
-                    && dead.moves()
-                            .filter(moves -> !moves.replacesPartitions() && moves.isOfSameStatementAs(own))
-                            .isPresent()) {
-                if (!statement.reads(own).mayReplace()) {
-                    throw InPlaceOutput.cannotMend(output, dead.manifestFile());
-                }
-                new AppendedFiles(dead.store(), manifest.get().files())
-                        .delete(manifest.get().jobId());
-                dead.remove();
+    /** Changes nothing, and throws if the user must choose. A run that takes this one's place is the only one returned. */
+    private Map<InterruptedRun, Action> judgeInterrupted(List<DataFile> files) throws IOException {
+        Map<InterruptedRun, Action> actions = new LinkedHashMap<>();
+        for (InterruptedRun run : InterruptedRun.of(statement, new ConcurrentWriters(staged.folder()))) {
+            Action action = run.judge(statement.reruns(), staged.folder(), files);
+            if (action == Action.COMPLETE) {
+                return Map.of(run, action);
+            }
+            actions.put(run, action);
+        }
+        actions.replaceAll((run, action) -> statement.reruns().settle(action, run.facts(), output));
+        return actions;
+    }
+
+    /** Returns the result of a run that takes this one's place. */
+    private Optional<Committed> apply(Map<InterruptedRun, Action> actions) throws IOException {
+        Optional<Committed> instead = Optional.empty();
+        for (Map.Entry<InterruptedRun, Action> entry : actions.entrySet()) {
+            InterruptedRun run = entry.getKey();
+            switch (entry.getValue()) {
+                case COMPLETE -> instead = Optional.of(complete(output, statement, run));
+                case COMPLETE_AND_ADD -> complete(output, statement, run);
+                case REPLACE -> run.undo();
+                case KEEP -> run.forget();
+                case LEAVE, AMBIGUOUS -> {}
             }
         }
+        return instead;
     }
 
     private void moveIntoPlace(Moves moves, List<DataFile> files) throws IOException {
@@ -144,6 +162,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             throw InPlaceOutput.unknown(output, failure);
         }
         try {
+            staged.deleteSpareFiles();
             statement.catalog().ifPresent(catalog -> catalog.accept(files));
             withRetries(staged.folder()::endMoves);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
@@ -189,7 +208,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         try {
             for (JobFolder dead : new ConcurrentWriters(staged.folder()).interrupted()) {
                 LOG.warn(
-                        "An earlier write to {} was interrupted, and only some of its rows are there. Running it again "
+                        "An earlier write to {} was interrupted, and only some of its rows may be there. Running it again "
                                 + "on the same input mends that. If you have mended the folder yourself, delete {} in "
                                 + "it, whose manifest lists that write's files.",
                         output,

@@ -23,38 +23,46 @@ public final class InPlaceOutput implements Output {
      * @param replaced gives the partition folders that the result's files replace; none for an append
      * @param digest identifies the statement and the versions of all that it reads outside the given partition folders.
      *     Empty if a rerun need not be recognised.
-     * @param catalog tells the table's catalog of the files, once they are in place. It may be called twice.
+     * @param catalog tells the table's catalog and caches of the files, once they are in place. It may be called twice.
      */
     public record Statement(
             Function<List<DataFile>, List<String>> replaced,
             Function<List<String>, Optional<Digest>> digest,
-            Optional<Consumer<List<DataFile>>> catalog) {
-        Reads reads(Moves moves) {
-            return digest.apply(moves.replaced()).map(Digest::reads).orElse(Reads.UNVERSIONED);
+            Optional<Consumer<List<DataFile>>> catalog,
+            RerunPolicy reruns) {
+        Statement(
+                Function<List<DataFile>, List<String>> replaced,
+                Function<List<String>, Optional<Digest>> digest,
+                Optional<Consumer<List<DataFile>>> catalog) {
+            this(replaced, digest, catalog, RerunPolicy.BY_PLAN);
         }
 
-        boolean hasBegun(Moves moves) {
-            return digest.apply(moves.replaced()).map(Digest::text).equals(Optional.of(moves.statement()));
+        /** Empty unless the moves are those of a run of this statement. */
+        Optional<Digest> digestIfSame(Moves moves) {
+            return digest.apply(moves.replaced())
+                    .filter(own -> own.form().equals(moves.form()) || own.text().equals(moves.statement()));
         }
     }
 
-    /** Equal for all runs of one statement on the same versions of its files. */
-    public record Digest(String text, Reads reads) {}
+    /**
+     * @param form is equal for all runs of one statement, whenever they run and whatever its inputs hold
+     * @param inputs is equal for runs that read the same versions of the same files
+     * @param text is equal only for runs that differ in nothing but what {@code reads} names
+     */
+    public record Digest(String form, String inputs, String text, Reads reads) {}
 
-    /** What a statement's rows come from. It decides what a run may do about an interrupted one with the same digest. */
+    /** What a statement's rows come from. Each constant allows those before it. */
     public enum Reads {
-        /** Every run gives the same rows, so it may complete or replace that one. */
+        /** Every run gives the same rows. */
         FILES,
-        /** Random values or the time. Any run is as good as another, so it may do the same. */
+        /** Random values. Any run's rows could have been another's. */
         CHANCE,
-        /** A user's function may have looked at the rows that had arrived. It may only complete that one. */
+        /** The time of the run, which is only recorded in columns. */
+        TIME,
+        /** A user's function, or the time in a filter or a computation. Only the rows show whether two runs differ. */
         FUNCTIONS,
-        /** Something without versions, such as a database. It may be a rerun, or the next load. */
-        UNVERSIONED;
-
-        boolean mayReplace() {
-            return compareTo(CHANCE) <= 0;
-        }
+        /** Something without versions, such as a database. */
+        UNVERSIONED
     }
 
     private final FolderOutput folder;
@@ -86,13 +94,8 @@ public final class InPlaceOutput implements Output {
                 failure);
     }
 
-    /** The error for a statement that would otherwise add or update rows twice, or drop some. */
-    static EvenJoinException cannotMend(Object out, String list) {
-        return new EvenJoinException(
-                ErrorCode.OUTPUT_EXISTS,
-                "An earlier run of this statement was interrupted, and this run cannot be sure to give the same rows. Only some of the files that %s in %s lists are there."
-                        .formatted(list, out),
-                "To replace an append, delete those files. Then delete that list, and run the statement again.");
+    FolderOutput stagingOutput() {
+        return stagingOutput;
     }
 
     /** The folder may be an input: no old file goes before the join has ended. */
@@ -159,7 +162,7 @@ public final class InPlaceOutput implements Output {
     /** See {@link InPlaceCommit#finishInterrupted}. */
     public Optional<Committed> finishInterrupted() {
         try {
-            return InPlaceCommit.finishInterrupted(this, statement, stagingOutput);
+            return InPlaceCommit.finishInterrupted(this, statement);
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

@@ -165,9 +165,7 @@ record JobFolder(Store store, String out, String jobId) {
     boolean isInterrupted() throws IOException {
         Optional<Moves> moves = Moves.read(store, fenced() + MOVES);
         Optional<Manifest> manifest = moves.isPresent() ? manifest() : Optional.empty();
-        return manifest.isPresent()
-                && (moves.get().catalog() || !stagedFiles().isEmpty())
-                && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
+        return manifest.isPresent() && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
     }
 
     /** Whether the files that this interrupted commit has moved in are there, and those that it replaces are unchanged. */
@@ -178,10 +176,8 @@ record JobFolder(Store store, String out, String jobId) {
                 return false;
             }
         }
-        return !moves.replacesPartitions()
-                || new ReplacedPartitions(store, fenced(), moves.replaced())
-                        .oldContent()
-                        .equals(moves.replacedContent());
+        ReplacedPartitions partitions = new ReplacedPartitions(store, fenced(), moves.replaced());
+        return partitions.areAllReplaced() || partitions.oldContent().equals(moves.replacedContent());
     }
 
     private Set<String> stagedFiles() throws IOException {

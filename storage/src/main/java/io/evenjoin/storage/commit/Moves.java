@@ -1,7 +1,9 @@
 package io.evenjoin.storage.commit;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.CharConversionException;
@@ -13,13 +15,22 @@ import java.util.Optional;
  * What an {@link InPlaceCommit} is about to do. It is written to the {@link JobFolder} before the first move, for the
  * job that may have to clean up after this one.
  *
- * @param statement the statement's digest; empty text if it has none
+ * @param statement the text of the statement's {@link Digest}. It is empty if there is none, as are the next two.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
- * @param catalog whether the commit is complete only once a catalog has been told
  */
-record Moves(String statement, List<String> replaced, String replacedContent, boolean catalog) {
-    private static final ObjectMapper JSON = new ObjectMapper();
+record Moves(String statement, String form, String inputs, List<String> replaced, String replacedContent) {
+    private static final ObjectMapper JSON =
+            new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    static Moves of(Optional<Digest> digest, List<String> replaced) {
+        return digest.map(known -> new Moves(known.text(), known.form(), known.inputs(), replaced, ""))
+                .orElse(new Moves("", "", "", replaced, ""));
+    }
+
+    Moves replacing(String content) {
+        return new Moves(statement, form, inputs, replaced, content);
+    }
 
     /** Empty if the file is missing or incomplete. In both cases no file has moved, or all have. */
     static Optional<Moves> read(Store store, String file) throws IOException {
@@ -38,10 +49,6 @@ record Moves(String statement, List<String> replaced, String replacedContent, bo
 
     boolean replacesPartitions() {
         return !replaced.isEmpty();
-    }
-
-    boolean isOfSameStatementAs(Moves other) {
-        return !statement.isEmpty() && statement.equals(other.statement);
     }
 
     /** Whether one of the replaced folders holds a file, or lies in one of the other's, or the other way round. */

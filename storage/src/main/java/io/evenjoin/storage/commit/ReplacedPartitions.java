@@ -85,6 +85,15 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         return false;
     }
 
+    boolean areAllReplaced() throws IOException {
+        for (int i = 0; i < folders.size(); i++) {
+            if (store.exists(staged(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** A digest of the old files' names and sizes, wherever they are by now. */
     String oldContent() throws IOException {
         List<Store.Entry> files = new ArrayList<>();

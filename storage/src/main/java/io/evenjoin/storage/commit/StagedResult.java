@@ -91,7 +91,6 @@ final class StagedResult implements AutoCloseable {
         PartitionFolders.arrange(store, folder.result(), files);
         steps.accept(CommitStep.STAGED);
         writeAndCheck(manifest);
-        steps.accept(CommitStep.CHECKED);
         return manifest;
     }
 
@@ -100,6 +99,16 @@ final class StagedResult implements AutoCloseable {
         write(folder.movesFile(), moves.toJson());
         store.force(folder.staging());
         store.force("");
+    }
+
+    /** Deletes the losing attempts' files and the replaced partitions. What it cannot delete is left to {@link #close}. */
+    void deleteSpareFiles() {
+        try {
+            store.delete(folder.attempts());
+            store.delete(folder.staging() + JobFolder.ASIDE);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(StagedResult.class).debug("Could not yet empty {}", folder.staging(), e);
+        }
     }
 
     /** Marks the outcome as unknown: until {@link #outcomeKnown}, {@link #close} deletes nothing. */

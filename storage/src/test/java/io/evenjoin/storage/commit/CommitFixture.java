@@ -35,6 +35,10 @@ record CommitFixture(Configuration hadoop, Path root) {
         return new JobDescription(input, input, Map.of("how", word));
     }
 
+    static InPlaceOutput.Digest digest(String statement, InPlaceOutput.Reads reads) {
+        return new InPlaceOutput.Digest(statement, "inputs", statement, reads);
+    }
+
     static JoinReport report(long rows) {
         List<WorkerLoad> workers = List.of(new WorkerLoad("0", "host", true, 2, rows, 16, 32));
         return new JoinReport(

@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +100,42 @@ class CommitterCommitTest {
         }
     }
 
+    /** The other files are with the committer, so nothing shows whether the next run repeats the rows that have arrived. */
+    @Test
+    void aRunThatMayGiveOtherRowsChangesNothingUnlessItIsToldWhatToDo() throws IOException {
+        int partial = 0;
+        for (Choice choice : List.of(Choice.REPLACE, Choice.KEEP)) {
+            for (int changes = 0; failsAfter(changes, withFunction(Choice.FAIL)) != null; changes++) {
+                List<String> seen = visible();
+                if (!seen.equals(OLD)) {
+                    partial++;
+                    for (Choice useless : List.of(Choice.FAIL, Choice.COMPLETE)) {
+                        assertThat(catchThrowable(() -> commit(withFunction(useless), NEW)))
+                                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+                        assertThat(visible()).isEqualTo(seen);
+                    }
+                }
+
+                commit(withFunction(choice), NEW);
+
+                assertThat(visible())
+                        .isEqualTo(Stream.concat((choice == Choice.KEEP ? seen : OLD).stream(), NEW.stream())
+                                .sorted()
+                                .toList());
+                assertThat(out.toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+            }
+        }
+        assertThat(partial).isPositive();
+    }
+
+    private static Statement withFunction(Choice choice) {
+        return new Statement(
+                files -> List.of(),
+                folders -> Optional.of(CommitFixture.digest("same", Reads.FUNCTIONS)),
+                Optional.empty(),
+                new RerunPolicy(choice, RerunPolicy.BY_PLAN.comparison(), Instant.now()));
+    }
+
     private void underEachFault(Statement statement, List<String> expected) throws IOException {
         int partial = 0;
         for (int changes = 0; ; changes++) {
@@ -137,7 +174,9 @@ class CommitterCommitTest {
 
     private static Statement appending(String digest) {
         return new Statement(
-                files -> List.of(), folders -> Optional.of(new Digest(digest, Reads.FILES)), Optional.empty());
+                files -> List.of(),
+                folders -> Optional.of(CommitFixture.digest(digest, Reads.FILES)),
+                Optional.empty());
     }
 
     /** @param contents for each file, its folder, a space and its text */

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
@@ -61,7 +60,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
-    void anAppendThatIsRunAgainUnlessCompleteAddsItsRowsOnce() throws IOException {
+    void anAppendThatIsRunAgainUnlessItHasDeletedItsRecordAddsItsRowsOnce() throws IOException {
         for (Fault fault : faults()) {
             appendUnder(fault);
         }
@@ -103,7 +102,7 @@ abstract class PartitionContract extends CommitFaultContract {
             if (failure == null || !isUnknown(failure)) {
                 assertThat(visible).as("%s", injector.calls()).isEqualTo(failure == null ? ALL : OLD);
             }
-            if (!visible.equals(ALL)) {
+            if (failure != null && (!visible.equals(ALL) || !hasDeletedItsRecord(injector, call, fault))) {
                 assertThat(append(fixture, FaultInjector.none())).isNull();
             } else if (injector.triggered()) {
                 new DeadJobCleaner(inside(fixture).store()).cleanUp();
@@ -118,6 +117,12 @@ abstract class PartitionContract extends CommitFaultContract {
         assertThat(seen)
                 .as("nothing, all, and between the two renames if nobody rolls back: a new folder comes whole")
                 .hasSize(fault == Fault.CRASH || fault == Fault.CONTACT_LOST ? 3 : 2);
+    }
+
+    private static boolean hasDeletedItsRecord(FaultInjector injector, int faultyCall, Fault fault) {
+        return injector.calls().stream()
+                .limit(fault == Fault.CRASH ? faultyCall : faultyCall + 1)
+                .anyMatch(call -> call.matches("delete.*moves.json]"));
     }
 
     /** The user has added the missing rows, and relies on those that had arrived. */
@@ -152,7 +157,7 @@ abstract class PartitionContract extends CommitFaultContract {
             dieHalfwayThroughAnAppend(fixture).dropLeases();
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
             Throwable unused = append(fixture, injector);
-            if (!visible(fixture, "out").equals(ALL)) {
+            if (!hasDeletedItsRecord(injector, call, Fault.CRASH)) {
                 assertThat(append(fixture, FaultInjector.none())).isNull();
             }
 
@@ -168,7 +173,7 @@ abstract class PartitionContract extends CommitFaultContract {
     void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
         Statement statement = new Statement(
                 files -> List.of(),
-                folders -> Optional.of(new Digest(NEW.toString(), Reads.FUNCTIONS)),
+                folders -> Optional.of(CommitFixture.digest(NEW.toString(), Reads.CHANCE)),
                 Optional.empty());
         for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
             CommitFixture fixture = fixtureWithOld();
@@ -252,7 +257,7 @@ abstract class PartitionContract extends CommitFaultContract {
             FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
             Throwable unused = catchThrowable(() -> rerun(inPlace(fixture, injector, statement)));
             injector.dropLeases();
-            if (!visible(fixture, "out").equals(UPDATED)) {
+            if (!hasDeletedItsRecord(injector, call, Fault.CRASH)) {
                 assertThat(rerun(inPlace(fixture, FaultInjector.none(), statement)))
                         .as("%s", injector.calls())
                         .isPresent();
@@ -274,7 +279,8 @@ abstract class PartitionContract extends CommitFaultContract {
         Statement other = replacingWritten(Optional.of("other"), Optional.empty());
         assertThat(rerun(inPlace(fixture, FaultInjector.none(), other))).isEmpty();
         appendCalmly(fixture, List.of("day=2/at=9%3A00 young"));
-        assertThat(rerun(inPlace(fixture, FaultInjector.none(), statement))).isEmpty();
+        assertThatThrownBy(() -> rerun(inPlace(fixture, FaultInjector.none(), statement)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
 
         assertThat(visible(fixture, "out")).containsExactly(UPDATED.get(0), OLD.get(1), "day=2/at=9%3A00 young");
     }
@@ -290,7 +296,9 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithOld();
         AtomicInteger calls = new AtomicInteger();
         Statement statement = new Statement(
-                files -> List.of(), folders -> Optional.of(new Digest("append", Reads.FILES)), Optional.of(files -> {
+                files -> List.of(),
+                folders -> Optional.of(CommitFixture.digest("append", Reads.FILES)),
+                Optional.of(files -> {
                     if (calls.incrementAndGet() == 1) {
                         throw new IllegalStateException("The metastore is down");
                     }
@@ -387,14 +395,14 @@ abstract class PartitionContract extends CommitFaultContract {
     private static Statement appending(List<String> contents) {
         return new Statement(
                 files -> List.of(),
-                folders -> Optional.of(new Digest(contents.toString(), Reads.FILES)),
+                folders -> Optional.of(CommitFixture.digest(contents.toString(), Reads.FILES)),
                 Optional.empty());
     }
 
     private static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
         return new Statement(
                 files -> files.stream().map(DataFile::folder).distinct().toList(),
-                folders -> digest.map(text -> new Digest(text, Reads.FILES)),
+                folders -> digest.map(text -> CommitFixture.digest(text, Reads.FILES)),
                 catalog);
     }
 

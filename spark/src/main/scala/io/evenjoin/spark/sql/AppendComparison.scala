@@ -1,0 +1,113 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.sql.ColumnSources.{Chance, Inputs, Source, Time, Varying}
+import io.evenjoin.storage.commit.RowComparison
+import io.evenjoin.storage.commit.RowComparison.{Files, Overlap}
+import org.apache.hadoop.fs.Path
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.{DataFrame, Row, SparkSession}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeProjection, XXH64}
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import org.apache.spark.sql.functions.{expr, input_file_name}
+import org.apache.spark.sql.types.{DoubleType, FloatType, StructField, StructType}
+import org.apache.spark.unsafe.types.UTF8String
+import scala.jdk.CollectionConverters._
+
+/**
+ * Compares two runs of an append by reading their files. Each row gets two hashes:
+ *
+ * {{{
+ *                  id   cost   f(id)   now()   uuid()
+ *   whole           x    x      x                        are the two runs' rows the same?
+ *   stable          x                                    is this the same row, whatever else a run makes of it?
+ * }}}
+ *
+ * If the sums of the hashes show that the rows are the same, as in most reruns, nothing is shuffled.
+ */
+private final class AppendComparison(spark: SparkSession, root: Path, write: InsertIntoHadoopFsRelationCommand) extends RowComparison {
+  import AppendComparison._
+
+  override def compare(files: Files, sameInputs: Boolean, ignoresTime: Boolean): Overlap = spark.withActive {
+    val sources = RunningStatement.query(spark).map(new ColumnSources(_).columns).getOrElse(write.outputColumns.map(_ => Set[Source](Varying)))
+    val mayDiffer = Set[Source](Chance) ++ Seq(Time).filter(_ => ignoresTime)
+    def isIgnored(column: Int) = sources(column).exists(mayDiffer) && sources(column).forall(source => mayDiffer(source) || source == Inputs && sameInputs)
+    // A sum of floating-point numbers depends on their order.
+    def isStable(column: Int) = sources(column).forall(_ == Inputs) && !Seq(FloatType, DoubleType).contains(write.outputColumns(column).dataType)
+    def read(names: java.util.List[String]) = hashes(names.asScala.map(name => root.suffix(s"/$name")).toSeq, !isIgnored(_), isStable)
+
+    val (arrived, pending, own) = (read(files.arrived), read(files.pending), read(files.own))
+    val later = writtenSince(files)
+    if (later.isEmpty && total(own) == total(arrived ++ pending)) new Overlap(false, false, true, true, false)
+    else overlap(Seq(arrived, pending, own, hashes(later, _ => false, isStable)))
+  }
+
+  /** Other writes' files, in the folders of the pending ones, that are no older than those. */
+  private def writtenSince(files: Files): Seq[Path] = files.pending.asScala.headOption.toSeq.flatMap { first =>
+    val store = root.getFileSystem(spark.sessionState.newHadoopConf())
+    val since = store.getFileStatus(root.suffix(s"/$first")).getModificationTime
+    val arrived = files.arrived.asScala.map(new Path(_).getName).toSet
+    val folders = files.pending.asScala.map(_.split("/").dropRight(1).takeRight(write.partitionColumns.size)).map(_.map("/" + _).mkString).distinct
+    folders.map(root.suffix).filter(folder => store.exists(folder) && store.getFileStatus(folder).isDirectory).flatMap(store.listStatus(_).toSeq).collect {
+      case file if file.isFile && file.getModificationTime >= since && !arrived(file.getPath.getName) && !file.getPath.getName.matches("[._].*") => file.getPath
+    }
+  }
+
+  /** The two hashes of each row, over the columns at the given ordinals of the query. */
+  private def hashes(files: Seq[Path], inWhole: Int => Boolean, inStable: Int => Boolean): RDD[(Long, Long)] = {
+    val partitions = write.partitionColumns.map(column => write.outputColumns.indexWhere(_.exprId == column.exprId))
+    val stored = write.outputColumns.indices.diff(partitions)
+    val schema = StructType(stored.map(column => StructField(write.outputColumnNames(column), write.outputColumns(column).dataType)))
+    def hash(includes: Int => Boolean) = new RowHash(schema, stored.map(includes), partitions.map(includes))
+    val (whole, stable) = (hash(inWhole), hash(inStable))
+    if (files.isEmpty) spark.sparkContext.emptyRDD
+    else spark.read.schema(schema).options(ExactlyTheseFiles).parquet(files.map(_.toString): _*).select(expr("*"), input_file_name())
+      .queryExecution.toRdd.map(row => (whole.of(row), stable.of(row)))
+  }
+
+  private def overlap(byOrigin: Seq[RDD[(Long, Long)]]): Overlap = {
+    val rows = byOrigin.zipWithIndex.map { case (hashes, origin) => hashes.map { case (whole, stable) => Row(origin, whole, stable) } }
+    val all = spark.createDataFrame(spark.sparkContext.union(rows), StructType.fromDDL("origin INT, whole BIGINT, stable BIGINT"))
+    val counts = any(all, "whole", "own > arrived + pending", "own < arrived + pending")
+    val repeats = any(all, "stable", "own > 0 AND arrived > 0", "own > 0 AND pending > 0", "later > 0 AND pending > 0")
+    new Overlap(counts(0), counts(1), repeats(0), repeats(1), repeats(2))
+  }
+}
+
+private object AppendComparison {
+  private val Origins = Seq("arrived", "pending", "own", "later")
+
+  private val ExactlyTheseFiles =
+    Map("__globPaths__" -> "false", "recursiveFileLookup" -> "true", "ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
+
+  /** For each condition on how often each origin has a hash, whether some hash meets it. */
+  private def any(rows: DataFrame, hash: String, conditions: String*): Seq[Boolean] = {
+    val counts = Origins.zipWithIndex.map { case (name, origin) => expr(s"count_if(origin = $origin)").as(name) }
+    val met = rows.groupBy(hash).agg(counts.head, counts.tail: _*).selectExpr(conditions.map(condition => s"count_if($condition) > 0"): _*).collect().head
+    conditions.indices.map(met.getBoolean)
+  }
+
+  private def total(hashes: RDD[(Long, Long)]): (Long, Long) =
+    hashes.aggregate((0L, 0L))((sum, row) => (sum._1 + 1, sum._2 + row._1), (one, other) => (one._1 + other._1, one._2 + other._2))
+
+  /** Hashes some stored columns of a row, and some of the partition folders in the file's path, which follows them. */
+  private final class RowHash(schema: StructType, columns: Seq[Boolean], folders: Seq[Boolean]) extends Serializable {
+    @transient private lazy val project =
+      UnsafeProjection.create(schema.indices.filter(columns).map(ordinal => BoundReference(ordinal, schema(ordinal).dataType, nullable = true)))
+    private var file: AnyRef = _
+    private var seed = 0L
+
+    def of(row: InternalRow): Long = {
+      val path = row.getUTF8String(schema.size)
+      if (path != file) {
+        file = path.clone()
+        val names = path.toString.split("/").dropRight(1).takeRight(folders.size)
+        val text = UTF8String.fromString(names.indices.filter(folders).map(names(_)).mkString("/"))
+        seed = XXH64.hashUTF8String(text, 0)
+      }
+      val bytes = project(row)
+      XXH64.hashUnsafeBytes(bytes.getBaseObject, bytes.getBaseOffset, bytes.getSizeInBytes, seed)
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.storage.commit.InPlaceOutput.Reads
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, CTERelationDef, CTERelationRef, LogicalPlan, Project, Sample, ScriptTransformation, Union}
+import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
+import org.apache.spark.sql.types.StringType
+import scala.collection.mutable
+
+/**
+ * What each column of a query is made of, and so whether it may differ in another run.
+ *
+ * {{{
+ *   cost * 1.1, 'x'          Inputs
+ *   uuid()                   Chance
+ *   now()                    Time
+ *   current_date()           Varying, like all that follows
+ *   f(cost), now() - ts
+ *   sum(cost), over rows that a function, chance or the clock has selected
+ * }}}
+ *
+ * @param query before the optimizer, which folds the clock into constants
+ */
+private final class ColumnSources(query: LogicalPlan) {
+  import ColumnSources._
+
+  private val sources = mutable.Map.empty[ExprId, Set[Source]]
+  private val tables = mutable.Map.empty[Long, Seq[Attribute]]
+
+  /** Columns that depend on the clock alone. The optimizer folds what a later operator makes of them too. */
+  private val clockColumns = mutable.Map.empty[ExprId, Expression]
+  private val clockUses = mutable.Buffer.empty[Expression]
+  private var rowsVary = false
+  private var found = Reads.FILES
+
+  visit(query)
+
+  /** In the order of the query's output. */
+  val columns: Seq[Set[Source]] = query.output.map(of)
+
+  def clock: Option[ClockUse] = Some(clockUses.toSeq).filter(_.nonEmpty).map(new ClockUse(_))
+
+  /** What the query reads by its use of the clock. */
+  def reads: Reads = found
+
+  private def visit(plan: LogicalPlan): Unit = {
+    (plan.children ++ plan.subqueries).foreach(visit)
+    val expressions = plan.expressions.map(withClocks)
+    clockUses ++= expressions.filter(_.exists(ClockUse.isClock))
+    val deciding = plan match {
+      case _: Project | _: CTERelationRef => Nil
+      case grouped: Aggregate => grouped.groupingExpressions.map(withClocks)
+      case _ => expressions
+    }
+    val used = mixed(deciding.flatMap(of).toSet + Inputs)
+    rowsVary ||= used != Set(Inputs) || plan.isInstanceOf[Sample] || plan.isInstanceOf[ScriptTransformation]
+    for (alias <- plan.expressions.flatMap(_.collect { case alias: Alias => alias }); value = withClocks(alias.child)) {
+      add(alias.exprId, of(value))
+      if (ClockUse.dependsOnClockAlone(value)) clockColumns(alias.exprId) = value
+    }
+    plan match {
+      case table: CTERelationDef => tables(table.id) = table.output
+      case table: CTERelationRef if tables.contains(table.cteId) => merge(table.output, Seq(tables(table.cteId)))
+      case union: Union => merge(union.output, union.children.map(_.output))
+      case _ =>
+        val made: Source = if (used == Set(Inputs) && !plan.isInstanceOf[ScriptTransformation]) Inputs else Varying
+        plan.output.map(_.exprId).filterNot(sources.contains).foreach(add(_, Set(made)))
+    }
+  }
+
+  /** Gives each column the sources of the columns in its place in the branches. */
+  private def merge(output: Seq[Attribute], branches: Seq[Seq[Attribute]]): Unit =
+    for ((column, inBranches) <- output.zip(branches.transpose)) {
+      add(column.exprId, mixed(inBranches.flatMap(of).toSet))
+      inBranches.map(branch => clockColumns.get(branch.exprId)).distinct match {
+        case Seq(Some(same)) => clockColumns(column.exprId) = same
+        case _ => clockColumns -= column.exprId
+      }
+    }
+
+  private def of(expression: Expression): Set[Source] = expression match {
+    case column: Attribute => sources.getOrElse(column.exprId, Set(Inputs))
+    case OuterReference(column) => of(column)
+    case _ if ClockUse.dependsOnClockAlone(expression) =>
+      if (ClockUse.changesEachSecond(expression)) noted(Reads.TIME, Time) else Set(Varying)
+    case _: Literal => Set.empty
+    case _: UserDefinedExpression | _: CallMethodViaReflection => Set(Varying)
+    case _: LeafExpression if expression.containsPattern(CURRENT_LIKE) => noted(Reads.FUNCTIONS, Varying)
+    case cast: Cast if isSpecialTime(cast.child) => noted(Reads.FUNCTIONS, Varying)
+    case _: AggregateExpression | _: WindowExpression | _: SubqueryExpression if rowsVary => mixed(ofParts(expression) + Varying)
+    case _: AggregateExpression | _: WindowExpression | _: SubqueryExpression => mixed(ofParts(expression) + Inputs)
+    case _: Alias | _: CreateNamedStruct => ofParts(expression)
+    case _: Nondeterministic => mixed(ofParts(expression) + Chance)
+    case _ => mixed(ofParts(expression))
+  }
+
+  private def ofParts(expression: Expression): Set[Source] = {
+    val results = Seq(expression).collect { case subquery: SubqueryExpression => subquery.plan.output }.flatten
+    (expression.children ++ results).flatMap(of).toSet
+  }
+
+  /** The time is more than recorded once it meets other values. */
+  private def mixed(parts: Set[Source]): Set[Source] =
+    if (parts(Time) && (parts(Inputs) || parts(Varying))) noted(Reads.FUNCTIONS, Varying) else parts
+
+  private def noted(reads: Reads, source: Source): Set[Source] = {
+    if (reads.compareTo(found) > 0) found = reads
+    Set(source)
+  }
+
+  private def add(column: ExprId, more: Set[Source]): Unit = sources(column) = sources.getOrElse(column, Set.empty) ++ more
+
+  private def withClocks(expression: Expression): Expression = expression.transformUp {
+    case column: Attribute => clockColumns.getOrElse(column.exprId, column)
+  }
+}
+
+private object ColumnSources {
+  sealed trait Source
+  case object Inputs extends Source
+  case object Chance extends Source
+
+  /** The time of the run, to the second or finer. */
+  case object Time extends Source
+
+  /** Anything else that may differ between two runs on the same inputs. */
+  case object Varying extends Source
+
+  /** A text that Spark casts to a time near the present. */
+  private def isSpecialTime(value: Expression): Boolean = value match {
+    case Literal(text, _: StringType) => String.valueOf(text).matches("(?is)\\s*(now|today|yesterday|tomorrow)\\b.*")
+    case _ => false
+  }
+}

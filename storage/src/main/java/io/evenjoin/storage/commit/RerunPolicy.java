@@ -1,0 +1,117 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.InPlaceOutput.Reads;
+import io.evenjoin.storage.commit.RowComparison.Overlap;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Decides what a run does about an interrupted run of the same statement. It may be the rerun, which must not add the
+ * rows again, or the next load, which must add its own. Nothing says which, so it does only what is right for both:
+ *
+ * <pre>
+ *   the plan shows that it would give the same rows                  COMPLETE, without a join
+ *   otherwise an append joins, and compares the rows:
+ *     the same rows, or on the same inputs some of them              COMPLETE
+ *     on the same inputs, no row of the interrupted run              COMPLETE_AND_ADD
+ *     no row that has arrived                                        LEAVE
+ *   anything else                                                    AMBIGUOUS: the user chooses
+ * </pre>
+ *
+ * @param began when this run began
+ */
+public record RerunPolicy(Choice choice, RowComparison comparison, Instant began) {
+    public static final String SETTING = "spark.evenjoin.ambiguousRerun";
+
+    /** For a write that has no digest, or whose rows cannot be compared. */
+    static final RerunPolicy BY_PLAN =
+            new RerunPolicy(Choice.FAIL, (files, inputs, time) -> RowComparison.UNKNOWN, Instant.EPOCH);
+
+    /** For this long after a run was interrupted, its time may stand for the next run's in a column. */
+    private static final Duration SAME_TIME = Duration.ofMinutes(30);
+
+    /** The values of {@link #SETTING}. */
+    public enum Choice {
+        FAIL,
+        COMPLETE,
+        REPLACE,
+        KEEP
+    }
+
+    /** What to do with the interrupted run. With all but the first, this run then commits its own rows. */
+    enum Action {
+        /** Make its remaining moves. */
+        COMPLETE,
+        COMPLETE_AND_ADD,
+        /** Delete the files that have arrived. */
+        REPLACE,
+        /** Keep those, and delete its record. */
+        KEEP,
+        /** Keep the record too, for its rerun. */
+        LEAVE,
+        AMBIGUOUS
+    }
+
+    /**
+     * @param list the file that lists its files
+     * @param canComplete whether all of those are still there, staged or in place
+     * @param canReplace whether it has only added files
+     */
+    record Interrupted(String text, String inputs, Instant at, String list, boolean canComplete, boolean canReplace) {}
+
+    Action byPlan(Digest own, Interrupted run) {
+        boolean sameRows =
+                own.text().equals(run.text()) && own.reads().compareTo(isRecent(run) ? Reads.TIME : Reads.CHANCE) <= 0;
+        if (sameRows && run.canComplete()) {
+            return Action.COMPLETE;
+        }
+        return sameRows && run.canReplace() ? Action.REPLACE : Action.AMBIGUOUS;
+    }
+
+    Action byRows(Digest own, Interrupted run, RowComparison.Files files) {
+        // A source without versions may hold anything, such as the same rows with a newer time.
+        boolean versioned = own.reads() != Reads.UNVERSIONED;
+        boolean sameInputs = versioned && own.inputs().equals(run.inputs());
+        Overlap overlap = comparison.compare(files, sameInputs, isRecent(run));
+        boolean mayComplete = run.canComplete() && !overlap.mended();
+        if (mayComplete && !overlap.ownHasMore() && (sameInputs || !overlap.interruptedHasMore())) {
+            return Action.COMPLETE;
+        }
+        if (overlap.repeatsArrived() || !versioned || (overlap.mended() && overlap.repeatsPending())) {
+            return Action.AMBIGUOUS;
+        }
+        return mayComplete && sameInputs && !overlap.repeatsPending() ? Action.COMPLETE_AND_ADD : Action.LEAVE;
+    }
+
+    /** Replaces {@link Action#AMBIGUOUS} by the user's choice, or throws. */
+    Action settle(Action action, Interrupted run, Object out) {
+        if (action != Action.AMBIGUOUS) {
+            return action;
+        }
+        if (choice == Choice.KEEP) {
+            return Action.KEEP;
+        }
+        if (choice == Choice.COMPLETE && run.canComplete()) {
+            return Action.COMPLETE;
+        }
+        if (choice == Choice.REPLACE && run.canReplace()) {
+            return Action.REPLACE;
+        }
+        throw new EvenJoinException(
+                ErrorCode.AMBIGUOUS_RERUN,
+                ("A run of this statement was interrupted at %s, and may have left only some of the files that %s in %s "
+                                + "lists. This run may give other rows, so it could be its rerun or a new load. It has written nothing.")
+                        .formatted(run.at(), run.list(), out),
+                "Run it once with " + SETTING + " set to "
+                        + (run.canComplete() ? "complete, to finish that run in place of this one; or to " : "")
+                        + (run.canReplace() ? "replace, to delete that run's rows and add this one's; or to " : "")
+                        + "keep, to leave that run's rows as they are and go on.");
+    }
+
+    private boolean isRecent(Interrupted run) {
+        return Duration.between(run.at(), began).compareTo(SAME_TIME) < 0;
+    }
+}

@@ -1,0 +1,39 @@
+package io.evenjoin.storage.commit;
+
+import java.util.List;
+
+/** Compares the rows that an append has staged with those of an interrupted one, for {@link RerunPolicy}. */
+public interface RowComparison {
+    /**
+     * Paths within the output folder.
+     *
+     * @param arrived the interrupted append's files that have moved in
+     * @param pending those that are still staged
+     * @param own this append's staged files
+     */
+    record Files(List<String> arrived, List<String> pending, List<String> own) {}
+
+    /**
+     * A row is a <i>repeat</i> of another if they agree in all columns that depend on the inputs alone.
+     *
+     * @param ownHasMore whether this append has a row that the interrupted one lacks, or has less often
+     * @param interruptedHasMore the other way round
+     * @param mended whether a later write to the folder has repeated a pending row
+     */
+    record Overlap(
+            boolean ownHasMore,
+            boolean interruptedHasMore,
+            boolean repeatsArrived,
+            boolean repeatsPending,
+            boolean mended) {}
+
+    /** The overlap of rows that cannot be read. */
+    Overlap UNKNOWN = new Overlap(true, true, true, true, true);
+
+    /**
+     * Random values never make two rows differ, unless they are mixed with inputs that have changed.
+     *
+     * @param ignoresTime whether the same holds for columns that record the time of the run
+     */
+    Overlap compare(Files files, boolean sameInputs, boolean ignoresTime);
+}
