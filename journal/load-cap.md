@@ -3,7 +3,7 @@
 **Decision.** Each task prefers one executor, and Spark schedules as it always does. A task that lands on an executor which
 it would overload declines to run, and Spark offers it again. Our own stage supervisor and speculative attempts are gone.
 
-**Since then.** Tasks still decline, but [each executor counts its own load](counted-load.md). The driver's picture and the preferred executors that are described here are gone.
+**Since then.** Tasks still decline, but by [another rule](rising-cap.md). The listener and the preferred executors that are described here [are gone](counted-load.md).
 
 ## The problem
 

@@ -35,7 +35,7 @@ batches or programs, which show none. During seeds 91001 to 91003 the machine wa
 - **A dropped batch failed to submit itself again** (91007, mended in `c4e74eda`). Its driver heard nothing for 42 s, so the master dropped it. The old `SparkContext` was still stopping, and Spark handed it out again:
   "Cannot call methods on a stopped SparkContext". The jobs then said `not started`, with no error. The exit code was 4, and a rerun committed. `join` starts Spark by the same code.
   Now a new application waits for the old one to stop, and jobs that are left get `JOB_FAILED`. `DroppedBatchTest` failed with that same message before the mend. In the seed's second run the batch was dropped again, and committed.
-- **A report listed eight workers for five machines** (91001, not mended). Executors were replaced during the job, after some of their tasks had counted, and the load is kept by executor.
+- **A report listed eight workers for five machines** (91001, [mended since](../rising-cap.md#a-machine-is-one-worker)). Executors were replaced during the job, after some of their tasks had counted, and the load is kept by executor.
   Such a machine's load is thus split, and may be understated. By host, from Spark's event log, the ratio was at most 1.41.
 - **A job without an injected fault failed while it started** (91003, not mended), with `JOB_FAILED`, "Future timed out after [30 seconds]". The machine was out of memory; we did not find which call it was. A rerun committed.
 

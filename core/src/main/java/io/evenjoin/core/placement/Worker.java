@@ -9,6 +9,12 @@ public record Worker(String id, String host) {
         return id + "@" + host;
     }
 
+    /** The inverse of {@link #name}. */
+    static Worker named(String name) {
+        int at = name.indexOf('@');
+        return at < 0 ? new Worker(name, "") : new Worker(name.substring(0, at), name.substring(at + 1));
+    }
+
     /** Returns the host in a location, which is a worker's name or a host. */
     public static String hostOf(String location) {
         return location.substring(location.indexOf('@') + 1);

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -17,22 +18,32 @@ public final class WorkerHistory {
     private final Map<String, Worker> byExecutor = new HashMap<>();
     private final Set<Worker> throughout;
     private final List<Worker> newcomers = new ArrayList<>();
+    private final boolean onePerHost;
+    private Set<Worker> absent = Set.of();
 
-    public WorkerHistory(List<Worker> atStart) {
+    /**
+     * @param onePerHost whether the cluster gives a job one executor on each machine. A second is then a replacement, even if the
+     *     first is never found to be lost.
+     */
+    public WorkerHistory(List<Worker> atStart, boolean onePerHost) {
+        this.onePerHost =
+                onePerHost && atStart.stream().map(Worker::host).distinct().count() == atStart.size();
         throughout = new HashSet<>(atStart);
         atStart.forEach(this::register);
     }
 
     /** Records the executors that are up now. A replacement may appear before its predecessor is known to be lost. */
-    public void note(List<Worker> executors) {
+    public synchronized void note(List<Worker> executors) {
         throughout.retainAll(new HashSet<>(executors));
         for (Worker executor : executors) {
             if (!byExecutor.containsKey(executor.name())) {
+                Optional<Worker> ofHost = onePerHost ? firstOn(executor.host(), workers) : Optional.empty();
                 register(executor);
                 newcomers.add(executor);
+                ofHost.ifPresent(first -> merge(executor, first));
             }
         }
-        Set<Worker> absent = new LinkedHashSet<>(workers);
+        absent = new LinkedHashSet<>(workers);
         executors.forEach(executor -> absent.remove(workerOf(executor.name())));
         absent.forEach(lost -> newcomers.stream()
                 .filter(each -> each.host().equals(lost.host()) && !absent.contains(each))
@@ -40,17 +51,23 @@ public final class WorkerHistory {
                 .ifPresent(successor -> merge(successor, lost)));
     }
 
-    public List<Worker> workers() {
+    public synchronized List<Worker> workers() {
         return List.copyOf(workers);
     }
 
-    /** Returns the worker that an executor counts as. One that came and went unnoticed is a worker of its own. */
-    public Worker workerOf(String name) {
-        return byExecutor.getOrDefault(name, new Worker(name, ""));
+    /** Returns the worker that an executor counts as. It may have come, or come and gone, since the last {@link #note}. */
+    public synchronized Worker workerOf(String name) {
+        return Optional.ofNullable(byExecutor.get(name))
+                .or(() -> firstOn(Worker.hostOf(name), onePerHost ? workers : absent))
+                .orElseGet(() -> Worker.named(name));
     }
 
-    public boolean wasUpThroughout(Worker worker) {
+    public synchronized boolean wasUpThroughout(Worker worker) {
         return throughout.contains(worker);
+    }
+
+    private static Optional<Worker> firstOn(String host, Set<Worker> candidates) {
+        return candidates.stream().filter(each -> each.host().equals(host)).findFirst();
     }
 
     private void register(Worker executor) {

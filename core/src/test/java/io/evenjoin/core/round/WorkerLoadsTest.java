@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkerLoadsTest {
     private final WorkerLoads loads = new WorkerLoads();
-    private final WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"));
+    private WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"), false);
 
     @Test
     void aReplacedExecutorAddsToItsPredecessorsLoad() {
@@ -58,6 +58,24 @@ class WorkerLoadsTest {
         read("3@c", 100);
 
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L);
+    }
+
+    @Test
+    void aReplacementThatCameAndWentUnnoticedCountsForItsMachine() {
+        history.note(executors("0@a", "1@b"));
+        read("2@c", 100);
+        read("3@c", 100);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 200L);
+    }
+
+    @Test
+    void whereAMachineHasOneExecutorASecondIsAReplacementEvenIfTheFirstIsNeverMissed() {
+        history = new WorkerHistory(executors("0@a", "1@b"), true);
+        history.note(executors("0@a", "1@b", "2@b", "3@c", "4@c"));
+        List.of("0@a", "1@b", "2@b", "3@c", "4@c", "5@a").forEach(executor -> read(executor, 100));
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(200L, 200L, 200L);
     }
 
     @Test

@@ -54,13 +54,17 @@ final class CountingCluster implements Stages {
     private long refetchedBytes;
 
     CountingCluster(JoinSpec spec, TableCounts tables) {
+        this(spec, tables, new Random(1).doubles(spec.tuning().cores(), 0.5, 1).toArray(), Scheduler.Cap.LOWEST);
+    }
+
+    /** @param speeds of each worker, which all have the same number of cores */
+    CountingCluster(JoinSpec spec, TableCounts tables, double[] speeds, Scheduler.Cap cap) {
         this.spec = spec;
         this.tables = tables;
-        int workers = spec.tuning().cores();
+        int cores = spec.tuning().cores();
         accounting = new RowAccounting(spec);
-        mappers = tables.rows().map(rows -> (int) (1 + rows / workers / MAX_MAPPER_ROWS) * workers);
-        scheduler = new Scheduler(
-                new Random(1).doubles(workers, 0.5, 1).toArray(), 1, /* urgent= */ false, accounting.loads());
+        mappers = tables.rows().map(rows -> (int) (1 + rows / cores / MAX_MAPPER_ROWS) * cores);
+        scheduler = new Scheduler(speeds, cores / speeds.length, cap, accounting.loads());
     }
 
     CountingCluster run() {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.math.BigInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The driver's work on billions of rows and hundreds of workers, from counts alone. */
 @Tag("slow")
@@ -52,6 +55,25 @@ class FullScaleTest {
         TableCounts tables = TableCounts.ofEqualKeys(TWO_BILLION, keys, leftRows, rightRows);
 
         assertCheapAndEven(run(keys + " equal keys", job(Condition.NONE, 400), tables));
+    }
+
+    /** With the last cap, the few fast machines would each take 1.6 times the average. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 16})
+    void machinesOfTwiceTheSpeedTakeLittleMoreThanTheOthers(int fast) {
+        double[] speeds = IntStream.range(0, 32)
+                .mapToDouble(machine -> machine < fast ? 2 : 1)
+                .toArray();
+        Tuning tuning = new Tuning(128, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(128), false, 32);
+        JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
+        TableCounts tables = TableCounts.of("nightly", new Both<>(800_000_000L, 240_000_000L));
+
+        double ratio = new CountingCluster(spec, tables, speeds, Scheduler.Cap.BY_IDLE_CORES)
+                .run()
+                .loadRatio();
+
+        System.out.printf("%d fast machines of 32: load ratio %.2f%n", fast, ratio);
+        assertThat(ratio).isLessThanOrEqualTo(1.42);
     }
 
     @Test

@@ -76,7 +76,7 @@ final class MemoryCluster implements Stages, Scans {
         spec = job.spec();
         workers = speeds.length;
         accounting = new RowAccounting(spec);
-        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, /* urgent= */ true, accounting.loads());
+        scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, Scheduler.Cap.LAST, accounting.loads());
     }
 
     void run(Profile profile) {

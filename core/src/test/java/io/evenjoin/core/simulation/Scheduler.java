@@ -1,6 +1,5 @@
 package io.evenjoin.core.simulation;
 
-import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
@@ -9,12 +8,14 @@ import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -24,17 +25,25 @@ import java.util.stream.Stream;
 
 /**
  * Simulates Spark's scheduler: a free core is offered the waiting tasks that prefer its worker, then the others, and takes the first
- * that the load cap admits. If every worker declines the rest, the cap is raised, up to its last resort. No worker is
+ * that the load cap admits. If every worker declines the rest, the last resort applies. No worker is
  * ever away, so a stage that would need it lifted is a failure.
  */
 final class Scheduler {
-    private static final int MANY_DECLINES = 10;
-
     private final List<Worker> workers;
     private final int coresEach;
     private final double[] speeds;
     private final WorkerLoads loads;
-    private final boolean urgent;
+    private final Cap mode;
+
+    /** Which cap applies. */
+    enum Cap {
+        /** It is raised only when no worker is running a task. That shows how evenly a plan can be placed. */
+        LOWEST,
+        /** The real rule. */
+        BY_IDLE_CORES,
+        /** The worst case for the load. */
+        LAST
+    }
 
     private record Core(int worker, double freeAt) {}
 
@@ -43,9 +52,8 @@ final class Scheduler {
         double run(int task, String worker);
     }
 
-    /** @param urgent whether every task counts as declined many times, which is the worst case for the load */
-    Scheduler(double[] speeds, int coresEach, boolean urgent, WorkerLoads loads) {
-        this.urgent = urgent;
+    Scheduler(double[] speeds, int coresEach, Cap mode, WorkerLoads loads) {
+        this.mode = mode;
         this.speeds = speeds.clone();
         this.coresEach = coresEach;
         this.loads = loads;
@@ -55,56 +63,99 @@ final class Scheduler {
     }
 
     void run(List<TaskCost> costs, Body body) {
-        LoadCap cap = LoadCap.of(costs, loads.volumes());
-        Set<Integer> waiting = IntStream.range(0, costs.size()).boxed().collect(toCollection(LinkedHashSet::new));
-        Map<String, List<TaskCost>> taken = new HashMap<>();
-        workers.forEach(worker -> taken.put(worker.name(), new ArrayList<>()));
-        for (int stalls = 0; !waiting.isEmpty() && stalls <= MANY_DECLINES + 1; stalls++) {
-            int declines = urgent ? MANY_DECLINES : stalls;
-            boolean onBalance = stalls > MANY_DECLINES;
-            run(
-                    costs,
-                    waiting,
-                    (task, worker) -> cap.admits(worker, taken.get(worker), costs.get(task), workers.size(), declines)
-                            || (onBalance
-                                    && cap.admitsOnBalance(worker, taken.get(worker), costs.get(task), workers.size())),
-                    (task, worker) -> {
-                        taken.get(worker).add(costs.get(task));
-                        return body.run(task, worker);
-                    });
-        }
-        assertThat(waiting).as("tasks that no worker ran").isEmpty();
+        new Stage(costs, body).run();
     }
 
-    private void run(List<TaskCost> costs, Set<Integer> waiting, BiPredicate<Integer, String> admits, Body body) {
-        Map<String, List<Integer>> preferring = new HashMap<>();
-        waiting.forEach(task -> costs.get(task)
-                .locations()
-                .forEach(worker -> preferring
-                        .computeIfAbsent(worker, any -> new ArrayList<>())
-                        .add(task)));
-        PriorityQueue<Core> cores = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
-        // Spark offers a stage's first tasks to the workers that they prefer, before any other.
-        IntStream.range(0, workers.size() * coresEach).forEach(core -> {
-            int worker = core % workers.size();
-            int own = preferring
-                    .getOrDefault(workers.get(worker).name(), List.of())
-                    .size();
-            cores.add(new Core(worker, core / workers.size() < own ? 0 : (core + 1) * Double.MIN_VALUE));
-        });
-        while (!cores.isEmpty()) {
-            Core core = cores.remove();
-            String worker = workers.get(core.worker()).name();
-            Stream.concat(
-                            preferring.getOrDefault(worker, List.of()).stream().filter(waiting::contains),
-                            waiting.stream())
-                    .filter(task -> admits.test(task, worker))
-                    .findFirst()
-                    .ifPresent(task -> {
-                        waiting.remove(task);
-                        double time = (1 + body.run(task, worker)) / speeds[core.worker()];
-                        cores.add(new Core(core.worker(), core.freeAt() + time));
-                    });
+    private final class Stage {
+        private final List<TaskCost> costs;
+        private final Body body;
+        private final Map<String, Volume> earlier = loads.volumes();
+        private final LoadCap cap;
+        private final Set<Integer> waiting = new LinkedHashSet<>();
+        private final Map<String, List<Integer>> preferring = new HashMap<>();
+        private final TaskCost[] taken = new TaskCost[workers.size()];
+        private final PriorityQueue<Core> running = new PriorityQueue<>(Comparator.comparingDouble(Core::freeAt));
+        private final List<Integer> idle = new ArrayList<>();
+
+        /** For each worker, the idle share at which it last declined every task. It is asked again once that has grown. */
+        private final double[] declinedAt = new double[workers.size()];
+
+        private double now;
+        private double raised;
+
+        Stage(List<TaskCost> costs, Body body) {
+            this.costs = costs;
+            this.body = body;
+            cap = LoadCap.of(costs, earlier.values(), workers.size());
+            Arrays.fill(taken, TaskCost.sum(List.of()));
+            Arrays.fill(declinedAt, -1);
+            IntStream.range(0, costs.size()).forEach(waiting::add);
+            waiting.forEach(task -> costs.get(task)
+                    .locations()
+                    .forEach(worker -> preferring
+                            .computeIfAbsent(worker, any -> new ArrayList<>())
+                            .add(task)));
+        }
+
+        void run() {
+            // Spark offers a stage's first tasks to the workers that they prefer, before any other.
+            IntStream.range(0, workers.size() * coresEach)
+                    .boxed()
+                    .sorted(Comparator.comparing(core -> core / workers.size()
+                            >= preferred(core % workers.size()).size()))
+                    .forEach(core -> idle.add(core % workers.size()));
+            while (!waiting.isEmpty()) {
+                idle.removeIf(worker -> offer(worker, idleShare()));
+                while (running.isEmpty() && raised < 1) {
+                    raised += 0.1;
+                    idle.removeIf(worker -> offer(worker, idleShare()));
+                }
+                if (running.isEmpty()) {
+                    idle.removeIf(worker -> take(worker, cap::admitsOnBalance));
+                    assertThat(running)
+                            .as("workers that ran any of %s", waiting)
+                            .isNotEmpty();
+                }
+                Core core = running.remove();
+                now = core.freeAt();
+                idle.add(core.worker());
+            }
+        }
+
+        private double idleShare() {
+            return switch (mode) {
+                case LOWEST -> raised;
+                case BY_IDLE_CORES -> 1 - (double) running.size() / (workers.size() * coresEach);
+                case LAST -> 1;
+            };
+        }
+
+        private boolean offer(int worker, double share) {
+            if (share <= declinedAt[worker]) {
+                return false;
+            }
+            boolean took = take(worker, (load, task) -> cap.admits(load, task, share));
+            declinedAt[worker] = took ? -1 : share;
+            return took;
+        }
+
+        private boolean take(int worker, BiPredicate<LoadCap.Load, TaskCost> admits) {
+            String name = workers.get(worker).name();
+            LoadCap.Load load = new LoadCap.Load(earlier.getOrDefault(name, Volume.NONE), taken[worker]);
+            Optional<Integer> first = Stream.concat(
+                            preferred(worker).stream().filter(waiting::contains), waiting.stream())
+                    .filter(task -> admits.test(load, costs.get(task)))
+                    .findFirst();
+            first.ifPresent(task -> {
+                waiting.remove(task);
+                taken[worker] = TaskCost.sum(List.of(taken[worker], costs.get(task)));
+                running.add(new Core(worker, now + (1 + body.run(task, name)) / speeds[worker]));
+            });
+            return first.isPresent();
+        }
+
+        private List<Integer> preferred(int worker) {
+            return preferring.getOrDefault(workers.get(worker).name(), List.of());
         }
     }
 

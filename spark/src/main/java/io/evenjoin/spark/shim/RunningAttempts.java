@@ -21,14 +21,19 @@ public final class RunningAttempts {
     public RunningAttempts(SparkContext spark, String property) {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
-            attempts = stagesIn(spark.taskScheduler().rootPool())
-                    .filter(stage -> stage.taskSet().properties() != null
-                            && stage.taskSet().properties().getProperty(property) != null)
+            attempts = stagesWith(spark, property)
                     .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
                             .map(stage.taskInfos()::apply)
                             .filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
                     .toList();
         }
+    }
+
+    /** Returns the stages of the jobs that have this local property. The caller holds the scheduler's lock. */
+    static Stream<TaskSetManager> stagesWith(SparkContext spark, String property) {
+        return stagesIn(spark.taskScheduler().rootPool())
+                .filter(stage -> stage.taskSet().properties() != null
+                        && stage.taskSet().properties().getProperty(property) != null);
     }
 
     /** Spark's own list of a pool's stages leaves out those that have no task left to start. */

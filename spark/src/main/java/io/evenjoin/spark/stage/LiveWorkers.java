@@ -15,7 +15,7 @@ public final class LiveWorkers {
 
     public LiveWorkers(SparkContext spark) {
         this.spark = spark;
-        history = new WorkerHistory(find());
+        history = new WorkerHistory(find(), hasOneExecutorPerMachine(spark));
     }
 
     public List<Worker> now() {
@@ -27,6 +27,11 @@ public final class LiveWorkers {
     public WorkerHistory history() {
         now();
         return history;
+    }
+
+    /** That is what a standalone master gives, unless it is asked for executors of a certain size. */
+    private static boolean hasOneExecutorPerMachine(SparkContext spark) {
+        return spark.master().startsWith("spark://") && !spark.getConf().contains("spark.executor.cores");
     }
 
     /** The active executors, in the numeric order of their ids. */

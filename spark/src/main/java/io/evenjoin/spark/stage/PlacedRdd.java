@@ -1,14 +1,10 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.placement.LoadCap;
-import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.core.placement.StagePlacement;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.LaunchedAttempt;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.spark.Partition;
@@ -21,56 +17,53 @@ import scala.collection.immutable.Seq;
 /**
  * The last RDD of a stage whose load must be even. It has its parent's rows.
  *
- * <p>Spark has preferred locations, but no forbidden ones. So an executor counts the tasks that it takes, and declines one that
- * the {@link LoadCap} does not admit. The task ends as killed, which Spark does not count as a failure, and is offered again.
+ * <p>Spark has preferred locations, but no forbidden ones, and no hook between choosing an executor and launching the task. But it
+ * serialises the task's partition for each attempt, so the partition asks the {@link StagePlacement} then, and carries its answer.
+ * A declined attempt ends as killed, which Spark does not count as a failure, and its task is offered again.
  *
  * <pre>
- *   driver     submits the stage, and says in a property of the job how many workers share it
- *   executor   under the cap? --yes--> count the task, and compute
- *                     +--------no----> wait a little, and throw TaskKilledException
+ *   driver     Spark chooses an executor --> under the cap? --yes--+--no--+
+ *                                                                  |      |
+ *   executor                                             compute &lt;-+      +-> wait a little, and throw TaskKilledException
  * </pre>
  *
- * Map tasks that run again for a later stage lack that property, and are placed by Spark alone.
+ * Map tasks that run again for a later stage are in a job without {@link #jobProperty}, and are placed by Spark alone.
  */
 final class PlacedRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 
-    /** Without a wait, an idle executor would decline as fast as the driver can launch tasks. */
-    private static final Duration FIRST_DELAY = Duration.ofMillis(10);
-
-    private static final int MAX_DOUBLINGS = 6;
-
-    /** After this many, about 20 minutes, a task runs wherever it is offered. The driver cannot tell an attempt that hangs from a slow one. */
-    private static final int MAX_DECLINES = 1800;
-
-    /** How many stages an executor remembers. It is never told that one has ended. */
-    private static final int REMEMBERED_STAGES = 1024;
-
-    /** On an executor, the tasks that it is running or has finished, by RDD and partition. The least recently used RDD is first. */
-    private static final Map<Integer, Map<Integer, TaskCost>> TAKEN = new LinkedHashMap<>(16, 0.75f, true);
-
-    private final LoadCap cap;
     private final TaskClock clock;
-    private final transient List<TaskCost> costs;
+    private final transient StagePlacement placement;
     private transient volatile List<List<String>> hosts;
 
-    private record Placed(int index, Partition parent, TaskCost cost) implements Partition {}
+    /** A partition on the driver. */
+    private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
+        private Object writeReplace() {
+            return new Placed(
+                    index,
+                    parent,
+                    LaunchedAttempt.of(rdd.context(), rdd.jobProperty(), index)
+                            .flatMap(rdd.placement::decline)
+                            .orElse(null));
+        }
+    }
 
-    PlacedRdd(RDD<T> parent, List<TaskCost> costs, LoadCap cap, TaskClock clock) {
+    /** @param declineAfter null if the attempt is admitted */
+    private record Placed(int index, Partition parent, Duration declineAfter) implements Partition {}
+
+    PlacedRdd(RDD<T> parent, StagePlacement placement, TaskClock clock) {
         super(parent, MappedRdd.anyTag());
-        this.costs = costs;
-        this.cap = cap;
+        this.placement = placement;
         this.clock = clock;
     }
 
-    /** The job's property that has the number of workers. Without it, no task is declined. */
-    String workersProperty() {
-        return "evenjoin.workers." + id();
+    StagePlacement placement() {
+        return placement;
     }
 
-    /** The job's property that is set once the stage has stalled for long; see {@link LoadCap#admitsOnBalance}. */
-    String onBalanceProperty() {
-        return "evenjoin.onBalance." + id();
+    /** The local property that marks the jobs whose tasks may be declined. */
+    String jobProperty() {
+        return "evenjoin.placed." + id();
     }
 
     /** Sets the hosts that each task prefers, in later submissions. */
@@ -81,53 +74,26 @@ final class PlacedRdd<T> extends RDD<T> {
     @Override
     public Partition[] getPartitions() {
         return Stream.of(parent().partitions())
-                .map(partition -> new Placed(partition.index(), partition, costs.get(partition.index())))
+                .map(partition -> new Unplaced(partition.index(), partition, this))
                 .toArray(Partition[]::new);
     }
 
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
         // Spark may know a local executor by another name than its blocks. It would then run last the tasks that prefer
-        // it, which are
-        // the largest.
+        // it, which are the largest.
         return Expressions.seq(context().isLocal() ? List.of() : hosts.get(partition.index()));
     }
 
     @Override
     public Iterator<T> compute(Partition partition, TaskContext context) {
         Placed task = (Placed) partition;
-        String workers = context.getLocalProperty(workersProperty());
-        if (workers != null
-                && context.attemptNumber() < MAX_DECLINES
-                && !take(task, Integer.parseInt(workers), context)) {
-            LockSupport.parkNanos(FIRST_DELAY.toNanos() << Math.min(context.attemptNumber(), MAX_DOUBLINGS));
+        if (task.declineAfter() != null) {
+            LockSupport.parkNanos(task.declineAfter().toNanos());
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
         clock.start(context);
         return parent().iterator(task.parent(), context);
-    }
-
-    private boolean take(Placed task, int workers, TaskContext context) {
-        synchronized (TAKEN) {
-            Map<Integer, TaskCost> taken = TAKEN.computeIfAbsent(id(), any -> new HashMap<>());
-            if (TAKEN.size() > REMEMBERED_STAGES) {
-                TAKEN.remove(TAKEN.keySet().iterator().next());
-            }
-            taken.remove(task.index());
-            String worker = ExecutorState.self().name();
-            boolean onBalance = context.getLocalProperty(onBalanceProperty()) != null;
-            if (!cap.admits(worker, taken.values(), task.cost(), workers, context.attemptNumber())
-                    && !(onBalance && cap.admitsOnBalance(worker, taken.values(), task.cost(), workers))) {
-                return false;
-            }
-            taken.put(task.index(), task.cost());
-            context.addTaskFailureListener((failed, failure) -> {
-                synchronized (TAKEN) {
-                    taken.remove(task.index());
-                }
-            });
-            return true;
-        }
     }
 
     private RDD<T> parent() {

@@ -4,6 +4,8 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Locality;
+import io.evenjoin.core.placement.StagePlacement;
+import io.evenjoin.core.placement.StagePlacement.Rule;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
@@ -91,7 +93,7 @@ public final class StageRunner {
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
-        PlacedRdd<T> placed = new PlacedRdd<>(mappers, costs, LoadCap.of(costs, loads.volumes()), clock());
+        PlacedRdd<T> placed = place(mappers, costs);
         S shuffle = dependency.apply(placed);
         new Stage(placed, true, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
                 .run(name, costs);
@@ -99,10 +101,14 @@ public final class StageRunner {
     }
 
     private <T> TaskResults<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even, int enough) {
-        PlacedRdd<T> placed = new PlacedRdd<>(tasks, costs, LoadCap.of(costs, loads.volumes()), clock());
+        PlacedRdd<T> placed = place(tasks, costs);
         TaskResults<T> results = new TaskResults<>(placed);
         new Stage(placed, even, enough, results::submitUnfinished, results::finished).run(name, costs);
         return results;
+    }
+
+    private <T> PlacedRdd<T> place(RDD<T> tasks, List<TaskCost> costs) {
+        return new PlacedRdd<>(tasks, new StagePlacement(costs, loads.volumes(), workers.history()), clock());
     }
 
     private final class Stage {
@@ -157,19 +163,33 @@ public final class StageRunner {
         /** Makes Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone, and must give up its core. */
         private SimpleFutureAction<?> submit() {
             awaitQuorum();
-            int live = workers.now().size();
+            placed.placement().submit(rule());
+            updateWorkers();
             String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
             spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
-            spark.setLocalProperty(placed.workersProperty(), even && !capLifted && live > 1 ? "" + live : null);
-            boolean onBalance = stalled.compareTo(placementWait.dividedBy(2)) >= 0;
-            spark.setLocalProperty(placed.onBalanceProperty(), onBalance ? "true" : null);
+            spark.setLocalProperty(placed.jobProperty(), even && !spark.isLocal() ? "true" : null);
             try {
                 return submitUnfinished.get();
             } finally {
                 spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
-                spark.setLocalProperty(placed.workersProperty(), null);
-                spark.setLocalProperty(placed.onBalanceProperty(), null);
+                spark.setLocalProperty(placed.jobProperty(), null);
             }
+        }
+
+        private Rule rule() {
+            if (capLifted) {
+                return Rule.NO_CAP;
+            }
+            if (stalled.isZero()) {
+                return Rule.BY_IDLE_CORES;
+            }
+            return stalled.compareTo(placementWait.dividedBy(2)) >= 0 ? Rule.ON_BALANCE : Rule.LAST_CAP;
+        }
+
+        private void updateWorkers() {
+            List<Worker> live = workers.now();
+            placed.placement().update(live, ExecutorState.cores(spark));
+            checkQuorum(live.size());
         }
 
         /** Returns false if the stage has stalled, or throws the job's failure as Spark would. However this ends, the job no longer runs. */
@@ -182,11 +202,11 @@ public final class StageRunner {
                     },
                     ExecutionContext.global());
             try {
-                RunningAttempts watched = new RunningAttempts(spark, placed.workersProperty());
+                RunningAttempts watched = new RunningAttempts(spark, placed.jobProperty());
                 Duration declining = Duration.ZERO;
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
-                    checkQuorum();
+                    updateWorkers();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
                     }
@@ -198,7 +218,7 @@ public final class StageRunner {
                             stalled = stalled.plus(declining);
                             return false;
                         }
-                        watched = new RunningAttempts(spark, placed.workersProperty());
+                        watched = new RunningAttempts(spark, placed.jobProperty());
                     }
                 }
                 job.value().get().get();
@@ -238,11 +258,9 @@ public final class StageRunner {
     /** Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout. */
     private void awaitQuorum() {
         quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
-        checkQuorum();
     }
 
-    private void checkQuorum() {
-        int live = workers.now().size();
+    private void checkQuorum(int live) {
         quorum.flatMap(needed -> needed.check(live)).ifPresent(tooFew -> {
             throw tooFew;
         });

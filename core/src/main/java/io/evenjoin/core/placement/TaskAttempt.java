@@ -1,0 +1,19 @@
+package io.evenjoin.core.placement;
+
+/** One attempt of a stage's task, as the scheduler has it. Its state changes while it is held. */
+public interface TaskAttempt {
+    int task();
+
+    /** How many attempts of the task came before it, in this submission of the stage. */
+    int number();
+
+    Worker executor();
+
+    boolean isSpeculative();
+
+    boolean isOnPreferredHost();
+
+    boolean isRunning();
+
+    boolean hasSucceeded();
+}

@@ -1,0 +1,205 @@
+package io.evenjoin.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.placement.StagePlacement.Rule;
+import io.evenjoin.core.task.TaskCost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A stage of 80 equal tasks, mostly on four workers of one core. An even part is then 20 tasks, and the last cap 34. */
+class StagePlacementTest {
+    private static final String[] FOUR = {"0@a", "1@b", "2@c", "3@d"};
+
+    private final List<Attempt> admitted = new ArrayList<>();
+    private WorkerHistory history;
+    private StagePlacement placement;
+
+    @Test
+    void aFastWorkerWaitsWhileTheOthersAreBusy() {
+        start(Map.of(), FOUR);
+        Stream.of("1@b", "2@c", "3@d").forEach(this::launch);
+
+        assertThat(runAllItMay("0@a")).isBetween(27, 28);
+    }
+
+    @Test
+    void itTakesOverOnceMostCoresAreIdle() {
+        start(Map.of(), FOUR);
+        launch("1@b");
+
+        assertThat(runAllItMay("0@a")).isEqualTo(34);
+    }
+
+    @Test
+    void aSpeculativeAttemptHasTheLastCapAtOnce() {
+        start(Map.of(), FOUR);
+        Stream.of("1@b", "2@c", "3@d").forEach(this::launch);
+        runAllItMay("0@a");
+
+        assertThat(placement.decline(new Attempt(0, "0@a", true))).isEmpty();
+    }
+
+    @Test
+    void soHasATaskThatKeepsComingBackToItsPreferredHost() {
+        start(Map.of(), FOUR);
+        Stream.of("1@b", "2@c", "3@d").forEach(this::launch);
+        runAllItMay("0@a");
+        Attempt attempt = new Attempt(79, "0@a", false);
+        attempt.number = 10;
+        assertThat(placement.decline(attempt)).isPresent();
+
+        attempt.preferred = true;
+
+        assertThat(placement.decline(attempt)).isEmpty();
+    }
+
+    @Test
+    void anAttemptThatFailedIsNoLoad() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+        admitted.get(0).succeeded = false;
+
+        assertThat(runAllItMay("0@a")).isOne();
+    }
+
+    @Test
+    void aReplacementTakesOnTheLoadOfItsMachine() {
+        start(Map.of("0@a", new Volume(2000, 0)), FOUR);
+        assertThat(runAllItMay("0@a")).isEqualTo(22);
+
+        update("4@a", "1@b", "2@c", "3@d");
+
+        assertThat(runAllItMay("4@a")).isZero();
+    }
+
+    @Test
+    void whatAWorkerDidAloneCountsWhenOthersCome() {
+        start(Map.of(), "0@a");
+        for (int task = 0; task < 30; task++) {
+            assertThat(run("0@a")).isTrue();
+        }
+
+        update(FOUR);
+
+        assertThat(runAllItMay("0@a")).isEqualTo(4);
+    }
+
+    @Test
+    void theSurvivorsShareOnlyWhatTheLostWorkersLeft() {
+        start(Map.of(), FOUR);
+        runAllItMay("3@d");
+        update("0@a", "1@b", "2@c");
+        placement.submit(Rule.LAST_CAP);
+        update("0@a", "1@b", "2@c");
+
+        assertThat(runAllItMay("0@a")).isEqualTo((int) (1.7 * (80 - 34) / 3));
+    }
+
+    @Test
+    void theMoreAttemptsAreBeingDeclinedTheLongerEachWaits() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+
+        List<Duration> delays = Stream.generate(() -> new Attempt(79, "0@a", false))
+                .limit(1000)
+                .map(attempt -> placement.decline(attempt).orElseThrow())
+                .toList();
+
+        assertThat(delays).isSorted().endsWith(Duration.ofMillis(640));
+        assertThat(delays.get(0)).isLessThanOrEqualTo(Duration.ofMillis(10));
+    }
+
+    private void start(Map<String, Volume> earlier, String... executors) {
+        history = new WorkerHistory(Stream.of(executors).map(Worker::named).toList(), false);
+        placement = new StagePlacement(Collections.nCopies(80, new TaskCost(100, 0, List.of())), earlier, history);
+        placement.submit(Rule.BY_IDLE_CORES);
+        update(executors);
+    }
+
+    private void update(String... executors) {
+        List<Worker> live = Stream.of(executors).map(Worker::named).toList();
+        history.note(live);
+        placement.update(live, live.size());
+    }
+
+    private int runAllItMay(String executor) {
+        int tasks = 0;
+        while (run(executor)) {
+            tasks++;
+        }
+        return tasks;
+    }
+
+    private boolean run(String executor) {
+        boolean launched = launch(executor);
+        if (launched) {
+            admitted.get(admitted.size() - 1).running = false;
+            admitted.get(admitted.size() - 1).succeeded = true;
+        }
+        return launched;
+    }
+
+    private boolean launch(String executor) {
+        Attempt attempt = new Attempt(admitted.size(), executor, false);
+        attempt.running = placement.decline(attempt).isEmpty();
+        return attempt.running && admitted.add(attempt);
+    }
+
+    private static final class Attempt implements TaskAttempt {
+        private final int task;
+        private final String executor;
+        private final boolean speculative;
+        private boolean running = true;
+        private boolean succeeded;
+        private boolean preferred;
+        private int number;
+
+        Attempt(int task, String executor, boolean speculative) {
+            this.task = task;
+            this.executor = executor;
+            this.speculative = speculative;
+        }
+
+        @Override
+        public int task() {
+            return task;
+        }
+
+        @Override
+        public int number() {
+            return number;
+        }
+
+        @Override
+        public boolean isOnPreferredHost() {
+            return preferred;
+        }
+
+        @Override
+        public Worker executor() {
+            return Worker.named(executor);
+        }
+
+        @Override
+        public boolean isSpeculative() {
+            return speculative;
+        }
+
+        @Override
+        public boolean isRunning() {
+            return running;
+        }
+
+        @Override
+        public boolean hasSucceeded() {
+            return succeeded;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.evenjoin.spark.shim;
+
+import io.evenjoin.core.placement.TaskAttempt;
+import io.evenjoin.core.placement.Worker;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskInfo;
+import org.apache.spark.scheduler.TaskLocality;
+import org.apache.spark.scheduler.TaskSetManager;
+import scala.Option;
+
+/** An attempt as Spark's scheduler has it. The public API tells of one only after its launch, through the listener bus. */
+public final class LaunchedAttempt implements TaskAttempt {
+    private final int partition;
+    private final TaskInfo info;
+
+    private LaunchedAttempt(int partition, TaskInfo info) {
+        this.partition = partition;
+        this.info = info;
+    }
+
+    /**
+     * Returns the attempt that the scheduler is launching on this thread, if its job has this local property. Several stages of such a job
+     * may have that partition, and the attempt is then the newest.
+     */
+    public static Optional<TaskAttempt> of(SparkContext spark, String property, int partition) {
+        if (!Thread.holdsLock(spark.taskScheduler())) {
+            return Optional.empty();
+        }
+        return RunningAttempts.stagesWith(spark, property)
+                .flatMap(stage -> newest(stage, partition))
+                .max(Comparator.comparingLong(TaskInfo::taskId))
+                .map(info -> new LaunchedAttempt(partition, info));
+    }
+
+    private static Stream<TaskInfo> newest(TaskSetManager stage, int partition) {
+        Option<Object> index = stage.partitionToIndex().get(partition);
+        return index.isEmpty() || stage.taskAttempts()[(Integer) index.get()].isEmpty()
+                ? Stream.empty()
+                : Stream.of(stage.taskAttempts()[(Integer) index.get()].head());
+    }
+
+    @Override
+    public int task() {
+        return partition;
+    }
+
+    @Override
+    public int number() {
+        return info.attemptNumber();
+    }
+
+    @Override
+    public Worker executor() {
+        return new Worker(info.executorId(), info.host());
+    }
+
+    @Override
+    public boolean isSpeculative() {
+        return info.speculative();
+    }
+
+    @Override
+    public boolean isOnPreferredHost() {
+        return info.taskLocality().equals(TaskLocality.NODE_LOCAL());
+    }
+
+    @Override
+    public boolean isRunning() {
+        return info.running();
+    }
+
+    @Override
+    public boolean hasSucceeded() {
+        return info.successful();
+    }
+}
