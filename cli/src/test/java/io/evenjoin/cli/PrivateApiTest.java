@@ -45,9 +45,11 @@ class PrivateApiTest {
                         "isExecutorActive",
                         "isExecutorExcluded",
                         "isZombie",
+                        "partitionToIndex",
                         "rootPool",
                         "successful",
                         "runningTasksSet",
+                        "taskAttempts",
                         "taskInfos",
                         "taskSet");
     }
