@@ -12,8 +12,12 @@ import org.apache.spark.sql.SparkSession;
 /** A join's definition and its two tables, listed and checked. */
 record InputTables(JoinDefinition definition, InputTable left, InputTable right) {
     static InputTables open(Configuration hadoop, JoinDefinition definition) throws IOException {
-        List<InputTable> tables = Concurrently.map(
-                List.of(definition.left(), definition.right()), location -> InputTable.open(hadoop, location));
+        return open(definition, location -> InputTable.open(hadoop, location));
+    }
+
+    static InputTables open(JoinDefinition definition, Concurrently.FileTask<String, InputTable> opener)
+            throws IOException {
+        List<InputTable> tables = Concurrently.map(List.of(definition.left(), definition.right()), opener);
         return new InputTables(definition, tables.get(0), tables.get(1));
     }
 

@@ -88,10 +88,7 @@ public final class JobOptions {
     public JoinJob prepare(Session session, Concurrently.FileTask<String, InputTable> tables) throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
-        InputTables inputs = new InputTables(
-                definition(),
-                tables.apply(definition().left()),
-                tables.apply(definition().right()));
+        InputTables inputs = InputTables.open(definition(), tables);
         SparkSession spark = session.spark();
         Map<String, String> options = manifestOptions(spark);
         JoinQuery query = inputs.query(

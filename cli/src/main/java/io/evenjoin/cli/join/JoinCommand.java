@@ -62,7 +62,7 @@ public final class JoinCommand implements Callable<Integer> {
     private JoinSummary join(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("start", 0);
-            JoinJob prepared = session.prepare(() -> job.prepare(session));
+            JoinJob prepared = session.prepare(() -> job.prepare(session).plannedAhead());
             session.awaitWorkers(console::tell);
             return prepared.runToTheEnd(progress);
         }

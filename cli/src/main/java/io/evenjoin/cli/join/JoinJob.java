@@ -10,6 +10,7 @@ import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.version.FileVersion;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -64,6 +65,25 @@ public final class JoinJob {
         return write().isCommitted()
                 ? Optional.of(new JoinJob(source, request.withoutOverwrite(), monitor, preparation))
                 : Optional.empty();
+    }
+
+    /** Plans the join and reads its footers, which can be done while the executors start. */
+    public JoinJob plannedAhead() {
+        AtomicReference<PlannedJoin> ahead = new AtomicReference<>();
+        try {
+            ahead.set(source.planner().get());
+            ahead.get().projected().operator().openInputs();
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            // The run meets the same failure, and knows whether to wait, start over or give up.
+            return this;
+        }
+        Supplier<PlannedJoin> planner = () -> Objects.requireNonNullElseGet(ahead.getAndSet(null), source.planner());
+        return new JoinJob(
+                new Source(
+                        source.spark(), source.files(), source.bytes(), planner, source.output(), source.validation()),
+                request,
+                monitor,
+                preparation);
     }
 
     /** Runs the job, and starts over if one of its input files is touched meanwhile. */

@@ -47,6 +47,10 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
             // Any other committer copies each file on S3, or cannot be run from the driver.
             entry("spark.hadoop.fs.s3a.committer.name", "magic"),
+            // Each packet costs three data nodes a few system calls. By default, as many bytes are in flight, in
+            // packets of 64 kB.
+            entry("spark.hadoop.dfs.client-write-packet-size", "262144"),
+            entry("spark.hadoop.dfs.client.write.max-packets-in-flight", "20"),
             // Our shuffle blocks are large and already encoded compactly.
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),

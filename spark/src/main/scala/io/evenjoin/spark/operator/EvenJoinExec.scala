@@ -1,5 +1,7 @@
 package io.evenjoin.spark.operator
 
+import java.util.concurrent.atomic.AtomicReference
+
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
@@ -41,6 +43,9 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   /** The inputs of the latest run. */
   @transient @volatile private var inputs: Both[PlanInput] = _
 
+  /** Inputs that have been opened for the next run. No later one may use them, since their files can change. */
+  @transient private lazy val opened = new AtomicReference[Both[PlanInput]]
+
   override def metrics: Map[String, SQLMetric] = counts ++ hotKeys
 
   @transient private lazy val clause = new OnClause(condition, sides.map(side => Expressions.list(side.output)))
@@ -52,6 +57,9 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
   def operands: Operands = errorCheck.operands
 
+  /** Reads the inputs' footers ahead of the next run. That needs no executor. */
+  def openInputs(): Unit = opened.set(newInputs().map[PlanInput](_.open()))
+
   /** A run into sinks of ours. */
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = newRun(packing, progress, feedsSpark = false)
 
@@ -59,7 +67,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   def newRunForSpark(packing: Packing): JoinRun = newRun(packing, JoinProgress.NONE, feedsSpark = true)
 
   private def newRun(packing: Packing, progress: JoinProgress, feedsSpark: Boolean): JoinRun = {
-    inputs = new Both(input(leftRows, Side.LEFT), input(right, Side.RIGHT))
+    inputs = Option(opened.getAndSet(null)).getOrElse(newInputs())
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
@@ -113,6 +121,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     val execution = JoinMetrics.execution(sparkContext)
     newRunForSpark(Packing.NONE).lazily(errorCheck.countsPairErrors, postPlan, postOutput(execution, _))
   }
+
+  private def newInputs() = new Both(input(leftRows, Side.LEFT), input(right, Side.RIGHT))
 
   /**
    * Wraps a child. Its IsNotNull filters on keys can be skipped, unless a key can throw on the rows

@@ -29,6 +29,12 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   private val files = side.filter(_.isPlain).map(_.scan)
   private lazy val parquet = side.flatMap(_.open())
 
+  /** Reads the footers now, and not when they are first needed. */
+  def open(): PlanInput = {
+    val _ = parquet
+    this
+  }
+
   override def scan(
       columns: java.util.List[Attribute],
       dictionaries: java.util.Map[Integer, Dictionary],
