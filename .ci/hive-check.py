@@ -76,9 +76,11 @@ spark.udf.register("replace_file", replace_file, "bigint")
 JOIN = "SELECT a, b FROM (SELECT replace_file(a) AS a, k FROM texts WHERE day = {}) LEFT JOIN r USING (k)"
 run(JOIN.format(0)).write.parquet("of-another-partition")
 assert os.path.exists("of-another-partition/_manifest.json"), "the write was Spark's"
-try:
-    run(JOIN.format(1)).write.parquet("of-two-versions")
-    raise AssertionError("the change went unnoticed")
-except Exception as failure:
-    assert "[INPUT_CHANGED]" in str(failure), failure
+# The second reads it in a stage before the join's, and the third in a partition that a subquery selects.
+for query in JOIN.format(1), JOIN.replace("k FROM", "max(k) AS k FROM").format("1 GROUP BY a"), JOIN.format("(SELECT min(b) + 1 FROM r)"):
+    try:
+        run(query).write.parquet("of-two-versions")
+        raise AssertionError(f"the change went unnoticed: {query}")
+    except Exception as failure:
+        assert "[INPUT_CHANGED]" in str(failure), failure
 print("Hive's tables have the same rows and partitions as with Spark's own write")

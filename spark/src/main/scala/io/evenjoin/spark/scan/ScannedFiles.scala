@@ -7,12 +7,13 @@ import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.FileSourceOptions
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, AttributeSet, Expression, PredicateHelper, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Expression, PredicateHelper, SubqueryExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LogicalPlan}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.datasources._
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2ScanRelation, FileScan}
+import org.apache.spark.sql.types.StructType
 import scala.jdk.CollectionConverters._
 
 /**
@@ -24,13 +25,16 @@ import scala.jdk.CollectionConverters._
  */
 final class ScannedFiles private (
     files: Seq[FileStatus],
-    versions: FileVersions,
+    private val versions: FileVersions,
     mayBeMissing: Boolean,
     leftToReaders: Boolean,
     hadoop: Configuration) {
 
   /** The files' names and versions, in the same words in any application. */
   def describe(ignored: Path => Boolean): Seq[String] = files.filterNot(file => ignored(file.getPath)).map(versions.describe).sorted
+
+  /** For a reader that lists the files itself, and so fails on a missing one if it needs it. */
+  private def allowingMissing = new ScannedFiles(files, versions, mayBeMissing = true, leftToReaders, hadoop)
 
   def requireUnchanged(): Unit = {
     val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
@@ -56,10 +60,13 @@ object ScannedFiles extends PredicateHelper {
    */
   def mayChange(index: FileIndex): Boolean = index.isInstanceOf[InMemoryFileIndex] || index.isInstanceOf[CatalogFileIndex]
 
-  /** The same plan, reading only the versions that its Parquet files have now. */
-  def withVersions(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries {
-    case filter @ Filter(condition, table: LogicalRelation) => filter.copy(child = withVersions(table, Some(condition)))
-    case table: LogicalRelation => withVersions(table, None)
+  /** The same plan, bound to the versions that its files have now. */
+  def withVersions(plan: LogicalPlan): LogicalPlan = {
+    val pinned = new PinnedScans
+    plan.transformDownWithSubqueries {
+      case filter @ Filter(condition, table: LeafNode) => filter.copy(child = withVersions(table, Some(condition), pinned))
+      case table: LeafNode => withVersions(table, None, pinned)
+    }
   }
 
   /**
@@ -80,19 +87,29 @@ object ScannedFiles extends PredicateHelper {
     case source: HadoopFsRelation => list(source.location, partitionFilters(table, source, condition)).map(_.getLen).sum
   }
 
-  private def withVersions(table: LogicalRelation, condition: Option[Expression]): LogicalRelation = table.relation match {
-    case source: HadoopFsRelation if source.fileFormat.getClass == classOf[ParquetFileFormat] && mayChange(source.location) =>
-      val files = list(source.location, partitionFilters(table, source, condition))
-      val format = new VersionedParquet(FileVersions.asListed(files.asJava, hadoop(source.sparkSession, source.options)))
-      table.copy(relation = source.copy(fileFormat = format, options = source.options + Versioned)(source.sparkSession))
+  private def withVersions(leaf: LeafNode, condition: Option[Expression], pinned: PinnedScans): LeafNode = leaf match {
+    case table: LogicalRelation => withVersions(table, condition, pinned)
+    case table: HiveTableRelation if !table.tableMeta.ignoredProperties.contains(PinnedScans.Key) =>
+      val option = pinned.add(table.tableMeta.identifier, listHiveTable(SparkSession.active, table, condition))
+      table.copy(tableMeta = table.tableMeta.copy(ignoredProperties = table.tableMeta.ignoredProperties + option))
+    case _ => leaf
+  }
+
+  private def withVersions(table: LogicalRelation, condition: Option[Expression], pinned: PinnedScans): LogicalRelation = table.relation match {
+    case source: HadoopFsRelation if mayChange(source.location) && !Seq(Versioned._1, PinnedScans.Key).exists(source.options.contains) =>
+      val files = scanned(source.sparkSession, list(source.location, partitionFilters(table, source, condition)), None, source.options)
+      val (format, option) =
+        if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions), Versioned)
+        else (source.fileFormat, pinned.add(source.schema, files))
+      table.copy(relation = source.copy(fileFormat = format, options = source.options + option)(source.sparkSession))
     case _ => table
   }
 
   private def within(spark: SparkSession, plan: LogicalPlan): Seq[ScannedFiles] = plan.subqueries.flatMap(within(spark, _)) ++ (plan match {
     case Filter(condition, table: LogicalRelation) => ofTable(table, Some(condition))
     case table: LogicalRelation => ofTable(table, None)
-    case Filter(condition, table: HiveTableRelation) => Seq(ofHiveTable(spark, table, Some(condition)))
-    case table: HiveTableRelation => Seq(ofHiveTable(spark, table, None))
+    case Filter(condition, table: HiveTableRelation) => ofHiveTable(spark, table, Some(condition))
+    case table: HiveTableRelation => ofHiveTable(spark, table, None)
     case stage: LogicalQueryStage => within(spark, stage.logicalPlan)
     case table: DataSourceV2ScanRelation =>
       Seq(table.scan).collect {
@@ -107,21 +124,29 @@ object ScannedFiles extends PredicateHelper {
       val filters = partitionFilters(table, source, condition)
       val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
       val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
-      Some(scanned(source.sparkSession, list(source.location, filters), versions, source.options, leftToReaders))
+      val pinned = PinnedScans.of(source.options, source.schema).map(scans => new FileVersions(scans.flatMap(_.versions.byPath.asScala).toMap.asJava))
+      Some(scanned(source.sparkSession, list(source.location, filters), versions.orElse(pinned), source.options, leftToReaders))
     case _ => None
   }
 
+  /** Of partitions that a subquery selects, some are not read, and may be dropped or overwritten under other names. */
+  private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): Seq[ScannedFiles] = {
+    val scans = PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier).getOrElse(Seq(listHiveTable(spark, table, condition)))
+    if (hivePartitionFilters(table, condition).exists(SubqueryExpression.hasSubquery)) scans.map(_.allowingMissing) else scans
+  }
+
   /** Hive's readers list the table's folder, or those of the partitions that the scan selects, by themselves. */
-  private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {
-    val filters = condition.toSeq.flatMap(splitConjunctivePredicates).filter(_.references.subsetOf(AttributeSet(table.partitionCols)))
+  private def listHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {
+    val filters = hivePartitionFilters(table, condition).filterNot(SubqueryExpression.hasSubquery)
     val folders =
       if (!table.isPartitioned) table.tableMeta.storage.locationUri.toSeq
-      else table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitions(table.tableMeta.identifier)).map(_.location)
-    def index = new InMemoryFileIndex(spark, folders.map(new Path(_)), Map("recursiveFileLookup" -> "true"), None)
-    // Of partitions that a subquery selects, some are not read, and may change.
-    val files = if (filters.exists(SubqueryExpression.hasSubquery)) Nil else index.allFiles().filter(_.getLen > 0)
-    scanned(spark, files, None, Map.empty)
+      else table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitionsByFilter(table.tableMeta.identifier, filters)).map(_.location)
+    val index = new InMemoryFileIndex(spark, folders.map(new Path(_)), Map("recursiveFileLookup" -> "true"), None)
+    scanned(spark, index.allFiles().filter(_.getLen > 0), None, Map.empty)
   }
+
+  private def hivePartitionFilters(table: HiveTableRelation, condition: Option[Expression]): Seq[Expression] =
+    partitionFilters(table.output, table.tableMeta.partitionSchema, condition)
 
   private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String], leftToReaders: Boolean = false) = {
     val settings = hadoop(spark, options)
@@ -129,12 +154,15 @@ object ScannedFiles extends PredicateHelper {
     new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, leftToReaders, settings)
   }
 
-  private def partitionFilters(table: LogicalRelation, source: HadoopFsRelation, condition: Option[Expression]): Seq[Expression] = {
+  private def partitionFilters(table: LogicalRelation, source: HadoopFsRelation, condition: Option[Expression]): Seq[Expression] =
+    partitionFilters(table.output, source.partitionSchema, condition)
+
+  private def partitionFilters(columns: Seq[Attribute], partitions: StructType, condition: Option[Expression]): Seq[Expression] = {
     // An index knows its columns by their stored names, which a query may spell in another case.
-    val stored = AttributeMap(table.output.map(column => column -> column))
+    val stored = AttributeMap(columns.map(column => column -> column))
     val filters = condition.toSeq.flatMap(splitConjunctivePredicates).filter(_.deterministic)
     val named = filters.map(_.transform { case column: Attribute => stored.getOrElse(column, column) })
-    DataSourceUtils.getPartitionFiltersAndDataFilters(source.partitionSchema, named)._1
+    DataSourceUtils.getPartitionFiltersAndDataFilters(partitions, named)._1
   }
 
   private def list(index: FileIndex, partitionFilters: Seq[Expression]): Seq[FileStatus] =

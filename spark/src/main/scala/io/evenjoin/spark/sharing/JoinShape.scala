@@ -123,7 +123,7 @@ object JoinShape extends PredicateHelper {
 
   /** The files are known by now, and so is whether they have versions. */
   private def decidesRows(option: (String, String)): Boolean =
-    !s"${option._1}=${option._2}".matches("(?is)(paths?|mergeSchema|evenjoin\\.versioned)=.*|ignoreMissingFiles=false")
+    !s"${option._1}=${option._2}".matches("(?is)(paths?|mergeSchema|evenjoin\\.(versioned|pinned))=.*|ignoreMissingFiles=false")
 
   private def renamed(expression: Expression, columns: AttributeMap[Attribute]): Expression =
     expression.transformUp { case column: Attribute => columns(column) }

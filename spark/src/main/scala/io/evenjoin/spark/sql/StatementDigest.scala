@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.rows.JavaSerialized
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
 import io.evenjoin.spark.shim.PythonFunctions
 import io.evenjoin.storage.commit.InPlaceOutput.{Digest, Reads}
 import java.nio.charset.StandardCharsets.UTF_8
@@ -106,7 +106,7 @@ private final class StatementDigest(clock: Option[ClockUse]) {
     all(leaf.nodeName, leaf.output)
     (leaf, Some(leaf).collect { case table: LogicalRelation => table.relation }) match {
       case (_, Some(files: HadoopFsRelation)) if ScannedFiles.mayChange(files.location) && isKnown(files.fileFormat.getClass) =>
-        all(files.schema, files.fileFormat.toString, files.options.toSeq.sorted)
+        all(files.schema, files.fileFormat.toString, (files.options - PinnedScans.Key).toSeq.sorted)
       case (values: LocalRelation, _) => values.data.foreach(row => add(Literal(row, values.schema)))
       case (range: Range, _) => all(range.start, range.end, range.step)
       case (_: OneRowRelation, _) =>

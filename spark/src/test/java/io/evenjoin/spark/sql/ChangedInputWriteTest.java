@@ -62,6 +62,7 @@ class ChangedInputWriteTest {
                 "parquet | " + JOIN,
                 "orc     | " + JOIN,
                 "parquet | SELECT a, b FROM (SELECT * FROM t WHERE change(a, a)) t LEFT JOIN r USING (k)",
+                "orc     | SELECT a, b FROM (SELECT a, max(k) k FROM t WHERE change(a, a) GROUP BY a) t LEFT JOIN r USING (k)",
                 "parquet | SELECT a, b FROM (SELECT a, max(k) k FROM t WHERE change(a, a) GROUP BY a) t LEFT JOIN r USING (k)"
             })
     void aReplacedFileFailsTheWrite(String format, String query) {

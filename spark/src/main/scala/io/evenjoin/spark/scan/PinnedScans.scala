@@ -1,0 +1,30 @@
+package io.evenjoin.spark.scan
+
+import java.util.{Collections, UUID, WeakHashMap}
+import scala.collection.concurrent.TrieMap
+
+/**
+ * The versions that one statement took when it was planned, for the scans that have no [[VersionedParquet]] to carry them. Spark copies
+ * and rebuilds a relation but keeps its options, so each such relation gets one option, which names this object.
+ */
+private final class PinnedScans {
+  private val id = UUID.randomUUID.toString
+  private val byTable = TrieMap.empty[Any, List[ScannedFiles]]
+  PinnedScans.Live.put(id, byTable)
+
+  /** Returns the option. It is the same for all of a statement's scans, so that Spark can still reuse a shuffle. */
+  def add(table: Any, files: ScannedFiles): (String, String) = {
+    byTable(table) = files :: byTable.getOrElse(table, Nil)
+    PinnedScans.Key -> id
+  }
+}
+
+private[spark] object PinnedScans {
+  val Key = "evenjoin.pinned"
+
+  /** An entry lasts as long as some plan has its id. */
+  private val Live = Collections.synchronizedMap(new WeakHashMap[String, TrieMap[Any, List[ScannedFiles]]])
+
+  private[scan] def of(options: Map[String, String], table: Any): Option[Seq[ScannedFiles]] =
+    options.get(Key).flatMap(id => Option(Live.get(id))).flatMap(_.get(table))
+}
