@@ -3,6 +3,7 @@ package io.evenjoin.cli.session;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
@@ -37,9 +39,10 @@ public final class Session implements AutoCloseable {
 
     public Session(SparkSettings settings) {
         queue = settings.waitsInYarnQueue() ? Optional.of(new YarnQueue()) : Optional.empty();
+        SparkSettings tagged = queue.map(yarn -> yarn.tagged(settings)).orElse(settings);
         starter = new Thread(
                 () -> spark.completeAsync(
-                        queue.map(yarn -> yarn.tagged(settings)).orElse(settings)::start, Runnable::run),
+                        () -> Failable.call(() -> RetryPolicy.runStarting(tagged::start)), Runnable::run),
                 "start-spark");
         starter.start();
         hadoop = settings.hadoop();
@@ -67,7 +70,7 @@ public final class Session implements AutoCloseable {
      * machines are up.
      */
     public <T> T prepare(Callable<T> preparation) throws Exception {
-        return cluster.isPresent() ? cluster.get().read(preparation) : preparation.call();
+        return RetryPolicy.runStarting(cluster.isPresent() ? () -> cluster.get().read(preparation) : preparation);
     }
 
     /**

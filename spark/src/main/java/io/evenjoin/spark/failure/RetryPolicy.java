@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
  *   its finished tasks)                                     timeout, if the error came from the network or HDFS
  *                            DISK_FULL                      on a cluster 2 attempts, and one for each lost worker
  *
+ *   a command's start, and   a call to the driver itself    10 attempts
+ *   its planning             timed out, as without memory
+ *
  *   listing the inputs on    TOO_FEW_MACHINES               for the timeout
  *   our own cluster
  *
@@ -59,6 +63,7 @@ public final class RetryPolicy {
     public static final int ROUTING_ATTEMPTS = 3;
 
     private static final int JOB_ATTEMPTS = 3;
+    private static final int START_ATTEMPTS = 10;
 
     /** Each of these attempts follows the loss of some map output, and Spark by default survives four such losses in a row. */
     private static final int NOT_REPEATABLE_ATTEMPTS = 10;
@@ -97,6 +102,23 @@ public final class RetryPolicy {
                 LockSupport.parkNanos(MISSING_INPUT_DELAY.toNanos());
             }
         });
+    }
+
+    /** Runs a step of a command's start. Spark gives up on its own threads if the machine is too busy to run them. */
+    public static <T> T runStarting(Callable<T> step) throws Exception {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return step.call();
+            } catch (Exception failure) {
+                if (attempt == START_ATTEMPTS
+                        || Thread.currentThread().isInterrupted()
+                        || StorageFailure.chain(failure).noneMatch(TimeoutException.class::isInstance)
+                        || JobFailures.of(failure).code() != ErrorCode.JOB_FAILED) {
+                    throw failure;
+                }
+                LOG.warn("Attempt {} to start has timed out", attempt, failure);
+            }
+        }
     }
 
     /** Runs work that lists the inputs or reads their footers. */
