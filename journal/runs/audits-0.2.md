@@ -37,7 +37,8 @@ batches or programs, which show none. During seeds 91001 to 91003 the machine wa
   Now a new application waits for the old one to stop, and jobs that are left get `JOB_FAILED`. `DroppedBatchTest` failed with that same message before the mend. In the seed's second run the batch was dropped again, and committed.
 - **A report listed eight workers for five machines** (91001, [mended since](../rising-cap.md#a-machine-is-one-worker)). Executors were replaced during the job, after some of their tasks had counted, and the load is kept by executor.
   Such a machine's load is thus split, and may be understated. By host, from Spark's event log, the ratio was at most 1.41.
-- **A job without an injected fault failed while it started** (91003, not mended), with `JOB_FAILED`, "Future timed out after [30 seconds]". The machine was out of memory; we did not find which call it was. A rerun committed.
+- **A job without an injected fault failed while it started** (91003), with `JOB_FAILED`, "Future timed out after [30 seconds]". The machine was out of memory; we did not find which call it was. A rerun committed.
+  The 30 s are our `spark.network.timeout`, which also limits the driver's calls to itself. A command now tries its start and its planning again after such a time-out, ten times in all (`SlowStartTest`, which injects one; we did not starve a machine).
 
 ### Attacks from outside
 
@@ -60,7 +61,8 @@ The auditor also read each change to an existing test or check from `54db7880` t
 - `InterruptedAppendTest` expects a rerun with a UDF to complete the first run. That is a new promise, and is checked as strictly.
 - Under `--auto`, the harness excuses Spark's "indeterminate" error in a join that stayed Spark's, without a control, and asks only that some join of the run be ours.
 - `YarnFaultsIT` failed at first, and then got other timing and a name node that avoids stale data nodes, which is not HDFS's default. Its first form was not kept, so the two could not be compared.
-  It does not assert that its kill came before the commit.
+  It did not assert that its kill came before the commit. Now it does, and HDFS has its defaults. The test had cut YARN's wait for a driver to 30 s, while a node manager waits 60 s for a frozen data node
+  when it fetches the new driver's files. That wait is back at its default too.
 
 **Not tried:** separate machines, YARN, object stores, `MERGE`, a Hive metastore, older lines of Spark, and the controls of `--auto` and as-of statements. Scan tasks by host were only run, not aimed at.
 

@@ -3,10 +3,13 @@ package io.evenjoin.cli.cluster;
 import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.cli.Run;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -34,7 +37,7 @@ class YarnFaultsIT {
 
         site.machineOf(site.containers("ExecutorBackend").get(0)).forEach(ProcessHandle::destroyForcibly);
 
-        assertCommittedOnce(job);
+        assertCommittedOnceAfter(Instant.now(), job);
     }
 
     @Test
@@ -45,9 +48,10 @@ class YarnFaultsIT {
 
         signal("STOP", machine);
         eventually("a second driver", () -> site.containers("ApplicationMaster").size() == 2);
+        Instant thawed = Instant.now();
         signal("CONT", machine);
 
-        assertCommittedOnce(job);
+        assertCommittedOnceAfter(thawed, job);
     }
 
     /** Returns once a task has a file. A dozen of the pairs sleep, so that the fault comes before the commit. */
@@ -66,8 +70,11 @@ class YarnFaultsIT {
         return job;
     }
 
-    private void assertCommittedOnce(TestCluster.Started job) throws Exception {
+    private void assertCommittedOnceAfter(Instant fault, TestCluster.Started job) throws Exception {
         long rows = job.finish().succeeded().get("rows").asLong();
+        // The manifest's time is taken before the commit begins.
+        JsonNode manifest = new ObjectMapper().readTree(site.shell("-cat", "/user/analyst/joined/_manifest.json"));
+        assertThat(Instant.parse(manifest.get("committedAt").asText())).isAfter(fault);
         Run verify = site.evenjoin(site.ticketOf("analyst"), "verify", "joined", "--ignore=nap")
                 .finish();
         assertThat(verify.succeeded().get("rows").asLong()).isEqualTo(rows);
