@@ -64,7 +64,9 @@ In each of these Spark's success depends on the order of rows or of stages, and 
 - Adaptive execution drops one side once the other proves empty. An error in the dropped side's keys or filters counts only if it came
   first. We always read both. The fuzzer met this once in 1,600 queries. Asking first whether a side is empty would cost every join a job.
 - A merge join directly above stops reading ours once its other side has ended, and so never meets a failing pair among the last keys. The fuzzer met this twice in 2,400
-  queries. In both, Spark fails on the lower join alone.
+  queries (seeds 8100027 and 8100201, with the generator before `476b9675`). In both, the upper join's other side had one row or none, broadcasts were off, and Spark fails on the lower join alone.
+  The fuzzer now checks just that: it runs each lower join by itself in a stock Spark, and expects our very error. We could leave such joins to Spark, as under a limit. But nearly every
+  time window can overflow, so no chain of joins on one key would be ours, for the sake of an error that is in the data.
 - An expression *above* the join, under a limit without an order, meets other rows first.
 - A semi or anti join's task raises its error after 100,000 failing pairs without a match between them. Without that bound, a condition
   that fails on a whole hot key would throw for hours where Spark fails at once.

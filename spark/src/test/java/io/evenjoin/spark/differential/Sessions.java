@@ -2,6 +2,7 @@ package io.evenjoin.spark.differential;
 
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -19,6 +21,10 @@ import org.apache.spark.sql.catalyst.optimizer.InferFiltersFromConstraints;
 import org.apache.spark.sql.catalyst.optimizer.PushDownPredicates;
 import org.apache.spark.sql.catalyst.optimizer.PushExtraPredicateThroughJoin;
 import org.apache.spark.sql.catalyst.optimizer.PushPredicateThroughJoin;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.AQEPropagateEmptyRelation;
 import org.apache.spark.sql.types.DataTypes;
@@ -117,6 +123,32 @@ final class Sessions {
         } finally {
             stock.conf().unset(setting);
         }
+    }
+
+    /**
+     * Whether a stock Spark gives this error on one of the query's joins that feeds another, when it reads that join to its end. A merge join
+     * stops reading one side once the other has ended. Joins under a limit do not count, since we must stop early there too.
+     */
+    boolean isErrorOfLowerJoin(String query, Outcome failed) {
+        return lowerJoins(stock.sql(query).queryExecution().optimizedPlan(), false)
+                .map(join -> attempt(() -> {
+                    long unused = stock.sessionState()
+                            .executePlan(join, CommandExecutionMode.SKIP())
+                            .toRdd()
+                            .count();
+                    return List.of();
+                }))
+                .anyMatch(alone -> alone.failed() && alone.lines().equals(failed.lines()));
+    }
+
+    private static Stream<LogicalPlan> lowerJoins(LogicalPlan plan, boolean feedsJoin) {
+        if (plan instanceof LocalLimit) {
+            return Stream.empty();
+        }
+        boolean isJoin = plan instanceof Join;
+        return Stream.concat(
+                isJoin && feedsJoin ? Stream.of(plan) : Stream.empty(),
+                Expressions.list(plan.children()).stream().flatMap(child -> lowerJoins(child, feedsJoin || isJoin)));
     }
 
     /** @param written whether the rows go through a Parquet write, and are read back by the stock session */

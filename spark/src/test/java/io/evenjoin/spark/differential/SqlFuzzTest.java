@@ -23,13 +23,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Random queries on random tables give a stock Spark's rows. They never fail where it finishes, and where it fails, they
- * finish only if the failing values do not matter to the result. A difference is saved as a case file, in
+ * Random queries on random tables give a stock Spark's rows. They never fail where it finishes, unless it has
+ * stopped reading a join that has the same error. Where it fails, they finish only if the failing values do not matter to the result. A difference is saved as a case file, in
  * {@code target/fuzz}, for {@link CaseFilesTest}.
  */
 class SqlFuzzTest {
     private static final int CASES = 22;
     private static final int QUERIES_PER_CASE = 8;
+    private static final String STOPPED_EARLY = "Spark stopped before the error";
 
     private final Map<String, Integer> counts = new ConcurrentHashMap<>();
 
@@ -50,6 +51,7 @@ class SqlFuzzTest {
             assertThat(counts)
                     .containsKeys(Stream.of(Event.values()).map(Event::name).toArray(String[]::new));
             assertThat(counts).containsKey("failed on both");
+            assertThat(counts.getOrDefault(STOPPED_EARLY, 0)).isLessThanOrEqualTo(counts.get("all") / 400);
             // Spark 3.5 can decorrelate fewer subqueries.
             assertThat(counts.getOrDefault("refused by Spark", 0))
                     .isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 15));
@@ -105,6 +107,12 @@ class SqlFuzzTest {
     }
 
     private Optional<String> difference(Outcome stock, Outcome ours, String marked, Sessions sessions) {
+        if (!stock.failed()
+                && ours.failedOnData()
+                && sessions.isErrorOfLowerJoin(Fallible.RAISING.spell(marked), ours)) {
+            count(STOPPED_EARLY);
+            return Optional.empty();
+        }
         if (!stock.failed()) {
             return unless(
                     ours.lines().equals(stock.lines()),
