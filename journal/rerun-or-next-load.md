@@ -46,6 +46,8 @@ the earlier time. After that we ask. A date or an hour that differs always asks.
 
 On an object store the files that have not arrived are with the committer, and cannot be read. An overwrite of the query's own input cannot join again. Both ask unless the plan shows the same rows.
 
+A rerun could also have been left to Spark's writer, on a smaller cluster or with other settings, and that would add the rows again. `KeepRerunOurs` gives its join our hint, or fails if the write cannot be ours.
+
 ## The last step
 
 A commit used to count as complete once its last file had moved. After that came the forcing of the folders, the deletion of replaced partitions, the refresh of caches and the table's statistics, which lists the whole table.

@@ -8,7 +8,7 @@ import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWrit
 import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
-import io.evenjoin.spark.sql.{EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
+import io.evenjoin.spark.sql.{EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap
@@ -52,6 +52,7 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(_ => TagLimitedPlans)
     extensions.injectPreCBORule(_ => FindAsOfJoins)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
+    extensions.injectPreCBORule(_ => KeepRerunOurs)
     extensions.injectPreCBORule(_ => PinInputVersions)
     extensions.injectRuntimeOptimizerRule(_ => AggregateBeforeJoin.AfterShuffle)
     extensions.injectPreCBORule(_ => PinDataFileInputs)

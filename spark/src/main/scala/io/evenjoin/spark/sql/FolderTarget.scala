@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
@@ -98,6 +99,9 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
 
+  private def hasInterruptedRun: Boolean =
+    if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun else inPlace.hasInterruptedRun
+
   private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
 
   /** After a crash there, a query that reads its own folder would get the old rows and the new. */
@@ -110,8 +114,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
 
   private def statement: InPlaceOutput.Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
-    val choice = Setting.AMBIGUOUS_RERUN.choice(spark.sessionState.conf, RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT)): _*)
-    val reruns = new RerunPolicy(RerunPolicy.Choice.valueOf(choice.toUpperCase(Locale.ROOT)), new AppendComparison(spark, root, write), began)
+    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), began)
     new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, Optional.of(register), reruns)
   }
 
@@ -210,6 +213,16 @@ object FolderTarget extends SQLConfHelper {
   def of(write: InsertIntoHadoopFsRelationCommand): Either[String, FolderTarget] = {
     val command = new ParquetCommand(write)
     command.unsupported.toLeft(new FolderTarget(SparkSession.active, command))
+  }
+
+  /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
+  private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    try new FolderTarget(SparkSession.active, new ParquetCommand(write)).hasInterruptedRun
+    catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
+
+  private[sql] def choiceOnRerun: RerunPolicy.Choice = {
+    val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))
+    RerunPolicy.Choice.values.apply(names.indexOf(Setting.AMBIGUOUS_RERUN.choice(conf, names: _*)))
   }
 
   /** Why the session asks Spark's Parquet writer for other files than ours. */

@@ -39,6 +39,7 @@ class InterruptedAppendTest {
     private Path folder;
 
     private long runs;
+    private String mode = "always";
     private String zone = "UTC";
     private String choice = RERUN.defaultValue();
 
@@ -292,6 +293,21 @@ class InterruptedAppendTest {
     }
 
     @Test
+    void aRerunThatWouldBeLeftToSparkStaysOursOrFails() throws IOException {
+        List<String> seen = interrupt(JOIN);
+
+        mode = "never";
+        assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        mode = "auto";
+        append(JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+        append(JOIN);
+        assertThat(out().resolve("day=2").toFile().list()).anyMatch(name -> name.contains("snappy"));
+    }
+
+    @Test
     void aRerunOfAnAppendWhoseFilesHadAllArrivedAddsNothing() throws IOException {
         interrupt(JOIN);
         try (Stream<Path> files = Files.walk(out())) {
@@ -351,7 +367,9 @@ class InterruptedAppendTest {
 
     private SparkSession session() {
         SparkSession spark = sessions.newSession();
-        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.MODE.key(), mode);
+        Stream.of(Setting.MIN_JOIN_BYTES, Setting.MIN_PAIRS)
+                .forEach(least -> spark.conf().set(least.key(), least.defaultValue()));
         spark.conf().set(RERUN.key(), choice);
         String flag = folder.resolve("nothing is wanted").toString();
         UDF1<Long, Boolean> isWanted = a -> !Files.exists(Path.of(flag));

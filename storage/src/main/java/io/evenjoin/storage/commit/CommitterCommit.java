@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CommitterCommit implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(CommitterCommit.class);
-    private static final String RECORD = ".evenjoin-append-";
+    static final String RECORD = ".evenjoin-append-";
 
     private final CommitterOutput output;
     private final JobDescription job;

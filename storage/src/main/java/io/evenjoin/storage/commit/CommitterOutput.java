@@ -3,13 +3,18 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.InPlaceOutput.Statement;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
@@ -62,6 +67,24 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
     public BeginResult begin(JobDescription job, IfExists ifExists) {
         try {
             return new CommitterCommit(this, job, staging(JobFolder.newJobId()));
+        } catch (IOException e) {
+            throw StorageFailure.opening(root, e);
+        }
+    }
+
+    /** Whether a run of this append has left its record. That run may also be committing now. */
+    public boolean hasInterruptedRun() {
+        try {
+            FileStatus[] records =
+                    files().listStatus(root, file -> file.getName().startsWith(CommitterCommit.RECORD));
+            Optional<String> own = records.length == 0
+                    ? Optional.empty()
+                    : statement.digest().apply(List.of()).map(digest -> CommitterCommit.RECORD + digest.form());
+            return own.isPresent()
+                    && Stream.of(records)
+                            .anyMatch(record -> record.getPath().getName().startsWith(own.get()));
+        } catch (FileNotFoundException | AccessDeniedException noRecord) {
+            return false;
         } catch (IOException e) {
             throw StorageFailure.opening(root, e);
         }

@@ -159,6 +159,15 @@ public final class InPlaceOutput implements Output {
                 "If that program appended, move them back beside its files. Then delete that folder, and run the statement again.");
     }
 
+    public boolean hasInterruptedRun() {
+        try {
+            ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
+            return !InterruptedRun.of(statement, writers).isEmpty();
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
     /** See {@link InPlaceCommit#finishInterrupted}. */
     public Optional<Committed> finishInterrupted() {
         try {

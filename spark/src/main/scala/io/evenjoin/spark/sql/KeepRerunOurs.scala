@@ -1,0 +1,36 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.operator.EvenJoinHint
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.storage.commit.RerunPolicy
+import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LogicalPlan}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
+import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+
+/**
+ * Spark's writer knows nothing of an interrupted run, and would add its rows again. So a statement that has one stays our write, even if
+ * [[io.evenjoin.spark.operator.JoinPolicy]] would now choose otherwise, as on a smaller cluster. If it cannot be ours, it fails.
+ */
+object KeepRerunOurs extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan match {
+    case write: InsertIntoHadoopFsRelationCommand if write.query.containsPattern(JOIN) && !isOurs(write) && FolderTarget.hasInterruptedRun(write) =>
+      val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
+      hinted.filter(isOurs).getOrElse(if (FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
+    case _ => plan
+  }
+
+  private def isOurs(write: LogicalPlan): Boolean = WritePolicy.plan(write).exists(_.isRight)
+
+  private def withHint(plan: LogicalPlan): LogicalPlan = plan match {
+    case join: Join => join.copy(hint = JoinHint(Some(EvenJoinHint.Enable), None))
+    case _ => plan.mapChildren(withHint)
+  }
+
+  private def notOurs(write: InsertIntoHadoopFsRelationCommand) = new EvenJoinException(
+    ErrorCode.AMBIGUOUS_RERUN,
+    s"A run of this statement was interrupted, and may have left some of its rows in ${write.outputPath}. " +
+      "This run would be Spark's own write, which cannot complete it. It has written nothing.",
+    s"Run it with the settings of that run; or with ${RerunPolicy.SETTING} set to keep, to leave that run's rows as they are and go on.")
+}
