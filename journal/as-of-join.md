@@ -38,6 +38,33 @@ Three more inputs would have broken the load bound, and each has a case in `AsOf
 
 The search for the worst load ended at 1.73 at most, with a median of 1.29, over 24 climbs.
 
+## Under a further test of both sides
+
+With `left.site <> right.site`, no right row is known to match, so a tile needs all the earlier ones. The left side was spread by its candidate pairs, which
+does nothing for a key with few left rows. We had only reasoned that this breaks the load bound, and the search had not found it. Inputs made for it did, on 16 simulated workers:
+
+| the key's left and right rows | busiest worker over the average, before |
+| --- | --- |
+| 1 and 80,000 | 2.67 |
+| 5 and 80,000 | 2.41 |
+| 3 and 400 of 20 KB | 4.61 |
+
+All are now within the bound. The right side has to be divided, and something must then choose among the parts' partners. Only the last option was built.
+
+| option | |
+| --- | --- |
+| Tiles report which left rows matched, and the nearest such tile emits | It needs no new shuffle. But a burst of equal times spans tiles, and its tie is broken by the rows' values. |
+| Tiles send their best rows to the driver | That is a row for each left row and part, in the driver's memory. |
+| Join with the near blocks, and defer the left rows that find no partner there | The cheapest for a test that most pairs pass. But one row that never matches still needs the whole side, so it only postpones the question. |
+| **A semi-join reduction in the next round's mappers** | Chosen. Each mapper joins a left chunk with one right part, and routes only the right rows that were nearest. The round then joins as usual. |
+
+A tile's reduced rows go to that tile alone. Our first plan pooled them, which makes no progress when both sides are giant: nearly every right row is the partner of some left row. If the reduced rows are still
+too many, they are reduced again, in parts at least twice as large as the left chunk, so each round halves them.
+
+**A defect that this work showed.** The mappers compared the keys on a hot route only in an as-of join without any filter. So the tiler never knew that a route had one key under a tolerance written as a
+difference, and the reasoning above about endless windows never came into effect. Nor did the like shortcut of [`EXISTS`](ending-early.md#exists). No row was wrong, and their tests passed, since they checked the
+rows and the load ratio, and fetching everything everywhere is even. `AsOfTest` now asserts that such a tolerance needs no reduction.
+
 ## Ties
 
 pandas takes the last row in the table's order. We do not have that order: a bucket that spills is partitioned as its blocks arrive. And a rule by position would
@@ -92,7 +119,6 @@ The goal was 1.5 times `uniform`, which ids of text miss, and twice the speed of
 
 ## What is left
 
-- Under a further test of both sides, no right row is known to match, and a tile needs all the earlier ones. The result is exact, and the left side is still spread by its
-  candidate pairs. But a key with few left rows and very many right ones is read by one worker. The search did not find this with its small tables.
-
+- Under a further test of both sides, each left chunk still meets all the earlier right rows. That is even, but for a key that is giant on both sides the rows fetched grow with the square of its size.
+  Trying the near blocks first, and deferring only the left rows that find no partner there, would make the usual case linear.
 - The nearest row in either direction is not built.

@@ -110,6 +110,14 @@ final class BufferJoin {
                         : OutputBatches.ofEach(slicePairs(), this::pairs));
     }
 
+    /** Returns the right rows that {@link #pairs} would emit in an as-of join. Call it instead of that. */
+    BitSet nearestRightRows() {
+        BitSet rows = new BitSet();
+        int[] firstRows = slices.right().stream().mapToInt(Slice::firstRow).toArray();
+        slices.left().forEach(left -> nearest(left).markPartners(rows, firstRows));
+        return rows;
+    }
+
     /** Returns the side's unpaired rows, beside padding. Call it once the pairs are exhausted. */
     OutputBatches unpaired(Side side) {
         return OutputBatches.ofEach(
@@ -164,9 +172,12 @@ final class BufferJoin {
     }
 
     private OutputBatches nearestPairs(Slice left) {
-        if (slices.right().isEmpty()) {
-            return OutputBatches.NONE;
-        }
+        return slices.right().isEmpty()
+                ? OutputBatches.NONE
+                : nearest(left).pairs(grouped.groups().members().left().positions());
+    }
+
+    private NearestPairs nearest(Slice left) {
         NearestPairs nearest = new NearestPairs(
                 spec,
                 new LoadedSlice(buffers.left().load(left), matches.left().rows(), left.firstRow()),
@@ -179,7 +190,7 @@ final class BufferJoin {
             nearest.offer(ready.nearest().byLeftRow());
         }
         accounting.rejected(candidates - nearest.count());
-        return nearest.pairs(grouped.groups().members().left().positions());
+        return nearest;
     }
 
     private List<Both<Slice>> slicePairs() {

@@ -86,6 +86,15 @@ final class NearestPairs {
         return count;
     }
 
+    /** Marks the partners among all the right rows, in which each slice starts at its {@code firstRows}. */
+    void markPartners(BitSet rightRows, int[] firstRows) {
+        for (int row = 0; row < slices.length; row++) {
+            if (slices[row] != NONE) {
+                rightRows.set(firstRows[slices[row]] + partners[row]);
+            }
+        }
+    }
+
     /**
      * Emits the pairs, and marks their left rows as matched.
      *

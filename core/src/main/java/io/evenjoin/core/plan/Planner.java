@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -60,23 +61,29 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         TaskLimits limits = TaskLimits.of(
                 spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
         List<KeyCount> hotKeys = new HotKeySelector(spec, band, limits, profile.unseenRows()).of(profile.keys());
-        return routes(1, buckets, hotKeys, band.boundaries(hotKeys, limits), new long[0], limits);
+        return routes(1, buckets, hotKeys, band.boundaries(hotKeys, limits), Set.of(), new long[0], limits);
     }
 
     /**
      * Returns the routes for the rows that the previous round deferred.
      *
      * @param boundaries the range boundaries of the keys that are range-partitioned, by hash
+     * @param reduced the hashes of the keys whose routes are {@link Routes.Reduced}
      * @param joinedBelow see {@link Routes}
      */
     public Routes laterRound(
-            int round, List<KeyCount> keys, Map<Long, Both<long[]>> boundaries, long[] joinedBelow, TaskLimits limits) {
+            int round,
+            List<KeyCount> keys,
+            Map<Long, Both<long[]>> boundaries,
+            Set<Long> reduced,
+            long[] joinedBelow,
+            TaskLimits limits) {
         int buckets = Math.max(
                 joinedBelow.length,
                 Math.min(
                         MIN_LATER_BUCKETS * spec.tuning().cores(), spec.tuning().maxBuckets()));
         boolean allJoined = Arrays.stream(joinedBelow).allMatch(rank -> rank == KeyOrder.END);
-        return routes(round, allJoined ? 0 : buckets, keys, boundaries, joinedBelow, limits);
+        return routes(round, allJoined ? 0 : buckets, keys, boundaries, reduced, joinedBelow, limits);
     }
 
     /**
@@ -142,13 +149,15 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             int buckets,
             List<KeyCount> keys,
             Map<Long, Both<long[]>> boundaries,
+            Set<Long> reduced,
             long[] joinedBelow,
             TaskLimits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
         int partitions = Routes.firstHotPartition(buckets);
         for (KeyCount key : keys) {
-            SubPartitions left = subPartitions(key, Side.LEFT, partitions, boundaries, limits);
-            SubPartitions right = subPartitions(key, Side.RIGHT, partitions + left.count(), boundaries, limits);
+            SubPartitions left = subPartitions(key, Side.LEFT, partitions, boundaries, reduced, limits);
+            SubPartitions right =
+                    subPartitions(key, Side.RIGHT, partitions + left.count(), boundaries, reduced, limits);
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
             partitions += left.count() + right.count();
         }
@@ -156,7 +165,15 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     }
 
     private SubPartitions subPartitions(
-            KeyCount key, Side side, int firstPartition, Map<Long, Both<long[]>> boundaries, TaskLimits limits) {
+            KeyCount key,
+            Side side,
+            int firstPartition,
+            Map<Long, Both<long[]>> boundaries,
+            Set<Long> reduced,
+            TaskLimits limits) {
+        if (reduced.contains(key.hash())) {
+            return new Routes.Reduced(firstPartition);
+        }
         if (boundaries.containsKey(key.hash())) {
             return new Routes.ByRange(firstPartition, boundaries.get(key.hash()).on(side));
         }

@@ -18,9 +18,11 @@ import io.evenjoin.core.tiling.Tiling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The rows that a round defers to the next: where they are now, and the routes that they will take.
@@ -28,6 +30,7 @@ import java.util.Map;
  * <pre>
  *   what is deferred                                    its route in the next round
  *   a hot key whose shuffle blocks are too large        more sub-partitions
+ *   an as-of join's key with too many right rows        a block for each left chunk and each reduced right part
  *   a hot key that a bucket's task discovered           sub-partitions of its own
  *   the keys left when a bucket's budget ran out        new buckets, by another hash
  *   a bucket that is too large for a task to fetch      the same, but sub-partitions for its dominant keys
@@ -40,6 +43,7 @@ final class DeferredWork {
     private final RowAccounting accounting;
     private final Map<Long, KeyCount> keys = new LinkedHashMap<>();
     private final Map<Long, Both<long[]>> boundaries = new HashMap<>();
+    private final Set<Long> reduced = new HashSet<>();
 
     /** For each bucket, the {@link KeyOrder rank} below which this round joined its keys. The rest are deferred. */
     private final long[] joinedBelow;
@@ -58,6 +62,14 @@ final class DeferredWork {
     /** Defers a hot key that must be repartitioned before it can be tiled. */
     void addHotKey(KeyCount key, Both<List<ShuffleBlock>> blocks, Tiling decision, TaskLimits limits) {
         keys.put(key.hash(), key);
+        for (Side side : Side.values()) {
+            accounting.deferred(side, key.rows(side));
+        }
+        if (decision instanceof Tiling.Reduce reduce) {
+            reduced.add(key.hash());
+            reduce.tiles().forEach(this::addReduction);
+            return;
+        }
         if (decision instanceof Tiling.RepartitionByRange byRange) {
             boundaries.put(key.hash(), byRange.boundaries());
         }
@@ -67,7 +79,16 @@ final class DeferredWork {
                     : 0;
             sources.addAll(new RepartitionPlanner(planner, limits, counts)
                     .sources(key, side, blocks.on(side), subPartitionsByRange));
-            accounting.deferred(side, key.rows(side));
+        }
+    }
+
+    /** Adds a tile's mappers in the order that {@link Routes.Reduced} relies on. */
+    private void addReduction(Tiling.TileParts tile) {
+        Fetch left = counts.fetch(Side.LEFT, tile.left());
+        sources.add(new Source(left, new TaskCost(left, List.of())));
+        for (List<ShuffleBlock> part : tile.right().chunks()) {
+            Fetch both = counts.fetch(new Both<>(tile.left(), part));
+            sources.add(new Source(both, new TaskCost(both, List.of()), /* reduces= */ true));
         }
     }
 
@@ -103,6 +124,7 @@ final class DeferredWork {
                 counts.routes().round() + 1,
                 List.copyOf(keys.values()),
                 boundaries,
+                reduced,
                 joinedBelow,
                 jobSize.limits(Volume.NONE));
     }

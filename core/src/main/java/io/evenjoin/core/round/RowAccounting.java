@@ -59,7 +59,8 @@ public final class RowAccounting {
     void beginRound(ShuffleCounts counts) {
         for (Side side : Side.values()) {
             long routed = counts.rowsRead(side) - counts.rowsDropped(side);
-            if (!rounds.isEmpty() && !spec.dropsRepeats(side)) {
+            boolean mayBeReduced = side == Side.RIGHT && spec.band().asOf();
+            if (!rounds.isEmpty() && !spec.dropsRepeats(side) && !mayBeReduced) {
                 require(rowsDeferred[side.ordinal()] - routed, side + " deferred rows were not routed again");
             }
             undecidedRows[side.ordinal()] = routed;

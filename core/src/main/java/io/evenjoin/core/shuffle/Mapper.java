@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.KeyLabels;
 import io.evenjoin.core.shuffle.MapReport.Sent;
 import io.evenjoin.core.spec.JoinSpec;
@@ -36,8 +37,15 @@ public final class Mapper implements Iterator<Frame> {
     private long bytesRead;
     private long rowsDropped;
 
-    /** @param batches a rerun must yield the same rows in the same order */
-    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels) {}
+    /**
+     * @param batches a rerun must yield the same rows in the same order
+     * @param dropped the rows that the task has read besides, which count as its load
+     */
+    public record Input(Side side, Iterator<Batch> batches, KeyLabels labels, Volume dropped) {
+        public Input(Side side, Iterator<Batch> batches, KeyLabels labels) {
+            this(side, batches, labels, Volume.NONE);
+        }
+    }
 
     public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
         this.input = input;
@@ -47,6 +55,9 @@ public final class Mapper implements Iterator<Frame> {
                 spec, input.side(), routes.partitions(), memoryBytes(spec, routes) / PartitionBuffer.COPIES);
         sent = new RowStats[routes.partitions()];
         Arrays.fill(sent, RowStats.NONE);
+        rowsDropped = (long) input.dropped().rows();
+        rowsRead = rowsDropped;
+        bytesRead = (long) input.dropped().bytes();
     }
 
     /**

@@ -116,14 +116,13 @@ final class Router {
         return partition;
     }
 
-    /** Records the key on a hot route. Only a packed result, a lazy join and an as-of join need later rows compared with it. */
+    /** Records the key on a hot route. Later rows are compared with it only if the plan needs that. */
     private void recordKeyValue(int hot, Batch batch, int row) {
         if (hotKeyValues[hot] == null) {
             String label = labeler.of(batch, row);
-            hotKeyValues[hot] =
-                    spec.packing().storesChunks() || (spec.isLazy() && !spec.conditional()) || spec.isPlainAsOf()
-                            ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
-                            : HotKeyValue.ofLabel(label);
+            hotKeyValues[hot] = spec.comparesHotKeys()
+                    ? HotKeyValue.of(label, spec.keys().on(side), batch, row)
+                    : HotKeyValue.ofLabel(label);
         } else if (hotKeyValues[hot].isOneKey()) {
             hotKeyValues[hot] = hotKeyValues[hot].and(spec.keys().on(side), batch, row);
         }

@@ -70,6 +70,22 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         }
     }
 
+    /**
+     * The one sub-partition of a side of an as-of join's key after a semi-join reduction. Each left block is a chunk, and its right rows
+     * are in the blocks of the mappers that follow its own, up to the next left block's.
+     */
+    public record Reduced(int firstPartition) implements SubPartitions {
+        @Override
+        public int count() {
+            return 1;
+        }
+
+        @Override
+        public int subPartitionOf(long ordinal, long value) {
+            return 0;
+        }
+    }
+
     /** Returns the routes of a broadcast join's small side, all of whose keys share one partition. */
     public static Routes ofBroadcast() {
         return new Routes(1, 0, List.of(), BROADCAST_PARTITION + 1, new long[0]);
@@ -106,8 +122,17 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
     }
 
     public boolean isRangePartitioned(long hash) {
+        return has(hash, ByRange.class);
+    }
+
+    public boolean isReduced(long hash) {
+        return has(hash, Reduced.class);
+    }
+
+    private boolean has(long hash, Class<? extends SubPartitions> kind) {
         return hotRoutes.stream()
-                .anyMatch(route -> route.hash() == hash && route.subPartitions().left() instanceof ByRange);
+                .anyMatch(route -> route.hash() == hash
+                        && kind.isInstance(route.subPartitions().left()));
     }
 
     public int nullKeyPartition(Side side) {

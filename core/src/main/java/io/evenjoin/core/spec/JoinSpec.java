@@ -128,6 +128,14 @@ public record JoinSpec(
         return side == Side.RIGHT && (asksOnlyExistence() || isPlainAsOf());
     }
 
+    /**
+     * Whether the plan may take rows on one hot route to match without joining them, and so must know that they have one key: in a packed
+     * result, in a lazy join's padding, and where a band's blocks are left out because a better row is known to match.
+     */
+    public boolean comparesHotKeys() {
+        return packing.storesChunks() || (band.exists() ? band.asOf() || !visitsPairs() : isLazy() && !filtered);
+    }
+
     /** Whether the work grows with the pairs. Without a filter, a semi or anti join stops at a row's first partner. */
     public boolean visitsPairs() {
         return type.emitsPairs() || filtered;

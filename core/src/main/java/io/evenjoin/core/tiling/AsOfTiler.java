@@ -18,7 +18,9 @@ import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -35,7 +37,8 @@ import java.util.stream.LongStream;
  * </pre>
  *
  * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys share
- * the route, no row is known to match, and no block is too early.
+ * the route, no row is known to match, and no block is too early. If a tile then needs too many right rows, they are cut into parts for a
+ * {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with what is left of them.
  */
 final class AsOfTiler {
     /** A chunk is not halved just for its right blocks, if each half would still need this part of them. */
@@ -47,6 +50,7 @@ final class AsOfTiler {
     private final ShuffleCounts counts;
     private final KeyCount key;
     private final boolean knowsMatches;
+    private final boolean isReduced;
     private final List<Both<List<ShuffleBlock>>> tiles = new ArrayList<>();
     private long rowsAffordable;
     private boolean tooCoarse;
@@ -58,14 +62,25 @@ final class AsOfTiler {
         this.key = key;
         band = spec.band();
         knowsMatches = (!spec.filtered() || band.filtersOnlyEndless()) && counts.isOneKey(key.hash());
+        isReduced = counts.routes().isReduced(key.hash());
     }
 
     Tiling tile(Both<List<ShuffleBlock>> unsorted) {
-        Both<List<ShuffleBlock>> blocks = BandTiler.inOrder(key, unsorted, counts);
-        rowsAffordable = BandTiler.TOLERATED_COPIES * BandTiler.rows(blocks);
-        halve(tileOf(blocks.left(), blocks.right()));
+        Both<List<ShuffleBlock>> blocks = isReduced ? unsorted : BandTiler.inOrder(key, unsorted, counts);
+        if (isReduced) {
+            addReducedTiles(blocks);
+        } else {
+            rowsAffordable = BandTiler.TOLERATED_COPIES * BandTiler.rows(blocks);
+            halve(tileOf(blocks.left(), blocks.right()));
+        }
         if (needsRepartitioning()) {
             return BandTiler.repartition(spec, blocks, limits);
+        }
+        List<Tiling.TileParts> inParts = tiles.stream()
+                .map(tile -> new Tiling.TileParts(tile.left(), Chunking.even(tile.right(), rightParts(tile))))
+                .toList();
+        if (inParts.stream().anyMatch(tile -> tile.right().count() > 1)) {
+            return new Tiling.Reduce(inParts);
         }
         KeyPath path = new Grid(1, 1).path(key);
         Both<Boolean> shared = new Both<>(false, true);
@@ -83,11 +98,35 @@ final class AsOfTiler {
         return tooCoarse && counts.routes().round() < BandTiler.LAST_ROUND;
     }
 
+    /** Finds the previous round's tiles again. Both sides' blocks are in the order of their mappers. */
+    private void addReducedTiles(Both<List<ShuffleBlock>> blocks) {
+        NavigableMap<Integer, Both<List<ShuffleBlock>>> byMapper = new TreeMap<>();
+        blocks.left().forEach(left -> byMapper.put(left.id().mapper(), new Both<>(List.of(left), new ArrayList<>())));
+        blocks.right()
+                .forEach(right -> byMapper.floorEntry(right.id().mapper())
+                        .getValue()
+                        .right()
+                        .add(right));
+        tiles.addAll(byMapper.values());
+    }
+
+    /**
+     * Returns into how many parts a tile's right side is cut. Each may keep a row for every left row. So rows that have been reduced
+     * before are cut only into parts that are sure to lose half of them, which ends the rounds.
+     */
+    private long rightParts(Both<List<ShuffleBlock>> tile) {
+        double ofRight = overload(tile.right());
+        Both<Long> rows = tile.map(blocks -> ShuffleCounts.total(blocks).rows());
+        long most = isReduced ? Math.max(1, rows.right() / (2 * rows.left())) : Long.MAX_VALUE;
+        return ofRight > BandTiler.TOLERATED_OVERLOAD ? Math.min((long) Math.ceil(ofRight), most) : 1;
+    }
+
     private void halve(Both<List<ShuffleBlock>> tile) {
         if (needsRepartitioning()) {
             return;
         }
-        double ofLeft = Math.max(overload(tile.left()), BandTiler.pairs(spec, tile) / limits.taskPairs());
+        double ofLeft = Math.max(
+                overload(tile.left()), BandTiler.pairs(spec, tile) / limits.taskPairs() / (double) rightParts(tile));
         double ofRight = overload(tile.right());
         if (tile.left().size() > 1 && ofLeft + ofRight > 1) {
             List<Both<List<ShuffleBlock>>> halves = Chunking.halves(tile.left()).stream()

@@ -2,6 +2,7 @@ package io.evenjoin.core.tiling;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.report.HotKey;
+import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.task.Task;
 import java.math.BigInteger;
 import java.util.List;
@@ -24,4 +25,10 @@ public sealed interface Tiling {
 
     /** The key's shuffle blocks overlap along the band: the next round range-partitions them at these values. */
     record RepartitionByRange(Both<long[]> boundaries) implements Tiling {}
+
+    /** Some tiles of an as-of join need too many right rows: the next round's mappers reduce each tile's, part by part. */
+    record Reduce(List<TileParts> tiles) implements Tiling {}
+
+    /** A left chunk, and the right rows that it needs in parts of a task's size. */
+    record TileParts(List<ShuffleBlock> left, Chunking right) {}
 }

@@ -1,6 +1,8 @@
 package io.evenjoin.core.simulation;
 
 import static io.evenjoin.core.simulation.Condition.BEFORE;
+import static io.evenjoin.core.simulation.Condition.BEFORE_AND_FILTER;
+import static io.evenjoin.core.simulation.Condition.BEFORE_AND_NEAR;
 import static io.evenjoin.core.simulation.Condition.LEFT_IN_WINDOW;
 import static io.evenjoin.core.simulation.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,6 +130,62 @@ class AsOfTest {
         }
     }
 
+    /** No right row is known to pass such a filter, so a left row's partner may be in any block. */
+    @ParameterizedTest
+    @MethodSource("giantsOnTheRight")
+    void underAFilterTheLoadBoundHoldsAgainst(KeySet attack) {
+        for (Condition condition : List.of(BEFORE_AND_FILTER, BEFORE_AND_NEAR)) {
+            for (boolean blind : new boolean[] {false, true}) {
+                AdversarialJoin join =
+                        new AdversarialJoin(16, 1, 1, JoinType.LEFT, condition, blind, !blind, List.of(COLD, attack));
+                assertThat(run(join).worst()).as("%s", join).isLessThanOrEqualTo(BOUND);
+            }
+        }
+    }
+
+    static Stream<Named<KeySet>> giantsOnTheRight() {
+        return Stream.of(
+                Named.of("one left row", KeySet.plain(1, 1, 80_000)),
+                Named.of("few left rows", KeySet.plain(1, 5, 80_000)),
+                Named.of("more left rows than a task's", KeySet.plain(1, 1000, 20_000)),
+                Named.of("one left row after a burst", burst(1, 80_000, 1)),
+                Named.of(
+                        "wide right rows",
+                        new KeySet(1, new Both<>(new Rows(3, 0, 0), new Rows(400, 1, 20_000)), false, 0, 0)));
+    }
+
+    /** Times and places are few, so that rows tie across parts. Little memory gives each run of a mapper other slices. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT"})
+    void aReducedRightSideGivesTheTrueResult(JoinType type) {
+        List<Integer> reductions = Seeds.check(160, random -> {
+            int times = pick(random, 1, 5, 1000);
+            int keys = pick(random, 1, 1, 3);
+            Both<Integer> rows = new Both<>(pick(random, 1, 4, 30, 200), 3000);
+            Both<Table> tables = Both.of(side -> Table.evenlySplit(
+                    IntStream.range(0, rows.on(side))
+                            .mapToObj(id -> {
+                                long time = random.nextInt(times) - side.of(1, 0) * random.nextInt(times + 1);
+                                return new Row(
+                                        random.nextLong(keys), 0, id, time, time + 500, 11L * random.nextInt(40), 0);
+                            })
+                            .toList(),
+                    pick(random, 4, 32)));
+            Tuning tuning = new Tuning(8, pick(random, 4000, 1 << 20), pick(random, 3, 64), 16, 64, 1);
+            Job job = new Job(type, Condition.NONE, false, tuning, tables)
+                    .asOf(pick(random, BEFORE_AND_FILTER, BEFORE_AND_NEAR, Condition.WINDOW_AND_NEAR));
+            int[] seen = {0};
+            check(job, new double[] {1, 1, 1, 1}, random, cluster -> {
+                cluster.run(pick(random, job.profile(), Profile.EMPTY));
+                seen[0] = cluster.reductions();
+            });
+            return seen[0];
+        });
+        if (Seeds.runsAllCases()) {
+            assertThat(reductions).contains(1, 2);
+        }
+    }
+
     /** Every window holds all the later left rows. Whole ranges of right rows have endless windows, and fail the filter. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -147,6 +205,7 @@ class AsOfTest {
         check(job, new double[] {1, 1, 1, 1, 1, 1, 1, 1}, new Random(1), cluster -> {
             cluster.run(job.profile());
             assertThat(cluster.loadRatio()).isLessThanOrEqualTo(BOUND);
+            assertThat(cluster.reductions() > 0).isEqualTo(endless);
         });
     }
 

@@ -29,9 +29,13 @@ enum Condition {
     /** Two windows, of which the join understands only the first. */
     WINDOW_AND_NEAR,
     /** A window whose filter rejects some pairs of the rows at either end of all time, as that of a difference does. */
-    WINDOW_UNLESS_ENDLESS;
+    WINDOW_UNLESS_ENDLESS,
+    /** Every other right row passes. */
+    BEFORE_AND_FILTER,
+    /** Few right rows pass, and other ones for each left row. */
+    BEFORE_AND_NEAR;
 
-    /** Those that any join may draw. The last is only for as-of joins, so that the others' seeds keep their cases. */
+    /** Those that any join may draw. The last three are only for as-of joins, so that the others' seeds keep their cases. */
     static Condition[] usual() {
         return Arrays.copyOf(values(), WINDOW_UNLESS_ENDLESS.ordinal());
     }
@@ -45,6 +49,8 @@ enum Condition {
             case RIGHT_IN_WINDOW -> right.time() < left.end() && left.time() < right.time();
             case OVERLAP -> left.time() <= right.end() && right.time() < left.end();
             case WINDOW_AND_FILTER -> LEFT_IN_WINDOW.holds(left, right) && passes(left.id(), right.id());
+            case BEFORE_AND_FILTER -> BEFORE.holds(left, right) && passes(left.id(), right.id());
+            case BEFORE_AND_NEAR -> BEFORE.holds(left, right) && NEAR.holds(left, right);
             case NEAR -> areNear(left.place(), right.place());
             case WINDOW_AND_NEAR -> LEFT_IN_WINDOW.holds(left, right) && NEAR.holds(left, right);
             case WINDOW_UNLESS_ENDLESS ->
@@ -56,7 +62,7 @@ enum Condition {
         return new Band(
                 switch (this) {
                     case NONE, FILTER, FILTER_THAT_NONE_PASS, NEAR -> List.of();
-                    case BEFORE -> List.of(bound(LEFT, TIME, TIME, true));
+                    case BEFORE, BEFORE_AND_FILTER, BEFORE_AND_NEAR -> List.of(bound(LEFT, TIME, TIME, true));
                     case LEFT_IN_WINDOW, WINDOW_AND_FILTER, WINDOW_AND_NEAR, WINDOW_UNLESS_ENDLESS ->
                         List.of(bound(RIGHT, TIME, TIME, false), bound(LEFT, TIME, END, false));
                     case RIGHT_IN_WINDOW -> List.of(bound(RIGHT, END, TIME, true), bound(LEFT, TIME, TIME, true));
@@ -68,6 +74,7 @@ enum Condition {
         return this == FILTER
                 || this == FILTER_THAT_NONE_PASS
                 || this == WINDOW_AND_FILTER
+                || this == BEFORE_AND_FILTER
                 || this == WINDOW_UNLESS_ENDLESS
                 || readsPlaces();
     }
@@ -92,7 +99,7 @@ enum Condition {
     }
 
     private boolean readsPlaces() {
-        return this == NEAR || this == WINDOW_AND_NEAR;
+        return this == NEAR || this == WINDOW_AND_NEAR || this == BEFORE_AND_NEAR;
     }
 
     private static boolean neitherIsEndless(long time, long end) {
@@ -106,7 +113,7 @@ enum Condition {
     private boolean passes(long leftId, long rightId) {
         return switch (this) {
             case FILTER -> Key.mix(leftId << 32 | rightId) % 200 == 0;
-            case WINDOW_AND_FILTER -> (leftId + rightId) % 2 == 0;
+            case WINDOW_AND_FILTER, BEFORE_AND_FILTER -> (leftId + rightId) % 2 == 0;
             default -> this != FILTER_THAT_NONE_PASS;
         };
     }

@@ -7,6 +7,7 @@ import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.broadcast.Partners;
 import io.evenjoin.core.broadcast.Scans;
+import io.evenjoin.core.join.SemiJoinReduction;
 import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
@@ -48,6 +49,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A simulated cluster that runs the real mappers and kernels. Frames arrive in any order, and mappers run again. */
 final class MemoryCluster implements Stages, Scans {
@@ -66,6 +68,7 @@ final class MemoryCluster implements Stages, Scans {
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
     private final int workers;
     private List<Side> routed = List.of(Side.values());
+    private int reductions;
 
     /** @param speeds one for each worker */
     MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<OutputBatch> result) {
@@ -127,6 +130,11 @@ final class MemoryCluster implements Stages, Scans {
         return shuffles.containsKey(0);
     }
 
+    /** Returns how many rounds began with a semi-join reduction. */
+    int reductions() {
+        return reductions;
+    }
+
     int rounds() {
         return accounting.rounds();
     }
@@ -168,6 +176,7 @@ final class MemoryCluster implements Stages, Scans {
     @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         cover(CodePath.RANGE_PARTITIONED, hasRanges(routes));
+        reductions += sources.stream().anyMatch(Source::reduces) ? 1 : 0;
         cover(CodePath.HEAVY_BUCKET, Arrays.stream(routes.joinedBelow()).anyMatch(rank -> rank == 0));
         for (Source source : sources) {
             Both<Long> rows = source.fetch().expected().map(RowStats::rows);
@@ -177,6 +186,16 @@ final class MemoryCluster implements Stages, Scans {
         return route(routes, sources.stream().map(Source::cost).toList(), (mapper, resources) -> {
             Fetch fetch = sources.get(mapper).fetch();
             Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, read(fetch), resources);
+            if (sources.get(mapper).reduces()) {
+                SemiJoinReduction kept = new SemiJoinReduction(spec, job.condition()::retain, buffers, resources);
+                return Stream.of(Side.values())
+                        .map(side -> new Mapper.Input(
+                                side,
+                                side.of(Collections.emptyIterator(), kept),
+                                (batch, row) -> "",
+                                kept.dropped(side)))
+                        .toList();
+            }
             return List.of(
                     input(Side.LEFT, buffers.left().batches()),
                     input(Side.RIGHT, buffers.right().batches()));

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.round.Stages.Source;
-import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -90,14 +89,13 @@ final class RoutedTables implements AutoCloseable {
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         TaskWork work = work();
-        RDD<Fetch> fetches =
-                tasks(sources.stream().map(source -> List.of(source.fetch())).toList());
+        RDD<Source> ofMappers = tasks(sources.stream().map(List::of).toList());
         ShuffleCounts counts = route(
                 routes,
                 new MappedRdd<>(
-                        fetches,
-                        (fetch, context) ->
-                                List.of(work.reread(fetch.next(), context)).iterator()),
+                        ofMappers,
+                        (source, context) ->
+                                List.of(work.reread(source.next(), context)).iterator()),
                 sources.stream().map(Source::cost).toList());
         bucketCache.removeAll();
         return counts;

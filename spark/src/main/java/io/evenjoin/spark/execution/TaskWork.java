@@ -6,11 +6,13 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.join.ReusedArrays;
+import io.evenjoin.core.join.SemiJoinReduction;
 import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
 import io.evenjoin.core.join.TileJoin;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
@@ -31,6 +33,7 @@ import io.evenjoin.spark.shuffle.Shuffles;
 import io.evenjoin.spark.stage.TaskClock;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -57,7 +60,11 @@ record TaskWork(
     private static final long MIN_JOIN_BYTES = 4 << 20;
 
     /** One side's rows for a mapper; see {@link Mapper.Input}. */
-    record Rows(Side side, Iterator<Batch> batches) {}
+    record Rows(Side side, Iterator<Batch> batches, Volume dropped) {
+        Rows(Side side, Iterator<Batch> batches) {
+            this(side, batches, Volume.NONE);
+        }
+    }
 
     Iterator<Product2<Integer, Frame>> route(
             Routes routes, List<Rows> inputs, MapReports reports, TaskContext context) {
@@ -67,7 +74,8 @@ record TaskWork(
             Mapper.Input input = new Mapper.Input(
                     rows.side(),
                     rows.batches(),
-                    operands.layouts().on(rows.side()).labels());
+                    operands.layouts().on(rows.side()).labels(),
+                    rows.dropped());
             mappers.add(new Mapper(spec, routes, context.partitionId(), input));
             return mappers.get(mappers.size() - 1);
         });
@@ -81,8 +89,10 @@ record TaskWork(
     }
 
     /** Reads rows of an earlier round, in their stable order. Their buffers last as long as the task. */
-    List<Rows> reread(Fetch fetch, TaskContext context) {
-        long bytes = Math.min(3 * fetch.bytes(), spec.tuning().taskMemoryBytes() / 3);
+    List<Rows> reread(Source source, TaskContext context) {
+        Fetch fetch = source.fetch();
+        long wanted = source.reduces() ? TaskResources.memoryFor(fetch.rows(), fetch.bytes()) : 3 * fetch.bytes();
+        long bytes = Math.min(wanted, spec.tuning().taskMemoryBytes() / 3);
         long kept = keepMinimum(context);
         TaskResources resources =
                 resources(kept + TaskMemory.reserve(context, bytes - kept).getUsed(), new ReusedArrays(), context);
@@ -91,6 +101,12 @@ record TaskWork(
                 .orElseGet(() -> shuffles.read(List.of(fetch), context).next());
         Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, frames, resources);
         bucketCache.count(fetch, context);
+        if (source.reduces()) {
+            SemiJoinReduction reduced = new SemiJoinReduction(spec, operands.filter(), buffers, resources);
+            return List.of(
+                    new Rows(Side.LEFT, Collections.emptyIterator(), reduced.dropped(Side.LEFT)),
+                    new Rows(Side.RIGHT, reduced, reduced.dropped(Side.RIGHT)));
+        }
         return List.of(
                 new Rows(Side.LEFT, buffers.left().batches()),
                 new Rows(Side.RIGHT, buffers.right().batches()));

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
 import java.lang.reflect.Method;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -108,6 +112,24 @@ class AttributionTest {
         Dataset<Row> written = writtenByUs(session().sql(ROW_NUMBER.formatted(id)));
         assertEachClickHasItsImpression(written, ROWS - 1);
         assertThat(sorted(written.where("a IN (77777, 277778)"))).containsExactly("[277778,277778]");
+    }
+
+    /** Each click's partner is the last impression with its own remainder, which lies up to 50,000 rows back. */
+    @Test
+    void fewClicksFindTheirPartnersFarBackUnderAFurtherTest() throws IOException {
+        String query = """
+            SELECT a, max_by(b, i.t) AS b FROM (SELECT * FROM clicks WHERE a % 30000 = 7) c
+            LEFT JOIN impressions i ON c.k = i.k AND i.t <= c.t AND (a + b) % 50000 = 14 GROUP BY a""";
+        List<String> expected = LongStream.iterate(7, a -> a < ROWS, a -> a + 30_000)
+                .mapToObj(a -> "[%d,%d]".formatted(a, a - (2 * a - 14) % 50_000))
+                .map(row -> row.replaceFirst("-\\d+", "null"))
+                .toList();
+        SparkSession spark = session();
+        assertThat(sorted(spark.sql(query))).containsExactlyInAnyOrderElementsOf(expected);
+        Dataset<Row> written = writtenByUs(spark.sql(query));
+        assertThat(sorted(written)).containsExactlyInAnyOrderElementsOf(expected);
+        Path manifest = Path.of(URI.create(written.inputFiles()[0])).resolveSibling("_manifest.json");
+        assertThat(Files.readString(manifest)).containsPattern("\"rounds\" ?: ?[23]");
     }
 
     @Test
