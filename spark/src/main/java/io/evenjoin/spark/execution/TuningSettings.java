@@ -9,7 +9,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** Works out the {@link Tuning} of a join from the settings and the cluster. */
-final class TuningSettings {
+public final class TuningSettings {
     /** The same values as in Spark's memory manager. */
     private static final long RESERVED_BYTES = 300L << 20;
 
@@ -20,7 +20,7 @@ final class TuningSettings {
 
     private TuningSettings() {}
 
-    static Tuning of(SparkContext spark, SQLConf conf, ClusterSize cluster, boolean fixedOrder) {
+    public static Tuning of(SparkContext spark, SQLConf conf, ClusterSize cluster, boolean fixedOrder) {
         int cores = cluster.cores();
         int workers = cluster.workers();
         long heapBytes = ExecutorState.heapBytes(spark);

@@ -9,6 +9,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -115,6 +116,10 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
     public UnaryOperator<Batch> columnComputer(int batchRows) {
         if (computed.isEmpty()) {
             return UnaryOperator.identity();
+        }
+        Optional<PairLoop> loop = PairLoop.of(computed, new Both<>(scanned, List.of()));
+        if (loop.isPresent()) {
+            return batch -> batch.plus(loop.get().evaluate(batch).columns());
         }
         RowView view = viewFor(computed);
         UnsafeProjection projection = Expressions.projection(Expressions.bind(computed, scanned));

@@ -33,8 +33,14 @@ object AsOfJoins extends SparkStrategy {
       ids <- likelyIds(found)
     } yield {
       val join = found.join.copy(condition = found.join.condition.map(And(_, OncePerGroup(ids, found.groups, found.order))))
-      first.ofFirstRows(found.projections.foldLeft[LogicalPlan](join)((child, list) => Project(list, child)))
+      withoutNullTests(first.ofFirstRows(found.projections.foldLeft[LogicalPlan](join)((child, list) => Project(list, child))), found)
     }
+  }
+
+  /** `max_by` is null where its time is. A partner's time never is, and in padding the value is null too, so it can be written as it is. */
+  private def withoutNullTests(result: LogicalPlan, found: NearestJoin): LogicalPlan = result.transformExpressions {
+    case If(IsNull(time: Attribute), Literal(null, _), value: Attribute)
+        if time.semanticEquals(found.order.head.child) && Seq(time, value).forall(found.join.right.outputSet.contains) && value.nullable => value
   }
 
   private def operator(join: Join, reason: String): SparkPlan = ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))

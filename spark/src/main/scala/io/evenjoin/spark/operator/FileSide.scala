@@ -5,7 +5,7 @@ import scala.collection.compat._
 import scala.jdk.OptionConverters._
 
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
-import io.evenjoin.spark.rows.{Expressions, Infallible}
+import io.evenjoin.spark.rows.{Expressions, Infallible, NullOnError}
 import io.evenjoin.spark.scan.ParquetScan
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
@@ -58,10 +58,16 @@ private[spark] object FileSide {
   } yield {
     val values = AttributeMap(side.output.zip(pipeline.output))
     val conjuncts = pipeline.operations.collect { case Pipeline.Keep(conjunct) => conjunct }
-    val implied = ExpressionSet(droppedIfNull.map(key => IsNotNull(key.transformUp { case column: Attribute => values(column) })))
+    val implied = ExpressionSet(droppedIfNull.flatMap(nullIfAnyIs).map(key => IsNotNull(key.transformUp { case column: Attribute => values(column) })))
     val needless = conjuncts.forall(implied.contains) && pipeline.output.forall(Infallible(_))
     // Spark's reader skips pages by the conjuncts that cannot fail, so those go first: the others must not see more rows than in Spark.
     new FileSide(scan, nodes, if (needless) Nil else conjuncts.sortBy(!Infallible(_)), values)
+  }
+
+  /** The value, and those under its casts. */
+  private def nullIfAnyIs(value: Expression): Seq[Expression] = value match {
+    case _: Cast | _: NullOnError => value +: nullIfAnyIs(value.children.head)
+    case _ => Seq(value)
   }
 
   @tailrec

@@ -1,44 +1,54 @@
 package io.evenjoin.spark.operator
 
-import io.evenjoin.core.aggregate.PartialAggregate
-import io.evenjoin.core.batch.{Batch, Both, LongColumn, Side}
-import io.evenjoin.core.spec.{JoinType, Packing, Tuning}
+import io.evenjoin.core.batch.{Batch, LongColumn}
 import io.evenjoin.spark.execution.JoinInput.Coverage
-import io.evenjoin.spark.execution.JoinRun
+import io.evenjoin.spark.execution.{ClusterSize, TuningSettings}
 import io.evenjoin.spark.rows.{Expressions, JavaSerialized}
+import io.evenjoin.spark.shim.{ShuffleFiles, TaskMemory}
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 import org.apache.spark.sql.types.{IntegerType, LongType}
+import org.apache.spark.{HashPartitioner, ShuffleDependency, TaskContext}
 import org.roaringbitmap.longlong.Roaring64NavigableMap
 
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
 /**
- * Finds out exactly whether any two rows have the same id. Serial numbers fit in small bitmaps, which the driver unites. Any
- * other ids are joined with themselves, and are unique if that gives as many pairs as there are rows.
+ * Tries to prove that no two rows have the same id. Serial numbers fit in small bitmaps, which the driver unites. Of any other ids, the
+ * [[IdHashes]] are shuffled.
  */
 private object UniqueIds {
   private val MaxBitmapBytes = 128L << 20
 
   def in(rows: SparkPlan, ids: Seq[Expression]): Boolean = {
-    val copies = Seq.fill(2)(ProjectExec(ids.map(Alias(_, "id")()), rows))
-    val sameIds = copies(0).output.zip(copies(1).output).map(EqualNullSafe.tupled).reduce[Expression](And)
-    val selfJoin = EvenJoinExec(JoinType.INNER, sameIds, copies(0), copies(1)).newRunForSpark(Packing.AGGREGATED)
+    val spark = rows.session.sparkContext
+    val projected = ProjectExec(ids.map(Alias(_, "id")()), rows)
+    val input = new PlanInput(projected, droppedIfNull = Nil)
+    val tuning = TuningSettings.of(spark, rows.conf, ClusterSize.now(spark, input.sourceBytes), /* fixedOrder = */ false)
+    val batches = input.scan(Expressions.list(projected.output), java.util.Collections.emptyMap(), tuning, Coverage.ALL)
     val isNumber = Seq(Seq(IntegerType), Seq(LongType)).contains(ids.map(_.dataType))
-    try {
-      val known = if (isNumber) byBitmaps(copies(0), selfJoin.spec.tuning) else None
-      known.getOrElse(byPairs(selfJoin))
-    } finally selfJoin.close()
+    (if (isNumber) byBitmaps(batches) else None).getOrElse {
+      // Where the rows are not known, unique ids are taken to need half a byte each.
+      val mostRows = input.sizesByPartition(tuning).toScala.fold(2.0 * input.sourceBytes)(_.asScala.map(_.rows).sum)
+      byHashes(batches, IdHashes.of(ids.size, mostRows, tuning.cores, tuning.taskMemoryBytes))
+    }
   }
 
-  private def byPairs(selfJoin: JoinRun): Boolean = {
-    var rows = 0L
-    val count = new PartialAggregate(Both.of(_ => Expressions.list[Integer](Nil)), Expressions.list(Nil), Side.RIGHT)
-    val pairs = selfJoin.aggregated(count, Expressions.list(Seq(AttributeReference("pairs", LongType)())), report => rows = report.counts.left)
-    pairs.map(_.getLong(0).toDouble).fold(0)(_ + _) == rows
+  private def byHashes(batches: RDD[Batch], hashes: IdHashes): Boolean = {
+    val chunks = batches.mapPartitions(each => hashes.chunks(each.asJava).asScala.map { case (partition, chunk) => (partition.intValue, chunk) })
+    val shuffled = chunks.partitionBy(new HashPartitioner(hashes.partitions))
+    val verdicts = shuffled.mapPartitions { each =>
+      TaskMemory.reserve(TaskContext.get, hashes.slots.toLong * java.lang.Long.BYTES)
+      Iterator(hashes.areDistinct(each.map(_._2).asJava))
+    }
+    try verdicts.collect().forall(identity)
+    finally ShuffleFiles.remove(batches.context, shuffled.dependencies.collect { case shuffle: ShuffleDependency[_, _, _] => Int.box(shuffle.shuffleId) }.asJava)
   }
 
   /** None if an id is null, or the bitmaps are too large. */
-  private def byBitmaps(ids: SparkPlan, tuning: Tuning): Option[Boolean] = {
-    val batches = new PlanInput(ids, droppedIfNull = Nil).scan(Expressions.list(ids.output), java.util.Collections.emptyMap(), tuning, Coverage.ALL)
+  private def byBitmaps(batches: RDD[Batch]): Option[Boolean] = {
     val maxBytes = MaxBitmapBytes / batches.getNumPartitions.max(1)
     val parts = batches.mapPartitions(each => Iterator(bitmapOf(each, maxBytes))).collect()
     Some(parts.flatten).filter(_.length == parts.length).map { found =>

@@ -22,6 +22,7 @@ final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], null
   private val texts = new BatchBuilder(outputs, 0)
   private var values = Array.ofDim[Long](outputs.size, 0)
   private var nulls = Array.ofDim[Boolean](outputs.size, 0)
+  private var inOrder = Array.emptyIntArray
 
   /**
    * Returns a row for each pair, in a batch that is valid until the next call. If the results are texts, it stops once
@@ -42,6 +43,21 @@ final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], null
       case text: BytesColumnBuilder => text.build()
       case _ => new LongColumn(values(index), nulls(index))
     })))
+  }
+
+  /** Evaluates expressions of the left side on each of its rows. A column in which no row is null says so. */
+  def evaluate(rows: Batch): Batch = {
+    if (inOrder.length < rows.rows) inOrder = Array.range(0, rows.rows)
+    evaluate(new RowPairs(rows, inOrder, rows, inOrder, rows.rows))
+    new Batch(rows.rows, Expressions.list[Column](values.indices.map { index =>
+      new LongColumn(values(index), if (hasNull(nulls(index), rows.rows)) nulls(index) else null)
+    }))
+  }
+
+  private def hasNull(flags: Array[Boolean], rows: Int): Boolean = {
+    var row = 0
+    while (row < rows && !flags(row)) row += 1
+    row < rows
   }
 
   /** Moves the pairs for which its one expression is true to the front, and returns their number. */
@@ -88,7 +104,7 @@ object PairLoop {
     val isPlain = all.forall(each => each.deterministic && !each.exists(needsRows))
     val mayGenerate = SQLConf.get.getConf(SQLConf.CODEGEN_FACTORY_MODE).toString != "NO_CODEGEN"
     val inputs = read.map(column => Side.values.map(side => (side, SideLayout.indexOf(column, sides.on(side)))).find(_._2 >= 0).get)
-    val code = if (isPlain && typesFit && mayGenerate) Try(PairLoopCode.compile(all, read, inputs.map(_._1))).toOption.flatten else None
+    val code = if (isPlain && typesFit && mayGenerate) Try(PairLoopCode.compile(all.map(FixedOffsetTimes.in), read, inputs.map(_._1))).toOption.flatten else None
     def typesOf(values: Seq[Expression]) = ValueEncoding.columnTypes(Expressions.list(values))
     code.map(new PairLoop(_, inputs, Batch.ofNulls(typesOf(read), 1), typesOf(all))).toJava
   }

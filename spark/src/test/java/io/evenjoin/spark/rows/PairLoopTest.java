@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.result.RowPairs;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -15,6 +17,7 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +95,53 @@ class PairLoopTest {
                 expression, PairLoop.withText(List.of(expression), sides).orElseThrow());
     }
 
+    /** Sums that overflow must throw as Spark's do. Los Angeles changed its clocks at the last of the ordinary times. */
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "+05:30", "-18:00", "Etc/GMT+7", "America/Los_Angeles"})
+    void computesWithTimesAsSparkDoes(String zone) {
+        SparkSession session = spark.newSession();
+        session.conf().set("spark.sql.session.timeZone", zone);
+        Dataset<Row> table = session.sql(
+                "SELECT * FROM VALUES (TIMESTAMP '2027', TIMESTAMP_NTZ '2027', TIMESTAMP_NTZ '2027', INTERVAL '1 2:3:4' DAY TO SECOND) AS t(ts, a, b, i)");
+        List<Attribute> columns =
+                Expressions.list(table.queryExecution().analyzed().output());
+        long near = Long.MAX_VALUE / 4;
+        List<Long> values = Arrays.asList(
+                null, 0L, -1L, 1_793_523_600_000_000L, near - 1, near, 1 - near, Long.MAX_VALUE, Long.MIN_VALUE);
+        for (String sql : List.of(
+                "ts + i",
+                "a + i",
+                "ts - INTERVAL 2 DAYS",
+                "a - b",
+                "ts - a",
+                "ts - TIMESTAMP '2027-01-05'",
+                "bigint(timestamp(a))",
+                "CAST(ts AS TIMESTAMP_NTZ)")) {
+            Expression expression = parsed(table, sql);
+            PairLoop loop = PairLoop.of(List.of(expression), new Both<>(columns, List.of()))
+                    .orElseThrow();
+            RowView view = new RowView(List.of(expression), column -> true);
+            for (Long first : values) {
+                for (Long second : values) {
+                    InternalRow row = new GenericInternalRow(new Object[] {first, first, second, second});
+                    Batch batch = RowBatcher.of(columns, 1).take(List.of(row).iterator(), 1);
+                    assertThat(outcome(() -> view.at(loop.evaluate(batch), 0).get(0, expression.dataType())))
+                            .as("%s of %d and %d", sql, first, second)
+                            .isEqualTo(outcome(
+                                    () -> Expressions.bind(expression, columns).eval(row)));
+                }
+            }
+        }
+    }
+
+    private static String outcome(Supplier<Object> value) {
+        try {
+            return Objects.toString(value.get());
+        } catch (RuntimeException error) {
+            return error.getClass().getName();
+        }
+    }
+
     private static void assertGivesSparksValues(Expression expression, PairLoop loop) {
         Expression bound = Expressions.bind(
                 expression, SideLayout.sideBySide(sides.map(side -> new SideLayout(side, List.of(), null, 0))));
@@ -126,7 +176,11 @@ class PairLoopTest {
     }
 
     private static Expression parsed(String sql) {
-        Dataset<Row> query = tables.left().crossJoin(tables.right()).selectExpr(sql + " AS value");
+        return parsed(tables.left().crossJoin(tables.right()), sql);
+    }
+
+    private static Expression parsed(Dataset<Row> table, String sql) {
+        Dataset<Row> query = table.selectExpr(sql + " AS value");
         return ((Alias) ReplaceExpressions.apply(query.queryExecution().analyzed())
                         .expressions()
                         .head())

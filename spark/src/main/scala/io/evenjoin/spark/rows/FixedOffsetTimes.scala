@@ -1,0 +1,56 @@
+package io.evenjoin.spark.rows
+
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_SECOND
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.types._
+
+/**
+ * Computes with timestamps as with longs, where the clocks never change. Spark takes each value through the calendar in any zone, which
+ * costs more than the rest of a window's join. A value so large that a sum might overflow still goes to Spark's own expression.
+ *
+ * {{{
+ *   t + interval,  t - u,  CAST(t AS TIMESTAMP),  CAST(t AS TIMESTAMP_NTZ)
+ * }}}
+ */
+private object FixedOffsetTimes {
+  private val MaxMagnitude = Long.MaxValue / 4
+
+  /** Spark 4.1 renamed the expression that adds an interval. */
+  private val Additions = Set("TimeAdd", "TimestampAddInterval")
+
+  def in(expression: Expression): Expression = expression match {
+    case zoned: TimeZoneAwareExpression if zoned.children.forall(_.isInstanceOf[LeafExpression]) =>
+      arithmetic(zoned).fold(expression)(result => If(zoned.children.map(isSmall).reduce(And), Relabeled(result, zoned.dataType), zoned))
+    case _ => expression.mapChildren(in)
+  }
+
+  private def arithmetic(zoned: TimeZoneAwareExpression): Option[Expression] = {
+    lazy val offset = zoned.timeZoneId.map(DateTimeUtils.getZoneId(_).getRules).filter(_.isFixedOffset).map(_.getOffset(java.time.Instant.EPOCH))
+    def shifted(sign: Int) = offset.map(by => Add(micros(zoned.children.head), Literal(sign * by.getTotalSeconds * MICROS_PER_SECOND)))
+    def isFixed(time: DataType) = time == TimestampNTZType || (time == TimestampType && offset.nonEmpty)
+    (zoned, zoned.children.map(_.dataType), zoned.dataType) match {
+      case (_: Cast, Seq(TimestampNTZType), TimestampType) => shifted(-1)
+      case (_: Cast, Seq(TimestampType), TimestampNTZType) => shifted(1)
+      case (times: SubtractTimestamps, Seq(a, b), _: DayTimeIntervalType) if a == b && isFixed(a) => Some(Subtract(micros(times.left), micros(times.right)))
+      case (sum: BinaryExpression, Seq(time, _: DayTimeIntervalType), _) if Additions(sum.nodeName) && isFixed(time) => Some(Add(micros(sum.left), micros(sum.right)))
+      case _ => None
+    }
+  }
+
+  private def micros(value: Expression): Expression = Relabeled(value, LongType)
+
+  private def isSmall(value: Expression): Expression =
+    And(GreaterThan(micros(value), Literal(-MaxMagnitude)), LessThan(micros(value), Literal(MaxMagnitude)))
+}
+
+/** The long that Spark holds for a value, as a value of another type that it holds as a long. */
+private final case class Relabeled(child: Expression, dataType: DataType) extends UnaryExpression {
+  override def eval(input: InternalRow): Any = child.eval(input)
+
+  override protected def doGenCode(context: CodegenContext, result: ExprCode): ExprCode = defineCodeGen(context, result, identity)
+
+  override protected def withNewChildInternal(newChild: Expression): Relabeled = copy(child = newChild)
+}
