@@ -165,7 +165,7 @@ class AsOfTest {
             Both<Table> tables = Both.of(side -> Table.evenlySplit(
                     IntStream.range(0, rows.on(side))
                             .mapToObj(id -> {
-                                long time = random.nextInt(times) - side.of(1, 0) * random.nextInt(times + 1);
+                                long time = random.nextLong(times) - side.of(1, 0) * random.nextInt(times + 1);
                                 return new Row(
                                         random.nextLong(keys), 0, id, time, time + 500, 11L * random.nextInt(40), 0);
                             })
