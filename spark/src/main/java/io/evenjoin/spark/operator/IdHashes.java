@@ -70,7 +70,7 @@ record IdHashes(Key id, KeyHash first, KeyHash second, int partitions, int slots
     /** Whether no hash of a partition repeats. It is also false if the partition has far more than was expected. */
     boolean areDistinct(Iterator<byte[]> chunks) {
         long[] set = new long[slots];
-        long room = slots - slots / 8;
+        int room = slots - slots / 8;
         while (chunks.hasNext()) {
             LongBuffer hashes = longsOf(chunks.next());
             room -= hashes.remaining();
