@@ -37,6 +37,14 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         return at;
     }
 
+    /** Appends so many values of no bytes. */
+    public void appendEmpty(int count) {
+        reserve(count);
+        noteLength(0, count);
+        BytesColumn.countUp(offsets, rows, count, 0);
+        rows += count;
+    }
+
     public byte[] bytes() {
         return bytes;
     }

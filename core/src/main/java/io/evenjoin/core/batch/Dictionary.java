@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 /**
  * The frequent values of one column of bytes, numbered from zero. It is fixed before any row moves and is the same in
  * every task of a job, so an id can stand for its value from the input's pages through the shuffle to the result's.
+ * Only the dictionary of a computed column is {@link #growing}. It belongs to one task, and an id keeps its value there.
  *
  * <p>It affects speed only: a value that it lacks travels as itself. For that reason it may refuse any value, and does
  * refuse one whose hash falls into a crowded part of its index. No choice of values can make a look-up slow.
@@ -34,14 +35,18 @@ public final class Dictionary implements Serializable {
 
     /** Makes a dictionary of the distinct values at these positions, in their order, up to {@link #MAX_ENTRIES}. */
     public Dictionary(BytesColumn values, int[] positions) {
-        int most = Math.min(positions.length, MAX_ENTRIES);
-        offsets = new int[most + 1];
-        lengths = new char[most + 1];
-        bytes = new byte[Math.toIntExact(values.valueBytes(positions, 0, most) + BytesColumn.SLACK_BYTES)];
-        cells = new char[Integer.highestOneBit(most + 1) * 4];
+        this(Math.min(positions.length, MAX_ENTRIES), values.valueBytes(positions, 0, Math.min(positions.length, MAX_ENTRIES)));
+        int most = offsets.length - 1;
         for (int i = 0; i < most; i++) {
             add(values.bytes(), values.offsets()[positions[i]], values.length(positions[i]));
         }
+    }
+
+    private Dictionary(int maxEntries, long maxBytes) {
+        offsets = new int[maxEntries + 1];
+        lengths = new char[maxEntries + 1];
+        bytes = new byte[Math.toIntExact(maxBytes + BytesColumn.SLACK_BYTES)];
+        cells = new char[Integer.highestOneBit(maxEntries + 1) * 4];
     }
 
     private Dictionary(ByteBuffer from) {
@@ -56,6 +61,11 @@ public final class Dictionary implements Serializable {
                 .asCharBuffer()
                 .get(lengths)
                 .get(cells);
+    }
+
+    /** An empty dictionary, for {@link #add}. */
+    public static Dictionary growing(int maxBytes) {
+        return new Dictionary(MAX_ENTRIES, maxBytes);
     }
 
     public int size() {
@@ -89,6 +99,24 @@ public final class Dictionary implements Serializable {
         return cell == ABSENT ? ABSENT : cells[cell] - 1;
     }
 
+    /** Does the same, but first adds a new value if there is room for it. */
+    public int add(byte[] source, int from, int length) {
+        int cell = cellOf(source, from, length);
+        if (cell != ABSENT && cells[cell] == 0 && hasRoomFor(length)) {
+            System.arraycopy(source, from, bytes, offsets[size], length);
+            offsets[size + 1] = offsets[size] + length;
+            cells[cell] = (char) ++size;
+            lengths[size] = (char) length;
+            maxLength = Math.max(maxLength, length);
+        }
+        return cell == ABSENT ? ABSENT : cells[cell] - 1;
+    }
+
+    private boolean hasRoomFor(int length) {
+        return size + 1 < offsets.length
+                && length <= Math.min(Character.MAX_VALUE, bytes.length - BytesColumn.SLACK_BYTES - offsets[size]);
+    }
+
     /** Every task deserialises the dictionaries, and Java would read each int and char of their arrays by itself. */
     private Object writeReplace() {
         ByteBuffer to = ByteBuffer.allocate(Integer.BYTES * (5 + offsets.length)
@@ -110,17 +138,6 @@ public final class Dictionary implements Serializable {
     private record Serialized(byte[] bytes) implements Serializable {
         private Object readResolve() {
             return new Dictionary(ByteBuffer.wrap(bytes));
-        }
-    }
-
-    private void add(byte[] source, int from, int length) {
-        int cell = cellOf(source, from, length);
-        if (cell != ABSENT && cells[cell] == 0 && length <= Character.MAX_VALUE) {
-            System.arraycopy(source, from, bytes, offsets[size], length);
-            offsets[size + 1] = offsets[size] + length;
-            cells[cell] = (char) ++size;
-            lengths[size] = (char) length;
-            maxLength = Math.max(maxLength, length);
         }
     }
 

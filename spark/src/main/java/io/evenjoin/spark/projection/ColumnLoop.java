@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection;
 
+import java.util.Optional;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
@@ -29,22 +30,22 @@ import org.apache.spark.TaskContext;
  * </pre>
  */
 final class ColumnLoop implements Projection {
-    /** @param rowByRow serves other types, padding, and a batch so long that its new columns would not fit in memory */
+    /** @param rowByRow serves padding, and a batch so long that its new columns would not fit in memory */
     record Spec(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {
-            RowMapper mapper = rowByRow.open(task);
-            if (ValueEncoding.columnTypes(rowByRow.function().output()).contains(ColumnType.BYTES)) {
-                return mapper;
-            }
-            return PairLoop.withText(rowByRow.function().expressions(), rowByRow.input())
-                    .<Projection>map(loop -> new ColumnLoop(rowByRow, loop, mapper, task))
-                    .orElse(mapper);
+            boolean fixed = !ValueEncoding.columnTypes(rowByRow.function().output()).contains(ColumnType.BYTES);
+            Optional<PairLoop> loop = fixed ? PairLoop.withText(rowByRow.function().expressions(), rowByRow.input()) : Optional.empty();
+            return loop.isPresent() ? new ColumnLoop(rowByRow, loop.get(), rowByRow.open(task), task) : otherwise().open(task);
         }
 
         @Override
         public long memoryBytes() {
-            return rowByRow.memoryBytes() + MappedRows.MAX_BYTES;
+            return Math.max(rowByRow.memoryBytes() + MappedRows.MAX_BYTES, otherwise().memoryBytes());
+        }
+
+        private CachedResults.Spec otherwise() {
+            return new CachedResults.Spec(rowByRow);
         }
     }
 
@@ -116,7 +117,7 @@ final class ColumnLoop implements Projection {
             LongColumn target = values.get(column);
             for (int i = 0; i < results.rows(); i++) {
                 target.values()[waiting[i]] = source.values()[i];
-                target.nulls()[waiting[i]] = source.nulls()[i];
+                target.nulls()[waiting[i]] = source.isNull(i);
             }
         }
     }

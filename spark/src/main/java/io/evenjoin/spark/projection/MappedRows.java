@@ -8,15 +8,9 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
-/**
- * The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, beside a result of the
- * function. While the {@link ResultCache} is on, the results stay for later rows, until they fill their memory.
- */
+/** The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, with new columns. */
 final class MappedRows {
     static final long MAX_BYTES = 2 << 20;
-
-    /** A cached result may be copied for every row of a batch, so it must be small. */
-    private static final int MAX_CACHED_BYTES = 64;
 
     /** Measuring each row would cost more than copying it. The first few are measured sooner, in case all are huge. */
     private static final int MAX_UNMEASURED_ROWS = 64;
@@ -24,76 +18,44 @@ final class MappedRows {
     private final long maxBytes;
     private final boolean copies;
     private final int[] sourceRows;
-    private final int[] resultRows;
     private final int[] positions;
     private final Gatherer oldColumns = new Gatherer();
-    private final Gatherer newColumns = new Gatherer();
-    private final RowBatcher results;
-    private final ResultCache cache;
+    private final RowBatcher newColumns;
     private Batch source;
-    private int resultCount;
-    private long lastResultBytes;
-    private long keptBytes;
     private long oldBytes;
     private int measured;
     private boolean large;
     private int count;
 
-    MappedRows(List<Attribute> added, int maxRows, long maxBytes, ResultCache cache) {
+    MappedRows(List<Attribute> added, int maxRows, long maxBytes) {
         this.maxBytes = maxBytes;
-        this.cache = cache;
         copies = !added.isEmpty();
         sourceRows = new int[maxRows];
-        resultRows = new int[maxRows];
         positions = copies ? IntStream.range(0, maxRows).toArray() : sourceRows;
-        results = RowBatcher.of(added, 0);
+        newColumns = RowBatcher.of(added, 0);
     }
 
     void begin(Batch batch) {
         source = batch;
-        if (cache.isOn() && (results.sizeBytes() >= maxBytes || resultCount >= maxBytes)) {
-            cache.clear();
-            discardResults();
-        } else if (!cache.isOn()) {
-            discardResults();
-        }
-        keptBytes = results.sizeBytes();
+        newColumns.begin();
         oldBytes = 0;
         measured = 0;
         large = false;
         count = 0;
     }
 
-    /** Adds a row beside a new result, and returns the row's number. */
+    /** Adds a row, and returns its number. */
     int add(int sourceRow, InternalRow newValues) {
         if (copies) {
-            long before = cache.isOn() ? results.sizeBytes() : 0;
-            results.append(newValues);
-            lastResultBytes = cache.isOn() ? results.sizeBytes() - before : 0;
+            newColumns.append(newValues);
         }
-        cache.countMiss();
-        return add(sourceRow, resultCount++);
-    }
-
-    /** Adds a row beside a result that the cache has found. */
-    int add(int sourceRow, int result) {
-        resultRows[count] = result;
         sourceRows[count++] = sourceRow;
         if (copies && count - measured >= Math.min(MAX_UNMEASURED_ROWS, measured)) {
             oldBytes += source.sizeBytes(sourceRows, measured, count);
             measured = count;
-            large = oldBytes + results.sizeBytes() - keptBytes >= maxBytes;
+            large = oldBytes + newColumns.sizeBytes() >= maxBytes;
         }
         return count - 1;
-    }
-
-    /** Called once the row of the cache's latest look-up has been added with so many results. Several are not cached. */
-    void cache(int rowResults) {
-        if (rowResults == 0) {
-            cache.put(-1);
-        } else if (rowResults == 1 && lastResultBytes <= MAX_CACHED_BYTES) {
-            cache.put(resultCount - 1);
-        }
     }
 
     int count() {
@@ -113,12 +75,8 @@ final class MappedRows {
         if (!copies) {
             return source;
         }
-        Batch added = cache.isOn() ? newColumns.gather(results.build(), resultRows, 0, count) : results.build();
-        return oldColumns.gather(source, sourceRows, 0, count).plus(added.columns());
-    }
-
-    private void discardResults() {
-        results.begin();
-        resultCount = 0;
+        return oldColumns
+                .gather(source, sourceRows, 0, count)
+                .plus(newColumns.build().columns());
     }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection;
 
+import java.util.stream.IntStream;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -13,7 +14,6 @@ import io.evenjoin.spark.shim.TaskKill;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -52,14 +52,14 @@ final class RowMapper implements Projection {
             return new RowMapper(this, task);
         }
 
-        /** Its rows and its cached results, with room for their arrays to grow; a filter holds only positions. */
+        /** Its rows, with room for their arrays to grow; a filter holds only positions. */
         @Override
         public long memoryBytes() {
-            return (function.output().isEmpty() ? 1 : 4) * MappedRows.MAX_BYTES + ResultCache.MEMORY_BYTES;
+            return (function.output().isEmpty() ? 1 : 2) * MappedRows.MAX_BYTES;
         }
 
         /** The index of the only column that the function reads, or -1. */
-        private int onlyInput() {
+        int onlyInput() {
             List<Attribute> own = input.on(side);
             int[] read = IntStream.range(0, own.size())
                     .filter(column -> function.expressions().stream()
@@ -77,7 +77,6 @@ final class RowMapper implements Projection {
     private final JoinedRow joined = new JoinedRow();
     private final RowFunction.Results results;
     private final Batch nullRow;
-    private final ResultCache cache;
     private final MappedRows mapped;
     private final VisitedRows visits = new VisitedRows();
 
@@ -96,9 +95,8 @@ final class RowMapper implements Projection {
         results = spec.function()
                 .open(Stream.concat(own.stream(), others.stream()).toList(), task.index);
         nullRow = Batch.ofNulls(ValueEncoding.columnTypes(own), 1);
-        cache = new ResultCache(spec.onlyInput());
         mapped = new MappedRows(
-                spec.function().output(), PIECE_BATCHES * task.batchRows, task.allowed(MappedRows.MAX_BYTES), cache);
+                spec.function().output(), PIECE_BATCHES * task.batchRows, task.allowed(MappedRows.MAX_BYTES));
         listedRows = new int[task.batchRows];
         listedPartners = new int[task.batchRows];
     }
@@ -131,39 +129,34 @@ final class RowMapper implements Projection {
         }
     }
 
+    /** Evaluates a function of one side for one row, and hands nothing on. Null if the row has no result. */
+    InternalRow firstResult(Batch batch, int row) {
+        return first(views.on(side).at(batch, row));
+    }
+
+    /** Whether that row has a second result. The first is no longer valid. */
+    boolean hasFurtherResult() {
+        return results.next() != null;
+    }
+
     private void map(Tile tile, Consumer<OutputBatch> next) {
         Tile.Chunk chunk = tile.chunk(side);
         long partners = tile.chunk(side.other()).rows();
         mapped.begin(chunk.batch());
         for (int i = chunk.from(); i < chunk.to(); i++) {
             int row = chunk.positions()[i];
-            if (mapped.isFull()) {
-                flush(tile, next);
+            task.addedRows -= partners;
+            for (InternalRow result = first(views.on(side).at(chunk.batch(), row));
+                    result != null;
+                    result = results.next()) {
+                if (mapped.isFull()) {
+                    flush(tile, next);
+                }
+                mapped.add(row, result);
+                task.addedRows += partners;
             }
-            int cached = cache.find(chunk.batch(), row);
-            int count = cached < 0 ? 0 : 1;
-            if (cached >= 0) {
-                mapped.add(row, cached);
-            } else if (cached == ResultCache.UNKNOWN) {
-                count = evaluate(tile, row, next);
-            }
-            task.addedRows += (count - 1) * partners;
         }
         flush(tile, next);
-    }
-
-    /** Returns the number of the row's results. */
-    private int evaluate(Tile tile, int row, Consumer<OutputBatch> next) {
-        int count = 0;
-        InternalRow input = views.on(side).at(tile.batch(side), row);
-        for (InternalRow result = first(input); result != null; result = results.next(), count++) {
-            if (mapped.isFull()) {
-                flush(tile, next);
-            }
-            mapped.add(row, result);
-        }
-        mapped.cache(count);
-        return count;
     }
 
     private void flush(Tile tile, Consumer<OutputBatch> next) {
@@ -179,7 +172,7 @@ final class RowMapper implements Projection {
         task.addedRows -= pairs.count();
         mapped.begin(pairs.batch(side));
         for (int i = 0; i < pairs.count(); i++) {
-            if (!listAgain(rows[i], partners[i]) && !listCached(pairs, rows[i], partners[i], next)) {
+            if (!listAgain(rows[i], partners[i])) {
                 evaluate(pairs, rows[i], partners[i], next);
             }
         }
@@ -198,20 +191,6 @@ final class RowMapper implements Projection {
         return true;
     }
 
-    /** Lists a row with the result of an earlier row that had the same value, if there was one. */
-    private boolean listCached(RowPairs pairs, int row, int partner, Consumer<OutputBatch> next) {
-        if (mapped.isFull() || listed == listedRows.length) {
-            flush(pairs, next);
-        }
-        int cached = cache.find(pairs.batch(side), row);
-        if (cached >= 0) {
-            int mappedRow = mapped.add(row, cached);
-            list(mappedRow, partner);
-            visits.add(row, mappedRow, 1);
-        }
-        return cached != ResultCache.UNKNOWN;
-    }
-
     private void evaluate(RowPairs pairs, int row, int partner, Consumer<OutputBatch> next) {
         InternalRow input = views.on(side).at(pairs.batch(side), row);
         if (spec.ofPairs()) {
@@ -224,7 +203,6 @@ final class RowMapper implements Projection {
             }
             list(mapped.add(row, result), partner);
         }
-        mapped.cache(count);
         if (!spec.ofPairs() && count <= mapped.count()) {
             visits.add(row, mapped.count() - count, count);
         }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection;
 
+import io.evenjoin.spark.rows.TextIds;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Gatherer;
@@ -28,7 +29,7 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
 
         @Override
         public long memoryBytes() {
-            return 2 * step.memoryBytes();
+            return 2 * step.memoryBytes() + TextIds.MEMORY_BYTES;
         }
     }
 

@@ -20,10 +20,14 @@ final class VisitedRows {
     }
 
     void add(int row, int firstResult, int resultCount) {
-        visitByRow = withIndex(visitByRow, row);
-        rows = withIndex(rows, count);
-        firstResults = withIndex(firstResults, count);
-        results = withIndex(results, count);
+        if (row >= visitByRow.length) {
+            visitByRow = grown(visitByRow, row);
+        }
+        if (count == rows.length) {
+            rows = grown(rows, count);
+            firstResults = grown(firstResults, count);
+            results = grown(results, count);
+        }
         visitByRow[row] = count;
         rows[count] = row;
         firstResults[count] = firstResult;
@@ -42,7 +46,7 @@ final class VisitedRows {
         count = 0;
     }
 
-    private static int[] withIndex(int[] array, int index) {
-        return index < array.length ? array : Arrays.copyOf(array, index + index / 2 + 1);
+    private static int[] grown(int[] array, int index) {
+        return Arrays.copyOf(array, index + index / 2 + 1);
     }
 }

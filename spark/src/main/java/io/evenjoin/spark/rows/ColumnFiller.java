@@ -15,7 +15,7 @@ import org.apache.spark.unsafe.Platform;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /** Copies one field of Spark's rows into a column. {@link RowView} is its inverse. */
-final class ColumnFiller {
+public final class ColumnFiller {
     private final int ordinal;
     private final DataType type;
     private final ValueEncoding encoding;
@@ -36,13 +36,14 @@ final class ColumnFiller {
         if (row.isNullAt(ordinal)) {
             column.appendNull();
         } else if (column instanceof LongColumnBuilder longs) {
-            longs.appendValue(longOf(row));
+            longs.appendValue(longOf(row, ordinal, type, encoding));
         } else {
             appendBytes(row, (BytesColumnBuilder) column);
         }
     }
 
-    private long longOf(InternalRow row) {
+    /** A value of fixed width, as a column holds it. */
+    public static long longOf(InternalRow row, int ordinal, DataType type, ValueEncoding encoding) {
         return switch (encoding) {
             case BOOLEAN -> row.getBoolean(ordinal) ? 1 : 0;
             case BYTE -> row.getByte(ordinal);
@@ -50,7 +51,7 @@ final class ColumnFiller {
             case INT -> row.getInt(ordinal);
             case FLOAT -> Float.floatToRawIntBits(row.getFloat(ordinal));
             case DOUBLE -> Double.doubleToRawLongBits(row.getDouble(ordinal));
-            case DECIMAL -> decimalOf(row).toUnscaledLong();
+            case DECIMAL -> decimalOf(row, ordinal, type).toUnscaledLong();
             default -> row.getLong(ordinal);
         };
     }
@@ -63,7 +64,7 @@ final class ColumnFiller {
             }
             case BINARY -> append(bytes, row.getBinary(ordinal));
             case WIDE_DECIMAL ->
-                append(bytes, decimalOf(row).toJavaBigDecimal().unscaledValue().toByteArray());
+                append(bytes, decimalOf(row, ordinal, type).toJavaBigDecimal().unscaledValue().toByteArray());
             default -> {
                 UnsafeRow value = asOpaque.apply(row);
                 append(bytes, value.getBaseObject(), value.getBaseOffset(), value.getSizeInBytes());
@@ -72,7 +73,7 @@ final class ColumnFiller {
     }
 
     /** Rescales the decimal, because a source may give one at another scale than its type's. */
-    private Decimal decimalOf(InternalRow row) {
+    private static Decimal decimalOf(InternalRow row, int ordinal, DataType type) {
         DecimalType decimalType = (DecimalType) type;
         Decimal value = row.getDecimal(ordinal, decimalType.precision(), decimalType.scale());
         return value.scale() == decimalType.scale()

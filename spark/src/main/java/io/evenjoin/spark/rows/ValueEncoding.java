@@ -64,7 +64,7 @@ public enum ValueEncoding {
     }
 
     /** The type as Spark holds it in a row. */
-    static DataType stored(DataType type) {
+    public static DataType stored(DataType type) {
         return type instanceof UserDefinedType<?> defined ? stored(defined.sqlType()) : type;
     }
 }

@@ -102,6 +102,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
       case _: RowFunction.Filter if step.ofPairs => new PairCondition(step)
       case _: RowFunction.Columns if expressions.forall(_.isInstanceOf[Literal]) => new Constants.Spec(step)
       case _: RowFunction.Columns if !step.ofPairs => new ColumnLoop.Spec(step)
+      case _ if !step.ofPairs => new CachedResults.Spec(step)
       case _ => step
     })
   }

@@ -4,7 +4,7 @@ import scala.collection.compat._
 import scala.jdk.OptionConverters._
 import scala.util.Try
 
-import io.evenjoin.core.batch.{Batch, BatchBuilder, Both, BytesColumnBuilder, Column, ColumnType, LongColumn, Side}
+import io.evenjoin.core.batch.{Batch, Both, Column, ColumnType, LongColumn, Side}
 import io.evenjoin.core.result.RowPairs
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodeGenerator, CodegenFallback}
@@ -19,10 +19,11 @@ import org.apache.spark.sql.internal.SQLConf
  * @param nullInputs those columns, with one row of nulls
  */
 final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], nullInputs: Batch, outputs: java.util.List[ColumnType]) {
-  private val texts = new BatchBuilder(outputs, 0)
+  private val texts = if (outputs.contains(ColumnType.BYTES)) new TextResults else null
   private var values = Array.ofDim[Long](outputs.size, 0)
   private var nulls = Array.ofDim[Boolean](outputs.size, 0)
   private var inOrder = Array.emptyIntArray
+  private var noNulls = Array.emptyBooleanArray
 
   /**
    * Returns a row for each pair, in a batch that is valid until the next call. If the results are texts, it stops once
@@ -32,33 +33,26 @@ final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], null
     if (values(0).length < pairs.count) {
       values = Array.ofDim[Long](outputs.size, pairs.count)
       nulls = Array.ofDim[Boolean](outputs.size, pairs.count)
+      noNulls = new Array(pairs.count)
     }
     val columns = inputs.zipWithIndex.map { case ((side, index), input) =>
       if (pairs.isPadding(side) || pairs.count == 0) nullInputs.column(input) else pairs.batch(side).column(index)
     }
     def rows(side: Side) = if (pairs.isPadding(side)) new Array[Int](pairs.count) else pairs.positions(side)
-    texts.clear()
+    if (texts != null) texts.begin(pairs.count)
     val done = code.run(columns.toArray, rows(Side.LEFT), rows(Side.RIGHT), pairs.count, values, nulls, texts)
-    new Batch(done, Expressions.list[Column](values.indices.map(index => texts.column(index) match {
-      case text: BytesColumnBuilder => text.build()
-      case _ => new LongColumn(values(index), nulls(index))
-    })))
+    new Batch(done, Expressions.list[Column](if (texts != null) Seq(texts.build()) else values.indices.map(numbers(_, done))))
   }
 
   /** Evaluates expressions of the left side on each of its rows. A column in which no row is null says so. */
   def evaluate(rows: Batch): Batch = {
     if (inOrder.length < rows.rows) inOrder = Array.range(0, rows.rows)
     evaluate(new RowPairs(rows, inOrder, rows, inOrder, rows.rows))
-    new Batch(rows.rows, Expressions.list[Column](values.indices.map { index =>
-      new LongColumn(values(index), if (hasNull(nulls(index), rows.rows)) nulls(index) else null)
-    }))
   }
 
-  private def hasNull(flags: Array[Boolean], rows: Int): Boolean = {
-    var row = 0
-    while (row < rows && !flags(row)) row += 1
-    row < rows
-  }
+  /** Its readers are faster if they know that there is no null. */
+  private def numbers(index: Int, rows: Int) =
+    new LongColumn(values(index), if (java.util.Arrays.equals(nulls(index), 0, rows, noNulls, 0, rows)) null else nulls(index))
 
   /** Moves the pairs for which its one expression is true to the front, and returns their number. */
   def retain(pairs: RowPairs): Int = {

@@ -8,14 +8,13 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.expressions.codegen._
 import org.apache.spark.sql.catalyst.expressions.codegen.Block.BlockHelper
 import org.apache.spark.sql.types.{DataType, DecimalType}
-import org.apache.spark.unsafe.Platform
 import org.apache.spark.unsafe.types.UTF8String
 
 /** The generated class of a [[PairLoop]] extends this one, and calls its methods for text. */
 abstract class PairLoopCode {
   private val task = TaskContext.get()
 
-  /** Returns how many pairs it has evaluated. Results of fixed width go to the arrays, and others to the builder. */
+  /** Returns how many pairs it has evaluated. Results of fixed width go to the arrays, and a text to `texts`. */
   def run(
       inputs: Array[Column],
       leftRows: Array[Int],
@@ -23,24 +22,13 @@ abstract class PairLoopCode {
       count: Int,
       outputs: Array[Array[Long]],
       outputNulls: Array[Array[Boolean]],
-      texts: BatchBuilder): Int
+      texts: TextResults): Int
 
   final def text(column: Column, row: Int): UTF8String = column match {
     case coded: DictionaryColumn =>
       if (coded.ids()(row) == Dictionary.ABSENT) view(coded.others, row) else view(coded.dictionary.entries, coded.ids()(row))
     case _ => view(column.asInstanceOf[BytesColumn], row)
   }
-
-  /** Returns the bytes that the value takes in the column. */
-  final def append(column: BytesColumnBuilder, value: UTF8String): Int =
-    if (value == null) {
-      column.appendNull()
-      Integer.BYTES
-    } else {
-      val at = column.appendValue(value.numBytes)
-      value.writeToMemory(column.bytes, Platform.BYTE_ARRAY_OFFSET.toLong + at)
-      Integer.BYTES + value.numBytes
-    }
 
   /** One expression over a long text may take milliseconds. */
   final def stopIfKilled(): Unit = if (task != null) TaskKill.throwIfKilled(task)
@@ -57,24 +45,23 @@ private object PairLoopCode {
     context.INPUT_ROW = null
     context.currentVars = read.indices.map { i =>
       // A text is read only where it is used, which may be in a rare branch.
-      val value = if (isText(read(i))) JavaCode.expression(s"text(inputs$i, ${rows(i)})", read(i).dataType) else JavaCode.variable(s"input$i", read(i).dataType)
+      // Consecutive pairs with the same row get the same object.
+      val text = s"(${rows(i)} == textRow$i ? text$i : (text$i = text(inputs$i, textRow$i = ${rows(i)})))"
+      val value = if (isText(read(i))) JavaCode.expression(text, read(i).dataType) else JavaCode.variable(s"input$i", read(i).dataType)
       ExprCode(JavaCode.isNullVariable(s"inputIsNull$i"), value)
     }
     val inputArrays = read.indices.map { i =>
-      val values = if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i];" else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
+      val values = if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i]; int textRow$i = -1; UTF8String text$i = null;" else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
       s"$values boolean[] inputNulls$i = inputs[$i].nulls();"
     }
-    val outputArrays = expressions.indices.map { i =>
-      if (isText(expressions(i))) s"${name[BytesColumnBuilder]} outputs$i = (${name[BytesColumnBuilder]}) texts.column($i);"
-      else s"long[] outputs$i = outputs[$i]; boolean[] outputNulls$i = outputNulls[$i];"
-    }
+    val outputArrays = expressions.indices.map(i => s"long[] outputs$i = outputs[$i]; boolean[] outputNulls$i = outputNulls[$i];")
     val loads = read.indices.map { i =>
       val dataType = read(i).dataType
       val value = if (isText(read(i))) "" else s"${CodeGenerator.javaType(dataType)} input$i = ${decoded(s"inputs$i[${rows(i)}]", dataType)};"
       s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
     }
     val stores = expressions.zipWithIndex.map { case (expression, i) =>
-      val result = Expressions.bind(expression, Expressions.list(read)).genCode(context)
+      val result = Expressions.bind(UnscaledArithmetic(expression), Expressions.list(read)).genCode(context)
       code"""${result.code}
             |${store(i, result.isNull.toString, result.value.toString, expression.dataType)}""".stripMargin
     }
@@ -90,7 +77,7 @@ private object PairLoopCode {
           ${context.initMutableStates()}
         }
 
-        public int run(${name[Column]}[] inputs, int[] leftRows, int[] rightRows, int count, long[][] outputs, boolean[][] outputNulls, ${name[BatchBuilder]} texts) {
+        public int run(${name[Column]}[] inputs, int[] leftRows, int[] rightRows, int count, long[][] outputs, boolean[][] outputNulls, ${name[TextResults]} texts) {
           ${(inputArrays ++ outputArrays).mkString("\n")}
           long textBytes = 0;
           for (int pair = 0; pair < count; pair++) {
@@ -112,7 +99,7 @@ private object PairLoopCode {
   private def store(i: Int, isNull: String, value: String, dataType: DataType): String = {
     def fixed(none: String, bits: String) = s"boolean none$i = $none; outputNulls$i[pair] = none$i; outputs$i[pair] = none$i ? 0L : $bits;"
     (ValueEncoding.of(dataType), ValueEncoding.stored(dataType)) match {
-      case (STRING, _) => s"textBytes += append(outputs$i, $isNull ? null : $value);"
+      case (STRING, _) => s"textBytes += texts.append($isNull ? null : $value);"
       case (_, decimal: DecimalType) => fixed(s"$isNull || !$value.changePrecision(${decimal.precision}, ${decimal.scale})", s"$value.toUnscaledLong()")
       case (BOOLEAN, _) => fixed(isNull, s"($value ? 1L : 0L)")
       case (FLOAT, _) => fixed(isNull, s"(long) Float.floatToRawIntBits($value)")

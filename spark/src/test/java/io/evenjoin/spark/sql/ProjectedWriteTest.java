@@ -81,11 +81,11 @@ class ProjectedWriteTest {
         assertThat(CALLS.get()).isBetween(3L, 100L);
     }
 
-    /** With little memory the cached results are discarded again and again. Some values share a slot, and some results are too long to keep. */
+    /** Some values share a slot. The texts of the widest fill their dictionary, and the task then goes on without its cache. */
     @ParameterizedTest
     @ValueSource(strings = {"id div 6", "id % 50 * 65537", "id", "nullif(id % 9, 3)"})
     void aCachedResultIsThatOfItsOwnValue(String value) {
-        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 8 << 20);
+        spark.conf().set(Setting.CORES.key(), 1);
         spark.range(0, 60_000, 1, 1)
                 .selectExpr("id div 6 AS k", value + " AS v")
                 .write()
@@ -162,6 +162,9 @@ class ProjectedWriteTest {
                 "SELECT a, b, tag FROM " + SMALL + " RIGHT JOIN (SELECT *" + JOIN + ") USING (day)",
                 "SELECT /*+ EVENJOIN */ a, repeat(text, 9000) AS wide FROM l JOIN (SELECT * FROM r WHERE b < 50) USING (k)",
                 "SELECT a, b, IF(a > b, text, 'none') AS one" + JOIN,
+                "SELECT a, b, CASE WHEN a > b THEN text WHEN a < b THEN repeat('x', int(b * 3)) END AS one" + JOIN,
+                "SELECT a, b, name" + JOIN + " JOIN (SELECT id, 'n' || nullif(id % 5, 2) AS name FROM range(9, 90)) ON id = b",
+                "SELECT a, b, n" + JOIN + " LEFT JOIN (SELECT least(id, 80) AS id, id AS n FROM range(83)) ON id = b",
                 "SELECT a, b, repeat(sha2(concat(a, b), 256), IF(k = 0, 40, 1)) AS wide" + JOIN,
                 "SELECT concat(text, b) AS one, repeat(string(a * b), 300) AS two" + JOIN,
                 "SELECT a, decimal(a) * 1.1 AS gross, hour(timestamp_seconds(b * 999)) AS hr, length(text) AS n" + JOIN,

@@ -79,12 +79,14 @@ final class HashDictionary implements ChunkDictionary {
     public void lookUp(Values values, int[] indexes, int count, int[] ids) {
         if (entries.count() == 0 && values.jobDictionary() != null) {
             jobDictionary = values.jobDictionary();
-            ownIds = new int[jobDictionary.size() + 1];
         }
         if (values.jobDictionary() != jobDictionary) {
             values.forgetIds();
         }
         if (jobDictionary != null) {
+            if (ownIds.length <= jobDictionary.size()) {
+                ownIds = Arrays.copyOf(ownIds, Math.max(jobDictionary.size() + 1, ownIds.length * 3 / 2));
+            }
             translate(values, indexes, count, ids);
             return;
         }
@@ -122,10 +124,19 @@ final class HashDictionary implements ChunkDictionary {
         }
         if (ownIds[jobId + 1] == 0) {
             BytesColumn all = jobDictionary.entries();
-            entries.addBytes(all.bytes(), all.offsets()[jobId], jobDictionary.length(jobId));
-            ownIds[jobId + 1] = entries.count();
+            ownIds[jobId + 1] = 1 + (hashed == 0 ? append(all, jobId) : findOrAppend(all, jobId));
         }
         return ownIds[jobId + 1] - 1;
+    }
+
+    private int append(BytesColumn all, int jobId) {
+        entries.addBytes(all.bytes(), all.offsets()[jobId], all.length(jobId));
+        return entries.count() - 1;
+    }
+
+    /** A growing dictionary may have taken a value after that came here without an id. */
+    private int findOrAppend(BytesColumn all, int jobId) {
+        return idOf(keyOf(all.bytes(), all.offsets(), jobId), all.bytes(), all.offsets(), jobId);
     }
 
     private void computeKeys(Values values, int[] indexes, int from, int size) {

@@ -5,6 +5,9 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import java.util.Arrays;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Words;
 import java.math.BigInteger;
@@ -42,6 +45,28 @@ class HashDictionaryTest {
             values.addBytes(value, 0, length);
         }
         assertAllDiffer(values);
+    }
+
+    /** Arrow's readers of categories reject a dictionary that has a value twice. */
+    @Test
+    void aValueThatGetsItsIdLateIsListedOnce() {
+        Dictionary growing = Dictionary.growing(100);
+        byte[] letters = Arrays.copyOf(new byte[] {'a', 'b'}, 2 + BytesColumn.SLACK_BYTES);
+        BytesColumn none = new BytesColumn(new int[3], letters, null, 0);
+        Values values = new Values(Types.required(BINARY).named("s"));
+        HashDictionary dictionary = new HashDictionary(values.type());
+        int[] rows = {0, 1};
+        int[] ids = new int[2];
+
+        values.gather(new DictionaryColumn(growing, new int[] {growing.add(letters, 0, 1)}, none), rows, 0, 1);
+        values.addBytes(letters, 1, 1);
+        dictionary.lookUp(values, rows, 2, ids);
+        values.clear();
+        values.gather(new DictionaryColumn(growing, new int[] {growing.add(letters, 1, 1), 0}, none), rows, 0, 2);
+        dictionary.lookUp(values, rows, 2, ids);
+
+        assertThat(ids).containsExactly(1, 0);
+        assertThat(dictionary.entries().count()).isEqualTo(2);
     }
 
     private static void assertAllDiffer(Values values) {
