@@ -35,7 +35,9 @@ public final class Dictionary implements Serializable {
 
     /** Makes a dictionary of the distinct values at these positions, in their order, up to {@link #MAX_ENTRIES}. */
     public Dictionary(BytesColumn values, int[] positions) {
-        this(Math.min(positions.length, MAX_ENTRIES), values.valueBytes(positions, 0, Math.min(positions.length, MAX_ENTRIES)));
+        this(
+                Math.min(positions.length, MAX_ENTRIES),
+                values.valueBytes(positions, 0, Math.min(positions.length, MAX_ENTRIES)));
         int most = offsets.length - 1;
         for (int i = 0; i < most; i++) {
             add(values.bytes(), values.offsets()[positions[i]], values.length(positions[i]));

@@ -52,11 +52,13 @@ final class CachedResults implements Projection {
         }
 
         private boolean suits() {
-            return rowByRow.onlyInput() >= 0 && ResultArrays.canHold(rowByRow.function().output());
+            return rowByRow.onlyInput() >= 0
+                    && ResultArrays.canHold(rowByRow.function().output());
         }
 
         private long cacheBytes() {
-            return (Long.BYTES + 1L) * SLOTS + ResultArrays.memoryBytes(rowByRow.function().output(), SLOTS);
+            return (Long.BYTES + 1L) * SLOTS
+                    + ResultArrays.memoryBytes(rowByRow.function().output(), SLOTS);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.projection;
 
-import java.util.Optional;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
@@ -15,6 +14,7 @@ import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
@@ -34,14 +34,19 @@ final class ColumnLoop implements Projection {
     record Spec(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {
-            boolean fixed = !ValueEncoding.columnTypes(rowByRow.function().output()).contains(ColumnType.BYTES);
-            Optional<PairLoop> loop = fixed ? PairLoop.withText(rowByRow.function().expressions(), rowByRow.input()) : Optional.empty();
-            return loop.isPresent() ? new ColumnLoop(rowByRow, loop.get(), rowByRow.open(task), task) : otherwise().open(task);
+            boolean fixed =
+                    !ValueEncoding.columnTypes(rowByRow.function().output()).contains(ColumnType.BYTES);
+            Optional<PairLoop> loop =
+                    fixed ? PairLoop.withText(rowByRow.function().expressions(), rowByRow.input()) : Optional.empty();
+            return loop.isPresent()
+                    ? new ColumnLoop(rowByRow, loop.get(), rowByRow.open(task), task)
+                    : otherwise().open(task);
         }
 
         @Override
         public long memoryBytes() {
-            return Math.max(rowByRow.memoryBytes() + MappedRows.MAX_BYTES, otherwise().memoryBytes());
+            return Math.max(
+                    rowByRow.memoryBytes() + MappedRows.MAX_BYTES, otherwise().memoryBytes());
         }
 
         private CachedResults.Spec otherwise() {

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.projection;
 
-import java.util.stream.IntStream;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -14,6 +13,7 @@ import io.evenjoin.spark.shim.TaskKill;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;

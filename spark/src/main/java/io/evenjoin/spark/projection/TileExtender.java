@@ -1,6 +1,5 @@
 package io.evenjoin.spark.projection;
 
-import io.evenjoin.spark.rows.TextIds;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Gatherer;
@@ -12,6 +11,7 @@ import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.spark.rows.PairLoop;
 import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.rows.TextIds;
 import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.Optional;

@@ -64,7 +64,12 @@ public final class ColumnFiller {
             }
             case BINARY -> append(bytes, row.getBinary(ordinal));
             case WIDE_DECIMAL ->
-                append(bytes, decimalOf(row, ordinal, type).toJavaBigDecimal().unscaledValue().toByteArray());
+                append(
+                        bytes,
+                        decimalOf(row, ordinal, type)
+                                .toJavaBigDecimal()
+                                .unscaledValue()
+                                .toByteArray());
             default -> {
                 UnsafeRow value = asOpaque.apply(row);
                 append(bytes, value.getBaseObject(), value.getBaseOffset(), value.getSizeInBytes());

@@ -61,9 +61,10 @@ private object PairLoopCode {
       s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
     }
     val stores = expressions.zipWithIndex.map { case (expression, i) =>
-      val result = Expressions.bind(UnscaledArithmetic(expression), Expressions.list(read)).genCode(context)
+      val value = UnscaledArithmetic.stored(expression)
+      val result = Expressions.bind(value, Expressions.list(read)).genCode(context)
       code"""${result.code}
-            |${store(i, result.isNull.toString, result.value.toString, expression.dataType)}""".stripMargin
+            |${store(i, result.isNull.toString, result.value.toString, value.dataType)}""".stripMargin
     }
     val source = s"""
       public Object generate(Object[] references) { return new Loop(references); }
@@ -81,7 +82,7 @@ private object PairLoopCode {
           ${(inputArrays ++ outputArrays).mkString("\n")}
           long textBytes = 0;
           for (int pair = 0; pair < count; pair++) {
-            ${if ((read ++ expressions).exists(isText)) s"if (textBytes >= ${RowBatcher.MAX_BATCH_BYTES}L) return pair; stopIfKilled();" else ""}
+            ${if ((read ++ expressions).exists(isText)) s"if (textBytes >= ${RowBatcher.MAX_BATCH_BYTES}L) return pair; if (pair % 16 == 0) stopIfKilled();" else ""}
             ${loads.mkString("\n")}
             ${stores.mkString("\n")}
           }

@@ -14,8 +14,11 @@ import org.apache.spark.sql.types.{Decimal, DecimalType}
  * Only a result of up to 18 digits is rewritten. Spark gives it a type that holds any operands' result, so nothing is rounded and nothing overflows.
  */
 private object UnscaledArithmetic {
-  def apply(expression: Expression): Expression = expression.transformUp {
-    case arithmetic: BinaryArithmetic => rewrite(arithmetic).getOrElse(arithmetic)
+
+  /** The expression's value as a column holds it. If that is a rewritten decimal, it is left unscaled. */
+  def stored(expression: Expression): Expression = expression.transformUp { case each: BinaryArithmetic => rewrite(each).getOrElse(each) } match {
+    case made: MakeDecimal if expression.isInstanceOf[BinaryArithmetic] => made.child
+    case other => other
   }
 
   private def rewrite(arithmetic: BinaryArithmetic): Option[Expression] = (arithmetic.dataType, arithmetic.left.dataType, arithmetic.right.dataType) match {

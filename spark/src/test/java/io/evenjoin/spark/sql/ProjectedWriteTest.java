@@ -163,7 +163,8 @@ class ProjectedWriteTest {
                 "SELECT /*+ EVENJOIN */ a, repeat(text, 9000) AS wide FROM l JOIN (SELECT * FROM r WHERE b < 50) USING (k)",
                 "SELECT a, b, IF(a > b, text, 'none') AS one" + JOIN,
                 "SELECT a, b, CASE WHEN a > b THEN text WHEN a < b THEN repeat('x', int(b * 3)) END AS one" + JOIN,
-                "SELECT a, b, name" + JOIN + " JOIN (SELECT id, 'n' || nullif(id % 5, 2) AS name FROM range(9, 90)) ON id = b",
+                "SELECT a, b, name" + JOIN
+                        + " JOIN (SELECT id, 'n' || nullif(id % 5, 2) AS name FROM range(9, 90)) ON id = b",
                 "SELECT a, b, n" + JOIN + " LEFT JOIN (SELECT least(id, 80) AS id, id AS n FROM range(83)) ON id = b",
                 "SELECT a, b, repeat(sha2(concat(a, b), 256), IF(k = 0, 40, 1)) AS wide" + JOIN,
                 "SELECT concat(text, b) AS one, repeat(string(a * b), 300) AS two" + JOIN,

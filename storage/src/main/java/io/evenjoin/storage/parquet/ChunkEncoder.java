@@ -191,7 +191,7 @@ final class ChunkEncoder {
     }
 
     /** How often a buffered row occurs in the result on average, or a buffered byte, if wide rows repeat more. */
-    private double repeats() {
+    double repeats() {
         if (repeats == 0) {
             int[] indexes = rows.indexes().array();
             double expandedBytes = 0;

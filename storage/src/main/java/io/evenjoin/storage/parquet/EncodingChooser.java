@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Chooses the encodings of a row group's columns from their {@link EncodingTrial trials}. The smallest encoding is
@@ -20,6 +21,8 @@ import java.util.List;
  */
 final class EncodingChooser {
     private static final double EXTRA_SIZE = 0.07;
+    private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
+    private static final int MIN_BUFFERS_PER_CHUNK = 4;
 
     /**
      * How a chunk's next pages are encoded.
@@ -37,11 +40,18 @@ final class EncodingChooser {
 
     private final PageEncoder encoder;
     private final boolean version2;
+    private final SharedChoices shared = new SharedChoices();
+    private int writers = 1;
 
     /** @param version2 whether the encodings that came with version 2 of Parquet may be used */
     EncodingChooser(PageEncoder encoder, boolean version2) {
         this.encoder = encoder;
         this.version2 = version2;
+    }
+
+    /** Says how many writers use it. Each then gets only a part of the rows and of the memory. */
+    void setWriters(int count) {
+        writers = count;
     }
 
     /**
@@ -53,13 +63,25 @@ final class EncodingChooser {
         List<ChunkEncoder> open = new ArrayList<>();
         List<List<Candidate>> candidates = new ArrayList<>();
         for (ChunkEncoder chunk : chunks) {
-            if (!chunk.keepsOrResumesChoice(last)) {
+            if (chunk.keepsOrResumesChoice(last)) {
+                continue;
+            }
+            Optional<Choice> known = writers > 1 ? shared.take(chunk, last) : Optional.empty();
+            if (known.isPresent()) {
+                chunk.use(known.get(), last);
+            } else {
                 open.add(chunk);
-                candidates.add(new EncodingTrial(chunk, encoder, version2, last).run());
+                candidates.add(new EncodingTrial(
+                                chunk,
+                                encoder,
+                                version2,
+                                last ? 1 : Math.max(MIN_BUFFERS_PER_CHUNK, TYPICAL_BUFFERS_PER_CHUNK / writers))
+                        .run());
             }
         }
         Candidate[] chosen = fastestWithinSize(candidates);
         for (int column = 0; column < chosen.length; column++) {
+            shared.offer(open.get(column), last, chosen[column].choice());
             open.get(column).use(chosen[column].choice(), last);
         }
     }

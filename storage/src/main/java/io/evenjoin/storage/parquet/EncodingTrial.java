@@ -29,8 +29,6 @@ final class EncodingTrial {
     /** Longer values gain next to nothing from a delta encoding, and readers copy them once more. */
     private static final int MAX_DELTA_VALUE_BYTES = 128;
 
-    private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
-
     /** The values in each window of the first look at whether a column's values recur. */
     private static final int WINDOW_VALUES = 512;
 
@@ -79,15 +77,15 @@ final class EncodingTrial {
     /** How many times more often a row occurs in the buffer than in the sample, whose windows may be shorter than a cycle. */
     private double unseenRepeats;
 
-    /** @param last whether no further buffer will follow in the chunk */
-    EncodingTrial(ChunkEncoder chunk, PageEncoder encoder, boolean version2, boolean last) {
+    /** @param buffers how many the chunk is expected to have, with this one */
+    EncodingTrial(ChunkEncoder chunk, PageEncoder encoder, boolean version2, int buffers) {
         this.chunk = chunk;
         this.encoder = encoder;
         this.version2 = version2;
         this.leaf = chunk.leaf();
         this.values = leaf.values();
         this.rows = chunk.rows();
-        this.buffers = last ? 1 : TYPICAL_BUFFERS_PER_CHUNK;
+        this.buffers = buffers;
     }
 
     /** Returns the candidates, of which at least one has a usual encoding. */

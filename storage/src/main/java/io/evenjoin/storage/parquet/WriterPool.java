@@ -82,6 +82,7 @@ public final class WriterPool implements AutoCloseable {
 
     void add(RowGroups writer) {
         writers.add(writer);
+        chooser.setWriters(writers.size());
     }
 
     void remove(RowGroups writer) {

@@ -5,12 +5,12 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
-import java.util.Arrays;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
-import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Words;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.Types;
 import org.junit.jupiter.api.Test;
