@@ -55,9 +55,13 @@ os.renames("spark-warehouse/aside", "spark-warehouse/.aside.evenjoin-0123456789a
 run("INSERT INTO aside VALUES (2)")
 assert run("SELECT sum(a) FROM aside").first()[0] == 3
 
-run("CREATE TABLE timed (a BIGINT, at TIMESTAMP) STORED AS PARQUET")
-plan = run(f"EXPLAIN INSERT INTO timed SELECT a, timestamp_seconds(b) {FROM}").first()[0]
-assert "INT96" in plan, plan
+# Hive before version 4 reads timestamps only as INT96.
+for table, mode in ("timed", "always"), ("timed_by_spark", "never"):
+    run(f"CREATE TABLE {table} (a BIGINT, at TIMESTAMP) PARTITIONED BY (day INT) STORED AS PARQUET")
+    run(f"INSERT INTO {table} PARTITION (day = 1) SELECT a, timestamp_micros(b * 987654321987 - 99) {FROM}", mode)
+assert not glob.glob("spark-warehouse/timed/day=1/*snappy*"), "the write was Spark's"
+for hives_reader in False, True:
+    assert content("timed", hives_reader) == content("timed_by_spark", hives_reader)
 
 # Hive's own reader scans a table of text, one of whose files is replaced meanwhile.
 run("CREATE TABLE texts (a BIGINT, k BIGINT) PARTITIONED BY (day INT) STORED AS TEXTFILE")

@@ -55,6 +55,12 @@ public final class PipelinesCommand implements Callable<Integer> {
                     "Gives Spark a table format, delta or iceberg, or the object store s3, and runs the forms for such tables.")
     private Optional<TableFormat> format = Optional.empty();
 
+    @Option(
+            names = "--tables",
+            paramLabel = "DIR",
+            description = "Uses what `evenjoin generate` has written there, whatever the workload, scale and seed.")
+    private Optional<Path> tables = Optional.empty();
+
     @Mixin
     private RunOptions options;
 
@@ -83,9 +89,8 @@ public final class PipelinesCommand implements Callable<Integer> {
                 compare(forms());
             }
         }
-        System.out.printf(
-                "%s %s, seed %d, %s: seconds, their ratio, CPU seconds, MB%n",
-                workload, options.scale, options.seed, engine);
+        String input = tables.map(Path::toString).orElse(workload + " " + options.scale + ", seed " + options.seed);
+        System.out.printf("%s, %s: seconds, their ratio, CPU seconds, MB%n", input, engine);
         timings.forEach(this::print);
         return 0;
     }
@@ -127,13 +132,15 @@ public final class PipelinesCommand implements Callable<Integer> {
     }
 
     private void generate() throws IOException, InterruptedException, SQLException {
-        shell.require(List.of(
-                Shell.HOME + "/evenjoin",
-                "generate",
-                workload,
-                "--scale=" + options.scale,
-                "--seed=" + options.seed,
-                "--out=" + scratch.root().resolve("data")));
+        if (tables.isEmpty()) {
+            shell.require(List.of(
+                    Shell.HOME + "/evenjoin",
+                    "generate",
+                    workload,
+                    "--scale=" + options.scale,
+                    "--seed=" + options.seed,
+                    "--out=" + scratch.root().resolve("data")));
+        }
         duckDb.rows("COPY (%s) TO '%s/1.parquet'".formatted(CAMPAIGNS, Files.createDirectories(folderOf("campaigns"))));
     }
 
@@ -192,9 +199,10 @@ public final class PipelinesCommand implements Callable<Integer> {
     }
 
     private Path folderOf(String table) {
-        return scratch.root()
-                .resolve("data")
-                .resolve(Map.of("clicks", "left", "impressions", "right").getOrDefault(table, table));
+        Path data = scratch.root().resolve("data");
+        return table.equals("campaigns")
+                ? data.resolve(table)
+                : tables.orElse(data).toAbsolutePath().resolve(table.equals("clicks") ? "left" : "right");
     }
 
     private Path out() {

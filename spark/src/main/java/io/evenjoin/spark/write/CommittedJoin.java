@@ -229,7 +229,10 @@ public final class CommittedJoin {
 
     private StagedJoin.Begun withSinks(PendingCommit commit, PlannedJoin join) {
         return new StagedJoin.Begun(
-                commit, new StagingSinks(commit.staging(), ResultFormat.of(join, request, commit::adaptLayout)));
+                commit,
+                new StagingSinks(
+                        commit.staging(),
+                        ResultFormat.of(join, request, layout -> commit.adaptLayout(layout.with(request.files())))));
     }
 
     private Committed publish(StagedJoin staged, CommitLatch<Committed> latch, JoinProgress progress) {

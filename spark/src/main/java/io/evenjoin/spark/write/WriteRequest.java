@@ -1,5 +1,6 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.storage.parquet.FileOptions;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,7 +20,8 @@ public record WriteRequest(
         String right,
         Map<String, String> options,
         SizeLimit limit,
-        Partitioning partitioning) {
+        Partitioning partitioning,
+        FileOptions files) {
     /** The option that asks for a packed result, with any value. */
     public static final String PACKED = "packed";
 
@@ -34,7 +36,18 @@ public record WriteRequest(
         this(out, overwrite, left, right, options, SizeLimit.FREE_SPACE, Partitioning.NONE);
     }
 
+    public WriteRequest(
+            String out,
+            boolean overwrite,
+            String left,
+            String right,
+            Map<String, String> options,
+            SizeLimit limit,
+            Partitioning partitioning) {
+        this(out, overwrite, left, right, options, limit, partitioning, FileOptions.DEFAULT);
+    }
+
     public WriteRequest withoutOverwrite() {
-        return new WriteRequest(out, false, left, right, options, limit, partitioning);
+        return new WriteRequest(out, false, left, right, options, limit, partitioning, files);
     }
 }

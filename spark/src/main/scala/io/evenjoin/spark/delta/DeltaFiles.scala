@@ -2,7 +2,7 @@ package io.evenjoin.spark.delta
 
 import io.evenjoin.spark.parquet.ParquetLayouts
 import io.evenjoin.spark.tableformat.TableFiles
-import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.tableformat.{DataFolder, FieldId, NewDataFiles}
 import java.util.OptionalInt
 import org.apache.spark.sql.SparkSession
@@ -34,7 +34,8 @@ private final class DeltaFiles(
     metadata: Metadata,
     stored: Seq[Attribute],
     constraints: Seq[Constraint],
-    statistics: Option[StatisticsCollection])
+    statistics: Option[StatisticsCollection],
+    override protected val fileOptions: FileOptions)
     extends TableFiles {
   private val schema = DataTypeUtils.fromAttributes(stored)
   private val partitions = metadata.physicalPartitionSchema.map(field => schema.fieldIndex(field.name))

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.delta
 
-import io.evenjoin.spark.sql.FolderTarget
+import io.evenjoin.spark.sql.FileSettings
+import io.evenjoin.storage.parquet.FileOptions
 import java.util.Locale
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.delta.{ColumnWithDefaultExprUtils, DeltaConfigs, DeltaLog, DeltaOptions}
@@ -21,9 +22,11 @@ private object DeltaPolicy {
   def unsupportedVersion: Option[String] =
     Option.unless(DeltaRelease.Versions.exists(io.delta.VERSION.startsWith))(s"this jar was not built for Delta ${io.delta.VERSION}")
 
-  def unsupported(spark: SparkSession, log: DeltaLog, protocol: Protocol, metadata: Metadata, options: Option[DeltaOptions]): Option[String] = {
+  /** How our writer must make the files, or why it cannot. */
+  def fileOptions(spark: SparkSession, log: DeltaLog, protocol: Protocol, metadata: Metadata, options: Option[DeltaOptions]): Either[String, FileOptions] = {
+    val (honoured, others) = options.toSeq.flatMap(WriterOptions.of).partition { case (key, _) => Seq("compression", "maxRecordsPerFile").exists(key.equalsIgnoreCase) }
     val optimized = options.flatMap(_.optimizeWrite).getOrElse(TransactionalWrite.shouldOptimizeWrite(metadata, spark.sessionState.conf))
-    val settings = (metadata.configuration ++ log.options ++ options.toSeq.flatMap(WriterOptions.of)).collect {
+    val settings = (metadata.configuration ++ log.options ++ others).collect {
       case (key, value) if shapesFiles(key.toLowerCase(Locale.ROOT), value.toLowerCase(Locale.ROOT)) => s"it has its own $key"
     }
     (protocol.readerAndWriterFeatureNames -- Features).headOption.map(feature => s"the table has the feature $feature")
@@ -32,7 +35,9 @@ private object DeltaPolicy {
       .orElse(Option.when(DeltaConfigs.RANDOMIZE_FILE_PREFIXES.fromMetaData(metadata))("the table wants a random prefix for each file"))
       .orElse(Option.when(optimized)("it is an optimized write, which shuffles the result"))
       .orElse(settings.headOption)
-      .orElse(FolderTarget.unsupportedSettings)
+      .toLeft(())
+      .flatMap(_ => FileSettings.of(honoured.toMap, metadata.schema.map(_.dataType), forHive = false))
+      .filterOrElse(!_.int96, "it wants INT96 timestamps, which give no statistics")
   }
 
   private def shapesFiles(key: String, value: String): Boolean =

@@ -54,7 +54,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
     case write: V2WriteCommand =>
       val snapshot = tableOf(write).get.initialSnapshot
       WrittenJoin.of(write.query.output, write.query).left.toOption
-        .orElse(DeltaPolicy.unsupported(spark, snapshot.deltaLog, snapshot.protocol, snapshot.metadata, options = None))
+        .orElse(DeltaPolicy.fileOptions(spark, snapshot.deltaLog, snapshot.protocol, snapshot.metadata, options = None).left.toOption)
     case _ => None
   }
 

@@ -38,8 +38,8 @@ private final class JoinTransaction(started: OptimisticTransaction, overwrites: 
       val (_, statistics) = getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
       val planned = for {
         _ <- WrittenJoin.of(query.optimizedPlan.output, query.optimizedPlan)
-        _ <- DeltaPolicy.unsupported(query.sparkSession, deltaLog, protocol, metadata, options).toLeft(())
-        files = new DeltaFiles(query.sparkSession, deltaLog, metadata, stored, constraints, statistics)
+        fileOptions <- DeltaPolicy.fileOptions(query.sparkSession, deltaLog, protocol, metadata, options)
+        files = new DeltaFiles(query.sparkSession, deltaLog, metadata, stored, constraints, statistics, fileOptions)
         write = query.sparkSession.sessionState.executePlan(WriteDataFiles(files, query.analyzed), CommandExecutionMode.SKIP)
         _ <- files.writeOf(write.optimizedPlan.children.head)
       } yield (files, write)

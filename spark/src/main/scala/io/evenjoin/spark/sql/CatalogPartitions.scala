@@ -20,6 +20,8 @@ private final class CatalogPartitions private (spark: SparkSession, table: Catal
       .collectFirst { case (folder, location) if qualified(root.suffix(s"/$folder")) != qualified(location) => folder }
   }
 
+  def has(values: TablePartitionSpec): Boolean = spark.sessionState.catalog.listPartitions(table.identifier, Some(values)).nonEmpty
+
   def add(folders: Seq[String]): Unit = if (folders.nonEmpty) {
     AlterTableAddPartitionCommand(table.identifier, folders.map(PartitioningUtils.parsePathFragment(_) -> None), ifNotExists = true).run(spark)
   }

@@ -7,7 +7,7 @@ import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, RerunPolicy}
-import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import java.io.FileNotFoundException
 import java.time.Instant
 import java.util.{Locale, Optional}
@@ -35,7 +35,7 @@ import scala.jdk.OptionConverters._
  *   any of them, on an object store                 CommitterCommit: new files appear, then the old go
  * }}}
  */
-final class FolderTarget private (spark: SparkSession, command: ParquetCommand) extends WriteTarget {
+final class FolderTarget private (spark: SparkSession, command: ParquetCommand, override val fileOptions: FileOptions) extends WriteTarget {
   import FolderTarget._
 
   private val write = command.write
@@ -55,7 +55,8 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     def creates = entries.isEmpty && catalog.isEmpty && !(isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode))
     write.mode match {
-      case _ if write.ifPartitionNotExists => throw WritePolicy.refusal("it is conditional on a partition's absence")
+      case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
+        throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
       case SaveMode.Overwrite if command.staticFolder.nonEmpty && !command.overwritesDynamically => ReplaceStatic
       case mode if creates => Create(overwrites = mode == SaveMode.Overwrite && !command.overwritesDynamically)
       case SaveMode.Append => Append
@@ -155,14 +156,6 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand) 
 object FolderTarget extends SQLConfHelper {
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 
-  /** Settings that affect Spark's files, each with the value that our writer implements. */
-  private val OurFormat = Map(
-    "spark.sql.parquet.compression.codec" -> "zstd",
-    "spark.sql.parquet.outputTimestampType" -> "TIMESTAMP_MICROS",
-    "spark.sql.parquet.writeLegacyFormat" -> "false",
-    "spark.sql.parquet.datetimeRebaseModeInWrite" -> "CORRECTED",
-    "spark.sql.files.maxRecordsPerFile" -> "0")
-
   /**
    * What the write does to its folder, given its save mode and what the folder holds.
    *
@@ -212,12 +205,12 @@ object FolderTarget extends SQLConfHelper {
   /** The write's target, or why our files would differ from Spark's. */
   def of(write: InsertIntoHadoopFsRelationCommand): Either[String, FolderTarget] = {
     val command = new ParquetCommand(write)
-    command.unsupported.toLeft(new FolderTarget(SparkSession.active, command))
+    command.fileOptions.map(new FolderTarget(SparkSession.active, command, _))
   }
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    try new FolderTarget(SparkSession.active, new ParquetCommand(write)).hasInterruptedRun
+    try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT).hasInterruptedRun
     catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
 
   private[sql] def choiceOnRerun: RerunPolicy.Choice = {
@@ -225,18 +218,9 @@ object FolderTarget extends SQLConfHelper {
     RerunPolicy.Choice.values.apply(names.indexOf(Setting.AMBIGUOUS_RERUN.choice(conf, names: _*)))
   }
 
-  /** Why the session asks Spark's Parquet writer for other files than ours. */
-  def unsupportedSettings: Option[String] =
-    if (mayBeEncrypted) Some("it may be encrypted")
-    else OurFormat.collectFirst { case (key, ours) if conf.getAllConfs.get(key).exists(!_.equalsIgnoreCase(ours)) => s"it has its own $key" }
-
   /** The listings through which a query reads the folder that it writes. */
   private[sql] def listingsOf(root: Path, query: LogicalPlan): Seq[FileIndex] =
     ScannedFiles.indexes(query).filter(_.rootPaths.exists(path => isIn(path, root) || isIn(root, path)))
-
-  /** A site can encrypt all that Spark writes by Hadoop's settings alone. */
-  private def mayBeEncrypted: Boolean =
-    SparkSession.active.sessionState.newHadoopConf().get("parquet.crypto.factory.class") != null
 
   private def foldersOf(files: java.util.List[DataFile]): Seq[String] = files.asScala.map(_.folder).toSeq.distinct.sorted
 

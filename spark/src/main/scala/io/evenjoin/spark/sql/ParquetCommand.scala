@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.write.Partitioning
+import io.evenjoin.storage.parquet.FileOptions
 import java.util.Locale
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
@@ -11,7 +12,7 @@ import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.command.DDLUtils
 import org.apache.spark.sql.execution.datasources.{DataSourceUtils, InsertIntoHadoopFsRelationCommand, WriteFiles}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StringType, StructType, TimestampType}
+import org.apache.spark.sql.types.StringType
 import scala.collection.compat._
 import scala.jdk.CollectionConverters._
 
@@ -64,18 +65,18 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
   def ownCommitter: Option[String] =
     Seq(conf.fileCommitProtocolClass, conf.getConfString("spark.sql.parquet.output.committer.class")).find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
 
-  /** Why our files or folders would differ from Spark's. */
-  def unsupported: Option[String] = unsupportedFormat.orElse(unsupportedColumns)
+  /** How our writer must make the files, or why they or their folders would differ from Spark's. */
+  def fileOptions: Either[String, FileOptions] = unsupportedFormat.orElse(unsupportedColumns).toLeft(()).flatMap { _ =>
+    FileSettings.of(write.options, all.indices.diff(partitionOrdinals).map(all(_).dataType), write.catalogTable.exists(DDLUtils.isHiveTable))
+  }
 
   private def varying: Seq[Int] = all.indices.diff(partitionOrdinals.take(constants.size))
 
   private def unsupportedFormat: Option[String] = {
-    val options = write.options.filterNot { case (key, value) =>
-      HarmlessOptions.exists(_.equalsIgnoreCase(key)) || key.startsWith("__") || s"$key=$value".matches("(?i)(parquet\\.)?compression=zstd")
-    }
+    val others = write.options.keys.filterNot(key => (HarmlessOptions ++ FileSettings.Options).exists(_.equalsIgnoreCase(key)) || key.startsWith("__"))
     if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
     else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
-    else FolderTarget.unsupportedSettings.orElse(options.keys.headOption.map(key => s"it has its own $key"))
+    else others.headOption.map(key => s"it has its own $key")
   }
 
   /** A schema that we cannot write falls back, so that any error for it is Spark's own. */
@@ -85,11 +86,7 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
     else if (!all.forall(column => write.fileFormat.supportDataType(column.dataType))) Some("Parquet lacks one of its types")
     else if (all.exists(_.metadata.contains("parquet.field.id"))) Some("its columns have field ids")
     else if (constants.take(write.staticPartitions.size).toMap != write.staticPartitions) Some("its PARTITION clause spells a value otherwise than its folder")
-    else Option.when(needsHivesTimestamps)(s"Hive may read only INT96 timestamps, and $TimestampSetting does not ask for TIMESTAMP_MICROS")
-
-  private def needsHivesTimestamps: Boolean =
-    write.catalogTable.exists(table => DDLUtils.isHiveTable(table) && hasTimestamp(table.dataSchema)) &&
-      !conf.getAllConfs.contains(TimestampSetting)
+    else None
 
   /**
    * Removes what Spark adds to a partitioned write for its own writer: a sort by the partition
@@ -115,17 +112,8 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
 }
 
 private object ParquetCommand {
-  private val TimestampSetting = "spark.sql.parquet.outputTimestampType"
-
   /** Options that do not shape the files. Spark gives the last two to every table of Hive's. */
   private val HarmlessOptions = Seq("path", DataSourceUtils.PARTITION_OVERWRITE_MODE, "mergeSchema", "serialization.format")
-
-  private def hasTimestamp(kind: DataType): Boolean = kind match {
-    case struct: StructType => struct.exists(field => hasTimestamp(field.dataType))
-    case array: ArrayType => hasTimestamp(array.elementType)
-    case map: MapType => hasTimestamp(map.keyType) || hasTimestamp(map.valueType)
-    case other => other == TimestampType
-  }
 
   private def folderOf(values: Seq[(String, String)]): String = values.map((ExternalCatalogUtils.getPartitionPathString _).tupled).mkString("/")
 }

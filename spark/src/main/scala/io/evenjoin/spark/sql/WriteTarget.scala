@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.commit.{Committed, Manifest, Output}
+import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -29,6 +30,8 @@ trait WriteTarget {
 
   /** Which of the [[columns]] decide a row's folder. */
   def partitioning: Partitioning
+
+  def fileOptions: FileOptions
 
   def output(spark: SparkSession): Output
 

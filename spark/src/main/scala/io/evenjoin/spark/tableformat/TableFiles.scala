@@ -4,7 +4,7 @@ import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.sql.{DirectWrite, EvenJoinWriteExec, WriteTarget, WrittenJoin}
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.commit.{Manifest, Output}
-import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.tableformat.NewDataFiles
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
@@ -32,6 +32,8 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
   @volatile private var written: Seq[(String, DataFile)] = _
 
   protected def output: NewDataFiles
+
+  protected def fileOptions: FileOptions = FileOptions.DEFAULT
 
   /** The names of the last columns of [[rows]]. */
   protected def partitionFields: Seq[String]
@@ -65,6 +67,8 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
       val fields = (stored.size until columns.size).zip(partitionFields).map { case (ordinal, name) => new Partitioning.Field(ordinal, name) }
       new Partitioning(fields.asJava, conf.sessionLocalTimeZone)
     }
+
+    override def fileOptions: FileOptions = TableFiles.this.fileOptions
 
     override def output(spark: SparkSession): Output = TableFiles.this.output
 

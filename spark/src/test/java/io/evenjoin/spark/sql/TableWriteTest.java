@@ -288,6 +288,49 @@ class TableWriteTest {
         both("INSERT OVERWRITE %1$s " + clause + " SELECT a, b" + FROM);
     }
 
+    @Test
+    void anAbsentPartitionIsFilledOnce() throws Exception {
+        createPartitioned();
+        String statement = "INSERT OVERWRITE %1$s PARTITION (dt = 'new', day = 1) IF NOT EXISTS SELECT ";
+
+        assertThat(explain(statement + "a, b" + FROM)).contains("EvenJoinWrite");
+        both(statement + "a, b" + FROM);
+        assertThat(explain(statement + "b, a" + FROM)).doesNotContain("EvenJoinWrite");
+        both(statement + "b, a" + FROM);
+    }
+
+    /** Spark writes INT96 by default. The timestamps are of both sides and of each, from before 1582 and 1970 to after. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            zstd   | 0    | ""                                                           | ZSTD   | 99999
+            snappy | 7000 | ""                                                           | SNAPPY | 7000
+            gzip   | 7000 | "OPTIONS (Compression 'SNAPPY', maxRecordsPerFile 900)"      | SNAPPY | 900
+            snappy | 900  | "OPTIONS ('parquet.compression' 'zstd', maxRecordsPerFile 0)" | ZSTD   | 99999
+            """)
+    void theFilesAreAsTheSettingsAndOptionsAsk(
+            String codecSetting, String rowsSetting, String options, String codec, long maxRows) throws Exception {
+        create("(x TIMESTAMP, y TIMESTAMP, z TIMESTAMP, n TIMESTAMP_NTZ, dt INT) USING parquet " + options
+                + " PARTITIONED BY (dt)");
+        set("spark.sql.parquet.outputTimestampType", "INT96");
+        set("spark.sql.parquet.int96RebaseModeInWrite", "CORRECTED");
+        set("spark.sql.parquet.compression.codec", codecSetting);
+        set("spark.sql.files.maxRecordsPerFile", rowsSetting);
+        String statement = "INSERT INTO %1$s SELECT timestamp_micros((a - 500) * 29876543210987), timestamp_millis(b),"
+                + " timestamp_seconds(a - b), TIMESTAMP_NTZ '2027-01-05 10:00:00', int(a %% 2)" + FROM;
+
+        assertThat(explain(statement)).contains("EvenJoinWrite");
+        both(statement);
+
+        String files = "'" + folder.resolve(ours) + "/**/part-*'";
+        assertThat(askDuckDb("SELECT DISTINCT concat_ws(' ', path_in_schema, type, compression) FROM parquet_metadata("
+                        + files + ")"))
+                .containsExactlyInAnyOrder(
+                        "x INT96 " + codec, "y INT96 " + codec, "z INT96 " + codec, "n INT64 " + codec);
+        assertThat(Long.parseLong(askDuckDb("SELECT max(num_rows) FROM parquet_file_metadata(" + files + ")")
+                        .get(0)))
+                .isBetween(maxRows == 99999 ? 901L : 1L, maxRows);
+    }
+
     private static String update() {
         return "INSERT OVERWRITE %1$s SELECT t.a, t.b + coalesce(r.b, 0) + 1, dt, day FROM %1$s t LEFT JOIN r ON t.a = r.b";
     }
@@ -376,9 +419,13 @@ class TableWriteTest {
     static List<String> readByDuckDb(Path table) throws SQLException {
         String query =
                 "SELECT t::VARCHAR FROM read_parquet('%s/**/part-*', hive_partitioning = true, hive_types_autocast = false) t ORDER BY 1";
+        return askDuckDb(query.formatted(table));
+    }
+
+    private static List<String> askDuckDb(String query) throws SQLException {
         List<String> rows = new ArrayList<>();
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-                ResultSet found = duckDb.createStatement().executeQuery(query.formatted(table))) {
+                ResultSet found = duckDb.createStatement().executeQuery(query)) {
             while (found.next()) {
                 rows.add(found.getString(1));
             }

@@ -8,7 +8,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -154,7 +153,7 @@ final class ChunkEncoder {
         ColumnMetaData metadata = new ColumnMetaData()
                 .setType(physicalType())
                 .setEncodings(List.copyOf(chunk.encodings))
-                .setCodec(CompressionCodec.ZSTD)
+                .setCodec(pageEncoder.codec())
                 .setNum_values(chunk.entries)
                 .setTotal_uncompressed_size(Page.rawBytesOf(chunk.pages))
                 .setTotal_compressed_size(Page.bytesOf(chunk.pages))

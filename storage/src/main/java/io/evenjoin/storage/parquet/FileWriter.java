@@ -137,7 +137,8 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
         }
 
         boolean hasRoomFor(EncodedRowGroup group) {
-            return footer.getNum_rows() + group.rows() <= limits.fileRows()
+            return footer.getNum_rows() + group.rows()
+                            <= Math.min(limits.fileRows(), layout.options().maxFileRows())
                     && bytes < limits.fileBytes()
                     && (long) footer.getRow_groupsSize() * columnPaths.size() < MAX_FILE_CHUNKS;
         }

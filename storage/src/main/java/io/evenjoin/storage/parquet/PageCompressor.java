@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
@@ -59,6 +60,17 @@ final class PageCompressor implements AutoCloseable {
     private final ByteList extendedFrame = new ByteList();
     private final ByteList headerBytes = new ByteList();
     private final CRC32 crc = new CRC32();
+
+    /** Null unless the files are to have that codec. */
+    private final SnappyPages snappy;
+
+    PageCompressor(boolean snappy) {
+        this.snappy = snappy ? new SnappyPages() : null;
+    }
+
+    CompressionCodec codec() {
+        return snappy == null ? CompressionCodec.ZSTD : CompressionCodec.SNAPPY;
+    }
 
     /** The page's content is the body, and then the body's last {@code cycleBytes} so many more times. */
     Page dataPage(
@@ -127,6 +139,16 @@ final class PageCompressor implements AutoCloseable {
     }
 
     private Page page(
+            PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
+        if (snappy == null) {
+            return store(header, rawBytes, bytes, content, memory);
+        }
+        ByteList converted = snappy.convert(content, rawBytes);
+        return store(
+                header, rawBytes, converted.size(), out -> out.write(converted.array(), 0, converted.size()), memory);
+    }
+
+    private Page store(
             PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
         crc.reset();
         content.accept(crc::update);

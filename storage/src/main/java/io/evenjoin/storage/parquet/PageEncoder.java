@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.function.Consumer;
+import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
@@ -21,7 +22,7 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 final class PageEncoder implements AutoCloseable {
     record DataPage(Page page, Encoding encoding, int entries, int nulls) {}
 
-    private final PageCompressor compressor = new PageCompressor();
+    private final PageCompressor compressor;
     private final ByteList body = new ByteList();
     private final RleBitPackingEncoder rle = new RleBitPackingEncoder();
     private final DeltaEncoder delta = new DeltaEncoder();
@@ -46,6 +47,14 @@ final class PageEncoder implements AutoCloseable {
     private IndexList page = new IndexList();
 
     private IndexList previousPage = new IndexList();
+
+    PageEncoder(boolean snappy) {
+        compressor = new PageCompressor(snappy);
+    }
+
+    CompressionCodec codec() {
+        return compressor.codec();
+    }
 
     /** Returns an array that begins with the numbers from zero to that count. */
     int[] identity(int count) {

@@ -15,7 +15,9 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
 
 /** What all files of a result share: the Parquet schema, the footer's metadata, and where each field comes from. */
@@ -33,10 +35,11 @@ public final class ResultLayout implements Serializable {
     private final int leaves;
     private final boolean reportsStatistics;
     private final boolean version2Encodings;
+    private final FileOptions options;
 
     /** Takes one of {@code fields} for each top-level field of the schema. Those are all optional, for padding. */
     public ResultLayout(MessageType schema, Map<String, String> metadata, List<ResultField> fields) {
-        this(schema, metadata, fields, false, true);
+        this(schema, metadata, fields, false, true, FileOptions.DEFAULT);
     }
 
     private ResultLayout(
@@ -44,7 +47,8 @@ public final class ResultLayout implements Serializable {
             Map<String, String> metadata,
             List<ResultField> fields,
             boolean reportsStatistics,
-            boolean version2Encodings) {
+            boolean version2Encodings,
+            FileOptions options) {
         if (schema.getFieldCount() != fields.size()
                 || !schema.getFields().stream().allMatch(field -> field.isRepetition(Type.Repetition.OPTIONAL))) {
             throw new IllegalArgumentException("Expected " + fields.size() + " optional fields: " + schema);
@@ -56,13 +60,15 @@ public final class ResultLayout implements Serializable {
         this.leaves = schema.getPaths().size();
         this.reportsStatistics = reportsStatistics;
         this.version2Encodings = version2Encodings;
+        this.options = options;
     }
 
     /**
      * Returns this layout with an annotated schema. The function may add field ids, and must change no name or type.
      */
     public ResultLayout annotated(UnaryOperator<MessageType> annotate) {
-        return new ResultLayout(annotate.apply(schema()), metadata(), fields, reportsStatistics, version2Encodings);
+        return new ResultLayout(
+                annotate.apply(schema()), metadata(), fields, reportsStatistics, version2Encodings, options);
     }
 
     /**
@@ -70,7 +76,7 @@ public final class ResultLayout implements Serializable {
      * driver holds about 150 bytes for each column of each file.
      */
     public ResultLayout withStatistics() {
-        return new ResultLayout(schema(), metadata(), fields, true, version2Encodings);
+        return new ResultLayout(schema(), metadata(), fields, true, version2Encodings, options);
     }
 
     /**
@@ -78,7 +84,31 @@ public final class ResultLayout implements Serializable {
      * vectorised reader did until 1.10. Such files take longer to write.
      */
     public ResultLayout withVersion1Encodings() {
-        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false);
+        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false, options);
+    }
+
+    /** Returns this layout as a user has asked for it. Such a layout cannot be part of a {@link #union}. */
+    public ResultLayout with(FileOptions asked) {
+        MessageType schema = schema();
+        List<Type> types = schema.getFields().stream()
+                .map(field -> asked.int96() && isInstant(field) ? asInt96(field) : field)
+                .toList();
+        return new ResultLayout(
+                new MessageType(schema.getName(), types),
+                metadata(),
+                fields,
+                reportsStatistics,
+                version2Encodings,
+                asked);
+    }
+
+    private static boolean isInstant(Type field) {
+        return field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation time
+                && time.isAdjustedToUTC();
+    }
+
+    private static Type asInt96(Type field) {
+        return new PrimitiveType(field.getRepetition(), PrimitiveType.PrimitiveTypeName.INT96, field.getName());
     }
 
     /** Returns this layout for batches that have its columns in other places. */
@@ -86,11 +116,14 @@ public final class ResultLayout implements Serializable {
         List<ResultField> moved = fields.stream()
                 .map(field -> field.withSource(places.apply(field.source())))
                 .toList();
-        return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings);
+        return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings, options);
     }
 
     /** Returns a layout that has each column of the others once. It is only for encoding, so two fields may have one name. */
     static ResultLayout union(List<ResultLayout> layouts) {
+        if (!layouts.stream().allMatch(layout -> layout.options.equals(FileOptions.DEFAULT))) {
+            throw new IllegalArgumentException("Files with options of their own cannot share their pages");
+        }
         Set<ResultColumn> seen = new HashSet<>();
         List<Type> types = new ArrayList<>();
         List<ResultField> fields = new ArrayList<>();
@@ -104,7 +137,8 @@ public final class ResultLayout implements Serializable {
             }
         }
         boolean version2 = layouts.stream().allMatch(ResultLayout::allowsVersion2Encodings);
-        return new ResultLayout(new MessageType("union", types), Map.of(), fields, false, version2);
+        return new ResultLayout(
+                new MessageType("union", types), Map.of(), fields, false, version2, FileOptions.DEFAULT);
     }
 
     /** Returns where each leaf column is among those of a {@link #union} that has this layout. */
@@ -129,7 +163,11 @@ public final class ResultLayout implements Serializable {
     }
 
     WriterLimits limits() {
-        return WriterLimits.forLeaves(leaves);
+        return WriterLimits.forLeaves(leaves).withGroupsOfAtMost(options.maxFileRows());
+    }
+
+    FileOptions options() {
+        return options;
     }
 
     boolean allowsVersion2Encodings() {

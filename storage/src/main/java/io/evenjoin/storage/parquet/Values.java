@@ -15,6 +15,9 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * the job's {@link Dictionary}, and then has no bytes here until {@link #decode} is called.
  */
 final class Values {
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+
     private final PrimitiveType type;
     private final int width;
     private final boolean areNumbers;
@@ -45,9 +48,11 @@ final class Values {
             case INT64, DOUBLE -> Long.BYTES;
             case FIXED_LEN_BYTE_ARRAY -> type.getTypeLength();
             case BINARY -> 0;
-            case INT96 -> throw new IllegalArgumentException("Timestamps are written as INT64: " + type);
+            case INT96 -> Long.BYTES + Integer.BYTES;
         };
-        this.areNumbers = !is(PrimitiveTypeName.BINARY) && !is(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY);
+        this.areNumbers = !is(PrimitiveTypeName.BINARY)
+                && !is(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+                && !is(PrimitiveTypeName.INT96);
         offsets.add(0);
     }
 
@@ -166,7 +171,9 @@ final class Values {
 
     /** Adds the column's values at {@code rows[from .. to)}. */
     void gather(Column column, int[] rows, int from, int to) {
-        if (column instanceof LongColumn longs) {
+        if (column instanceof LongColumn micros && !areNumbers) {
+            gatherInt96(micros, rows, from, to);
+        } else if (column instanceof LongColumn longs) {
             gatherNumbers(longs, rows, from, to);
         } else if (column instanceof DictionaryColumn coded) {
             gatherIds(coded, rows, from, to);
@@ -308,6 +315,17 @@ final class Values {
         for (int i = from; i < to; i++) {
             int at = ends[shift + i - 1];
             Words.copyWithSlack(source, starts[rows[i]], target, at, ends[shift + i] - at);
+        }
+    }
+
+    /** An INT96 is the nanoseconds of the day, and then the Julian day. */
+    private void gatherInt96(LongColumn micros, int[] rows, int from, int to) {
+        noteLength(width);
+        for (int i = from; i < to; i++) {
+            long julianMicros = micros.values()[rows[i]] + JULIAN_DAY_OF_EPOCH * MICROS_PER_DAY;
+            bytes.writeNumber(julianMicros % MICROS_PER_DAY * 1000, Long.BYTES);
+            bytes.writeNumber(julianMicros / MICROS_PER_DAY, Integer.BYTES);
+            offsets.add(bytes.size());
         }
     }
 

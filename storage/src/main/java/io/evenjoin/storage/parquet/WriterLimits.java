@@ -53,6 +53,17 @@ record WriterLimits(
                 .within(bytes);
     }
 
+    WriterLimits withGroupsOfAtMost(long rows) {
+        return new WriterLimits(
+                bufferBytes,
+                pageBytes,
+                tilePageBytes,
+                groupBytes,
+                (int) Math.min(minGroupRows, rows),
+                (int) Math.min(maxGroupRows, rows),
+                fileBytes);
+    }
+
     /** The most bytes of raw values on one side of a slice of a tile. */
     int sliceBytes() {
         return groupBytes / 4;

@@ -16,7 +16,7 @@ public final class WriterPool implements AutoCloseable {
     private final ResultLayout layout;
     private final WriterLimits limits;
     private final int maxWriters;
-    private final PageEncoder pageEncoder = new PageEncoder();
+    private final PageEncoder pageEncoder;
     private final EncodingChooser chooser;
     private final List<RowGroups> writers = new ArrayList<>();
     private SliceEncoders slices;
@@ -34,6 +34,7 @@ public final class WriterPool implements AutoCloseable {
         this.layout = layout;
         this.limits = limits;
         this.maxWriters = maxWriters;
+        this.pageEncoder = new PageEncoder(layout.options().snappy());
         this.chooser = new EncodingChooser(pageEncoder, layout.allowsVersion2Encodings());
     }
 
