@@ -122,7 +122,7 @@ abstract class PartitionCommitContract extends TableCommitContract {
                 .hasSize(INNER_ROWS);
     }
 
-    private Committed fill(String day, String how, boolean overwrite, JoinProgress progress) {
+    Committed fill(String day, String how, boolean overwrite, JoinProgress progress) {
         return fill(day, join(how), how, overwrite, progress);
     }
 
@@ -133,7 +133,7 @@ abstract class PartitionCommitContract extends TableCommitContract {
                 progress);
     }
 
-    private Map<String, Integer> rowsByDay() {
+    Map<String, Integer> rowsByDay() {
         return records(IcebergGenerics.read(warehouse.result())).stream()
                 .collect(Collectors.toMap(row -> String.valueOf(row.getField("day")), row -> 1, Integer::sum));
     }

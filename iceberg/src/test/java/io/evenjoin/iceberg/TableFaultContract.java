@@ -18,6 +18,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits to a table when the swap is delayed or repeated, or the catalog's reply is lost or wrong. */
 abstract class TableFaultContract extends PartitionCommitContract {
@@ -88,6 +89,43 @@ abstract class TableFaultContract extends PartitionCommitContract {
 
         assertThat(run("full", true, JoinProgress.NONE).alreadyThere()).isFalse();
         assertThat(rows()).isEqualTo(FULL_ROWS);
+    }
+
+    /** Another partition's commit gets the swap refused. A copy of it arrives before the job's second swap, or after. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyOfAPartitionsRefusedSwapUndoesNothing(boolean early) {
+        fill("1", "inner", false, JoinProgress.NONE);
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
+        warehouse.onNextSwap(first -> {
+            inFlight.set(first);
+            fill("2", "inner", false, JoinProgress.NONE);
+            warehouse.onNextSwap(second -> {
+                assertThat(early && arrives(first)).isFalse();
+                second.run();
+            });
+            first.run();
+        });
+        fill("1", "full", true, JoinProgress.NONE);
+
+        assertThat(arrives(inFlight.get())).isFalse();
+        assertThat(rowsByDay()).isEqualTo(Map.of("1", FULL_ROWS, "2", INNER_ROWS));
+    }
+
+    @Test
+    void aRerunFindsThePartitionWhoseOutcomeWasUnknownUnderLaterCommits() {
+        fill("1", "inner", false, JoinProgress.NONE);
+        AtomicReference<Runnable> inFlight = new AtomicReference<>();
+        warehouse.onNextSwap(swap -> {
+            inFlight.set(swap);
+            throw new IllegalStateException("Timed out");
+        });
+        assertFails(ErrorCode.COMMIT_UNKNOWN, () -> fill("2", "full", false, JoinProgress.NONE));
+        inFlight.get().run();
+        fill("3", "inner", false, JoinProgress.NONE);
+
+        assertThat(fill("2", "full", false, JoinProgress.NONE).alreadyThere()).isTrue();
+        assertThat(rowsByDay()).isEqualTo(Map.of("1", INNER_ROWS, "2", FULL_ROWS, "3", INNER_ROWS));
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.WriteDataFiles
 import io.evenjoin.storage.commit.StorageFailure
 import io.evenjoin.storage.store.DaemonThreads
-import org.apache.spark.sql.{Dataset, SparkSession}
+import org.apache.spark.sql.Dataset
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.delta.{DeltaLog, DeltaOptions, OptimisticTransaction}
@@ -58,7 +58,7 @@ private final class JoinTransaction(started: OptimisticTransaction, overwrites: 
 
   private def run(files: DeltaFiles, write: QueryExecution): Seq[FileAction] = {
     hasWritten = true
-    if (overwrites && snapshot.version >= 0) readLogMeanwhile(write.sparkSession)
+    if (overwrites && snapshot.version >= 0) readLogMeanwhile()
     try SQLExecution.withNewExecutionId(write, Some("deltaTransactionalWrite"))(write.executedPlan.executeCollect())
     catch {
       case failure: Exception =>
@@ -80,6 +80,6 @@ private final class JoinTransaction(started: OptimisticTransaction, overwrites: 
    * An overwrite reads the table's log once the files are written, to find those that they replace. The snapshot caches
    * what it has read, so that can begin now. A failure here is met again there.
    */
-  private def readLogMeanwhile(spark: SparkSession): Unit =
-    DaemonThreads.named("evenjoin-delta-log").newThread(() => { val _ = Try(spark.withActive(snapshot.stateDF.count())) }).start()
+  private def readLogMeanwhile(): Unit =
+    DaemonThreads.named("evenjoin-delta-log").newThread(() => { val _ = Try(snapshot.stateDF.count()) }).start()
 }

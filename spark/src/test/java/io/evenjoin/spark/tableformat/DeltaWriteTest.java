@@ -9,7 +9,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.delta.tables.DeltaTable;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.delta.ConcurrentAppendException;
@@ -48,6 +53,29 @@ class DeltaWriteTest extends WriteContract {
                 .containsEntry(
                         "numOutputRows", String.valueOf(lake.stock.sql(ROWS).count()));
         table.keepForOtherReaders();
+    }
+
+    @Test
+    void theFilesAreAsTheOptionsAsk() throws SQLException {
+        Lake.Table table = lake.table("options").prepare(CREATE);
+        table.write((session, name) -> session.sql(ROWS)
+                .write()
+                .format("delta")
+                .mode("append")
+                .option("compression", "snappy")
+                .option("maxRecordsPerFile", 5000)
+                .save(location(name)));
+
+        String files = "'" + new Path(location(table.name)).toUri().getPath() + "/**/part-*'";
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                ResultSet found = duckDb.createStatement()
+                        .executeQuery(
+                                "SELECT string_agg(DISTINCT compression), max(row_group_num_rows) FROM parquet_metadata("
+                                        + files + ")")) {
+            found.next();
+            assertThat(found.getString(1)).isEqualTo("SNAPPY");
+            assertThat(found.getLong(2)).isLessThanOrEqualTo(5000);
+        }
     }
 
     @Test
