@@ -104,6 +104,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## The cluster launcher
 
 - [Executors on small workers](cluster-startup.md): jobs take turns, and executors start from a class-data archive.
+- [What a job on a cluster pays for besides the join](cluster-costs.md): planning while executors start, larger packets and larger buckets.
 - [Recovering a coordinator](cluster-catch-up.md): one with an old or empty disk copies what it lacks before it may vote.
 
 ## The layout of the code

@@ -25,7 +25,7 @@ could gain little, and bytes and warm-up much.
 | a task for each bucket | 37.1, 37.2 | 23.0, 23.1 | 1,058 | |
 | that, with only two buckets a core | 40.6 | 25.0 | 291 | |
 | that, with zstd on the shuffle (28 GB for 38) | 37.2 | 20.4 | | not kept |
-| HDFS packets of 1 MB | 36.8 | 21.3 | | not kept |
+| HDFS packets of 1 MB | 36.8 | 21.3 | | [256 kB were kept later](cluster-costs.md) |
 | two copies instead of three | 33.4 | 18.6 | | the user's choice |
 | the executors' heaps at full size, in huge pages | 34.9 | 19.2 | | **kept** |
 | and two tasks a core that fetch ahead, of sizes 2 and 1 | 35.5 | 20.3 | 258 | **kept**, now as 5 and 3 |

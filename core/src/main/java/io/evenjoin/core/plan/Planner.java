@@ -45,6 +45,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /** The size of a bucket that is fastest to route and join. A few wide rows are still worth buckets of half that size. */
     private static final long BUCKET_BYTES = 48 << 20;
 
+    /** The same where blocks cross the network. Each is then a request and a reply. */
+    private static final long REMOTE_BUCKET_BYTES = 3 * BUCKET_BYTES;
+
     /**
      * Each bucket costs every mapper a shuffle block. Beyond this many buckets, that outweighs the gain from small
      * ones.
@@ -196,7 +199,10 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         long rows = profile.rows().left() + profile.rows().right();
         double bytes = profile.rows().left() * rowBytes.left() + profile.rows().right() * rowBytes.right();
         double forMemory = bytes / (double) (spec.tuning().taskMemoryBytes() / 4 + 1);
-        double forSpeed = Math.min(Math.max(bytes / BUCKET_BYTES, 8 * cores), CHEAP_BUCKETS);
+        double fastest = spec.tuning().workers() > 1 && !spec.tuning().fixedOrder()
+                ? bytes / REMOTE_BUCKET_BYTES
+                : Math.max(bytes / BUCKET_BYTES, 8 * cores);
+        double forSpeed = Math.min(fastest, CHEAP_BUCKETS);
         int forBalance = Math.max(2 * cores, Math.min(4 * cores, 2 * CHEAP_BUCKETS));
         double wanted = Math.min(
                 Math.max(Math.max(forSpeed, forBalance), forMemory),
