@@ -16,11 +16,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -30,7 +28,7 @@ import org.apache.parquet.format.Util;
  * Writes encoded row groups to Parquet files, and starts a new file when one reaches its limit of rows, bytes or footer
  * size. An I/O failure is thrown as an {@link UncheckedIOException}, by a later call.
  *
- * <p>The caller's thread creates the files and keeps their footers. One background thread writes and closes them, so
+ * <p>The caller's thread creates the files and keeps their footers. A background thread writes and closes them, in order, so
  * that the task computes while it waits for a disk or for other machines.
  *
  * <pre>
@@ -85,7 +83,7 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
 
     @Override
     public void afterWrites(Runnable action) {
-        background.thread.execute(action);
+        background.next(action);
     }
 
     @Override
@@ -200,12 +198,15 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
         /** Bounds the files that are open at once, since those of a large tile are small and many. */
         private static final int MAX_WAITING_WRITES = 8;
 
-        private record Write(Future<Void> done, long bytes) {}
+        private record Write(Future<?> done, long bytes) {}
 
-        private final ExecutorService thread = new ThreadPoolExecutor(
-                0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), DaemonThreads.named("evenjoin-file-writer"));
+        /** Shared, because a partitioned write has thousands of writers, and the JVM starts only one thread at a time. */
+        private static final Executor THREADS =
+                Executors.newCachedThreadPool(DaemonThreads.named("evenjoin-file-writer"));
+
         private final Deque<Write> writes = new ArrayDeque<>();
         private final Deque<OutputStream> unclosed = new ConcurrentLinkedDeque<>();
+        private CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
         private long unwrittenBytes;
         private volatile boolean stopped;
 
@@ -217,8 +218,14 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
             while (writes.size() >= MAX_WAITING_WRITES) {
                 awaitOldest();
             }
-            writes.add(new Write(thread.submit(() -> run(stream, parts, thenClose)), bytes));
+            next(() -> run(stream, parts, thenClose));
+            writes.add(new Write(latest, bytes));
             unwrittenBytes += bytes;
+        }
+
+        /** Runs the action once all earlier ones have ended, in whatever way. */
+        void next(Runnable action) {
+            latest = latest.exceptionally(failure -> null).thenRunAsync(action, THREADS);
         }
 
         /** Throws the failure of any write that has ended. */
@@ -232,11 +239,7 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
         /** Waits for the write in progress, since a stream is not safe for two threads, and closes all that are open. */
         void abandon() {
             stopped = true;
-            if (!thread.isShutdown()) {
-                CompletableFuture<Void> idle = CompletableFuture.runAsync(() -> {}, thread);
-                thread.shutdown();
-                idle.join();
-            }
+            latest.exceptionally(failure -> null).join();
             closeRemaining();
         }
 
@@ -250,7 +253,7 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
             }
         }
 
-        private Void run(OutputStream stream, List<Part> parts, boolean thenClose) throws IOException {
+        private void run(OutputStream stream, List<Part> parts, boolean thenClose) {
             boolean succeeded = false;
             try {
                 for (int i = 0; i < parts.size() && !stopped; i++) {
@@ -261,7 +264,8 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
                     stream.close();
                 }
                 succeeded = true;
-                return null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             } finally {
                 if (!succeeded) {
                     stopped = true;
@@ -278,9 +282,6 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
                 throw new UncheckedIOException(
                         new InterruptedIOException("Interrupted while a file was being written"));
             } catch (ExecutionException e) {
-                if (e.getCause() instanceof IOException failure) {
-                    throw new UncheckedIOException(failure);
-                }
                 if (e.getCause() instanceof Error error) {
                     throw error;
                 }
