@@ -76,8 +76,12 @@ final class ByteList extends OutputStream {
 
     /** Fills the four bytes at {@code at} with the number of bytes after them. */
     void writeLengthAt(int at) {
-        long rest = Words.get(array, at) & ~Words.mask(Integer.BYTES);
-        Words.put(array, at, rest | (size - at - Integer.BYTES));
+        setNumber(at, size - at - Integer.BYTES, Integer.BYTES);
+    }
+
+    /** Replaces so many bytes with a number that fits in them. */
+    void setNumber(int at, long value, int bytes) {
+        Words.put(array, at, (Words.get(array, at) & ~Words.mask(bytes)) | value);
     }
 
     /** Repeats the bytes from {@code start} to the end, so that they occur that many times in all. */

@@ -3,6 +3,7 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.parquet.EncodingChooser.Choice;
+import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -34,6 +35,7 @@ final class ChunkEncoder {
     private final IndexList rows;
     private final PageEncoder pageEncoder;
     private final int pageBytes;
+    private final SearchBudget searchBudget = new SearchBudget();
     private OpenChunk chunk;
 
     /** The latest choice, how often a row occurred when it was made, and how many more chunks it may serve. */
@@ -138,7 +140,11 @@ final class ChunkEncoder {
             leaf.values().decode();
             chunk.statistics.add(leaf.values(), defined, leaf.definedCount());
         }
-        pageEncoder.encodePages(leaf, rows, choice, pageBytes, memory, this::add);
+        if (choice.searchesSomePages()) {
+            encodeWithinBudget(choice.encoding(), memory);
+        } else {
+            pageEncoder.encodePages(leaf, rows, choice, pageBytes, memory, this::add);
+        }
         leaf.clear();
         repeats = 0;
     }
@@ -161,6 +167,14 @@ final class ChunkEncoder {
         ColumnChunk finished = new ColumnChunk(metadata, chunk.dictionary != null, chunk.pages);
         chunk = new OpenChunk(leaf.values().type());
         return finished;
+    }
+
+    private void encodeWithinBudget(ValueEncoding encoding, PageMemory memory) {
+        long rawBytes = leaf.values().heldBytes();
+        long bytesBefore = chunk.bytes;
+        Effort effort = searchBudget.effortFor(rawBytes);
+        pageEncoder.encodePages(leaf, rows, new Choice(encoding, effort, 0), pageBytes, memory, this::add);
+        searchBudget.record(effort, rawBytes, chunk.bytes - bytesBefore);
     }
 
     private void begin(Choice choice, boolean last) {

@@ -77,24 +77,21 @@ final class ColumnChunkStatistics {
         }
     }
 
-    /** Finds the bounds of binaries. Most values are ruled out by their first eight bytes. */
+    /**
+     * Finds the bounds of binaries. Most values are ruled out by eight bytes: those after the bytes that the bounds so far have in
+     * common, as URLs do.
+     */
     private void addBinaries(Values values, int[] indexes, int count) {
         // A decimal's first byte has a sign. Its width is fixed, so the rest of it sorts as any other binary does.
-        long flip =
-                bounds.type().getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation ? 0 : Long.MIN_VALUE;
+        boolean signed = bounds.type().getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation;
         int min = indexes[0];
         int max = min;
-        long minPrefix = prefix(values, min) ^ flip;
-        long maxPrefix = minPrefix;
         for (int i = 1; i < count; i++) {
-            int index = indexes[i];
-            long prefix = prefix(values, index) ^ flip;
-            if (prefix < minPrefix || (prefix == minPrefix && compare(values, index, min) < 0)) {
-                min = index;
-                minPrefix = prefix;
-            } else if (prefix > maxPrefix || (prefix == maxPrefix && compare(values, index, max) > 0)) {
-                max = index;
-                maxPrefix = prefix;
+            i = skipBetween(values, min, max, signed, indexes, i, count);
+            if (i < count && compare(values, indexes[i], min, signed) < 0) {
+                min = indexes[i];
+            } else if (i < count && compare(values, indexes[i], max, signed) > 0) {
+                max = indexes[i];
             }
         }
         addBinary(values, min);
@@ -106,16 +103,42 @@ final class ColumnChunkStatistics {
         bounds.updateStats(Binary.fromReusedByteArray(values.bytes(), from, values.offsets()[index + 1] - from));
     }
 
-    /** A value's first eight bytes as a big-endian number. */
-    private static long prefix(Values values, int index) {
-        int from = values.offsets()[index];
-        int length = values.offsets()[index + 1] - from;
-        return Long.reverseBytes(Words.get(values.bytes(), from) & Words.mask(Math.min(length, Long.BYTES)));
-    }
-
-    private static int compare(Values values, int one, int other) {
+    /** Returns the first of {@code indexes[from .. to)} whose value may lie outside these two. */
+    private static int skipBetween(Values values, int min, int max, boolean signed, int[] indexes, int from, int to) {
         byte[] bytes = values.bytes();
         int[] offsets = values.offsets();
-        return Arrays.compareUnsigned(bytes, offsets[one], offsets[one + 1], bytes, offsets[other], offsets[other + 1]);
+        int first = offsets[min];
+        int common =
+                Math.max(0, Arrays.mismatch(bytes, first, offsets[min + 1], bytes, offsets[max], offsets[max + 1]));
+        long flip = signed && common == 0 ? 0 : Long.MIN_VALUE;
+        long low = word(bytes, first + common, offsets[min + 1]) ^ flip;
+        long high = word(bytes, offsets[max] + common, offsets[max + 1]) ^ flip;
+        for (int i = from; i < to; i++) {
+            int start = offsets[indexes[i]];
+            int end = offsets[indexes[i] + 1];
+            if (common > 0 && (end - start < common || !Words.equal(bytes, first, bytes, start, common))) {
+                return i;
+            }
+            long word = word(bytes, start + common, end) ^ flip;
+            if ((word <= low || word >= high) && !values.areEqual(indexes[i], word <= low ? min : max)) {
+                return i;
+            }
+        }
+        return to;
+    }
+
+    /** Up to eight bytes as a big-endian number. */
+    private static long word(byte[] bytes, int from, int to) {
+        long word = Words.get(bytes, from);
+        return Long.reverseBytes(to - from >= Long.BYTES ? word : word & Words.mask(to - from));
+    }
+
+    private static int compare(Values values, int one, int other, boolean signed) {
+        byte[] bytes = values.bytes();
+        int[] offsets = values.offsets();
+        return signed && bytes[offsets[one]] != bytes[offsets[other]]
+                ? Byte.compare(bytes[offsets[one]], bytes[offsets[other]])
+                : Arrays.compareUnsigned(
+                        bytes, offsets[one], offsets[one + 1], bytes, offsets[other], offsets[other + 1]);
     }
 }

@@ -26,7 +26,7 @@ final class DeltaEncoder {
     /** Writes the numbers at {@code indexes[0 .. count)} as DELTA_BINARY_PACKED. */
     void writeIntegers(Values values, int[] indexes, int count, ByteList out) {
         long[] numbers = values.numbers();
-        writeHeader(count, numbers[indexes[0]], out);
+        writeHeader(BLOCK_VALUES, MINIBLOCKS, count, numbers[indexes[0]], out);
         // An int's differences wrap around in 32 bits.
         int shift = Long.SIZE - Byte.SIZE * values.width();
         for (int from = 1; from < count; from += BLOCK_VALUES) {
@@ -35,64 +35,18 @@ final class DeltaEncoder {
         }
     }
 
-    /**
-     * Writes them with as many bytes for every difference as their range needs. For the smallest difference it takes the
-     * least that those can hold, so
-     * equal differences are equal bytes in all blocks.
-     */
-    static void writeIntegersInBytes(Values values, int[] indexes, int count, ByteList out) {
-        int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(values.max() - values.min());
-        int bytes = Math.min(values.width(), rangeBits / Byte.SIZE + 1);
-        long[] numbers = values.numbers();
-        writeHeader(count, numbers[indexes[0]], out);
-        long min = -1L << (Byte.SIZE * bytes - 1);
-        for (int from = 1; from < count; from += BLOCK_VALUES) {
-            int size = Math.min(BLOCK_VALUES, count - from);
-            int miniblocks = (size + MINIBLOCK_VALUES - 1) / MINIBLOCK_VALUES;
-            out.writeVarint(zigzag(min));
-            out.writeNumber(0x01010101L * Byte.SIZE * bytes & Words.mask(miniblocks), MINIBLOCKS);
-            int at = out.extend((long) miniblocks * MINIBLOCK_VALUES * bytes);
-            putDifferences(numbers, indexes, from, from + size, min, bytes, out.array(), at);
-            Arrays.fill(out.array(), at + size * bytes, out.size(), (byte) 0);
-        }
-    }
-
-    /** Writes a whole word for each, whose extra bytes the next one overwrites. */
-    private static void putDifferences(
-            long[] numbers, int[] indexes, int from, int to, long min, int bytes, byte[] target, int start) {
-        long previous = numbers[indexes[from - 1]];
-        for (int i = from, at = start; i < to; i++, at += bytes) {
-            long value = numbers[indexes[i]];
-            Words.put(target, at, value - previous - min);
-            previous = value;
-        }
-    }
-
-    /** Writes the binaries at {@code indexes[0 .. count)} as DELTA_LENGTH_BYTE_ARRAY. */
-    void writeLengthsAndContents(Values values, int[] indexes, int count, ByteList out) {
+    /** Writes the lengths with which DELTA_LENGTH_BYTE_ARRAY begins, of the binaries at {@code indexes[0 .. count)}. */
+    void writeLengths(Values values, int[] indexes, int count, ByteList out) {
         int[] offsets = values.offsets();
         int[] lengths = suffixLengths.scratch(count);
-        long bytes = 0;
         if (values.fixedLength() != BytesColumn.VARIABLE) {
             Arrays.fill(lengths, 0, count, values.fixedLength());
-            bytes = (long) count * values.fixedLength();
         } else {
             for (int i = 0; i < count; i++) {
                 lengths[i] = offsets[indexes[i] + 1] - offsets[indexes[i]];
-                bytes += lengths[i];
             }
         }
         writeLengths(lengths, count, out);
-        int at = out.extend(bytes);
-        // Values that follow each other in the buffer are copied as one.
-        for (int i = 0, end = 1; i < count; i = end++) {
-            while (end < count && indexes[end] == indexes[end - 1] + 1) {
-                end++;
-            }
-            int length = offsets[indexes[end - 1] + 1] - offsets[indexes[i]];
-            Words.copyWithSlack(values.bytes(), offsets[indexes[i]], out.array(), at, length);
-            at += length;
-        }
     }
 
     /** Writes the binaries at {@code indexes[0 .. count)} as DELTA_BYTE_ARRAY. */
@@ -137,7 +91,7 @@ final class DeltaEncoder {
     }
 
     private void writeLengths(int[] lengths, int count, ByteList out) {
-        writeHeader(count, lengths[0], out);
+        writeHeader(BLOCK_VALUES, MINIBLOCKS, count, lengths[0], out);
         for (int from = 1; from < count; from += BLOCK_VALUES) {
             int to = Math.min(from + BLOCK_VALUES, count);
             if (Arrays.equals(lengths, from, to, lengths, from - 1, to - 1)) {
@@ -148,9 +102,9 @@ final class DeltaEncoder {
         }
     }
 
-    private static void writeHeader(int count, long first, ByteList out) {
-        out.writeVarint(BLOCK_VALUES);
-        out.writeVarint(MINIBLOCKS);
+    static void writeHeader(int blockValues, int miniblocks, int count, long first, ByteList out) {
+        out.writeVarint(blockValues);
+        out.writeVarint(miniblocks);
         out.writeVarint(count);
         out.writeVarint(zigzag(first));
     }
@@ -203,7 +157,7 @@ final class DeltaEncoder {
         return bits;
     }
 
-    private static long zigzag(long value) {
+    static long zigzag(long value) {
         return (value << 1) ^ (value >> 63);
     }
 }

@@ -28,9 +28,14 @@ final class EncodingChooser {
      * How a chunk's next pages are encoded.
      *
      * @param maxEntries the size beyond which a dictionary is given up
+     * @param searchesSomePages whether a {@link SearchBudget} gives each page its effort instead
      */
-    record Choice(ValueEncoding encoding, Effort effort, int maxEntries) {
+    record Choice(ValueEncoding encoding, Effort effort, int maxEntries, boolean searchesSomePages) {
         static final Choice PLAIN = new Choice(ValueEncoding.PLAIN, Effort.HUFFMAN, 0);
+
+        Choice(ValueEncoding encoding, Effort effort, int maxEntries) {
+            this(encoding, effort, maxEntries, false);
+        }
     }
 
     /** A choice with what it would cost for the whole buffer. */

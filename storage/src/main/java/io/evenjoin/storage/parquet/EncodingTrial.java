@@ -26,7 +26,7 @@ final class EncodingTrial {
     /** A reader copies a plain number that repeats, but must add up its differences each time, which takes twice as long. */
     private static final int MAX_DELTA_REPEATS = 8;
 
-    /** Longer values gain next to nothing from a delta encoding, and readers copy them once more. */
+    /** Longer values gain next to nothing from leaving out their prefixes, and readers copy them once more. */
     private static final int MAX_DELTA_VALUE_BYTES = 128;
 
     /** The values in each window of the first look at whether a column's values recur. */
@@ -58,8 +58,11 @@ final class EncodingTrial {
      */
     private static final int MIN_REPEATS_TO_COMPRESS = 4;
 
-    /** The time to checksum a stored byte and to hand it to the kernel. */
-    private static final double NANOS_PER_STORED_BYTE = 0.6;
+    /** The time to checksum a stored byte and for the kernel to take it and write it. */
+    private static final double NANOS_PER_STORED_BYTE = 1.2;
+
+    /** The part of its time that a column is expected to keep under a {@link SearchBudget}. */
+    private static final double PARTLY_SEARCHED_TIME = 0.7;
 
     private static final Choice FORCED_DICTIONARY =
             new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, Dictionary.MAX_ENTRIES);
@@ -103,31 +106,52 @@ final class EncodingTrial {
             return only(chunk.isNew() && rows.expandedSize() > leaf.rows() ? FORCED_DICTIONARY : Choice.PLAIN);
         }
         boolean recurring = mayRecur();
+        if (recurring && chunk.isNew()) {
+            // A buffer of long values has too few for the windows, so all of it must tell.
+            boolean tells = hasLongValues() && values.heldBytes() >= SAMPLE_BYTES && values.jobDictionary() == null;
+            recurring = attemptDictionary() || !tells;
+        }
         // Rows that repeat often are for a dictionary, unless it is too late to begin one: plain numbers would hide
         // their repeats from zstd.
         boolean deltas = version2 && (rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows() || !chunk.isNew());
         if (deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
             attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
-            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.MATCHES, Effort.HUFFMAN);
-        } else if (version2
-                && values.is(PrimitiveTypeName.BINARY)
-                && !recurring
-                && values.heldBytes() <= (long) MAX_DELTA_VALUE_BYTES * values.count()) {
+            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+        } else if (version2 && values.is(PrimitiveTypeName.BINARY) && !recurring) {
             // Arrow cannot read these as a dictionary, which its users ask for if a column has few values.
-            attempt(ValueEncoding.DELTA_LENGTHS, Effort.NONE, Effort.HUFFMAN);
-            attempt(ValueEncoding.DELTA_STRINGS, Effort.HUFFMAN);
-        } else {
+            attemptBinaries(ValueEncoding.DELTA_LENGTHS);
+            if (!hasLongValues()) {
+                attempt(ValueEncoding.DELTA_STRINGS, Effort.HUFFMAN);
+            }
+        } else if (values.areNumbers() || rows.hasCycles()) {
             attempt(
                     ValueEncoding.PLAIN,
-                    rows.hasCycles() ? Effort.THOROUGH : Effort.NONE,
+                    rows.hasCycles() ? Effort.THOROUGH : Effort.KNOWN_MATCHES,
                     Effort.MATCHES,
                     Effort.HUFFMAN);
-        }
-        if (recurring && chunk.isNew()) {
-            attemptDictionary();
+        } else {
+            attemptBinaries(ValueEncoding.PLAIN);
         }
         return candidates;
+    }
+
+    private boolean hasLongValues() {
+        return values.heldBytes() > (long) MAX_DELTA_VALUE_BYTES * values.count();
+    }
+
+    /** A search finds more in a page of long values than in a sample, so only their pages can tell whether it may be left out. */
+    private void attemptBinaries(ValueEncoding encoding) {
+        if (!hasLongValues()) {
+            attempt(encoding, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.HUFFMAN);
+            return;
+        }
+        attempt(encoding, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+        Candidate searched = candidates.get(candidates.size() - 1);
+        candidates.add(new Candidate(
+                new Choice(encoding, Effort.HUFFMAN, 0, true),
+                searched.bytes() * (1 + SearchBudget.EXTRA_SIZE),
+                searched.nanos() * PARTLY_SEARCHED_TIME));
     }
 
     private static List<Candidate> only(Choice choice) {
@@ -183,10 +207,14 @@ final class EncodingTrial {
      */
     private void attempt(ValueEncoding encoding, Candidate dictionary, double growth, Effort... efforts) {
         double scale = growth * (double) rows.expandedSize() / (double) sample.expandedSize();
-        double rawBytes = scale * encoder.encodeBody(leaf, sample, encoding);
         double encoded = encoding.hasRuns() ? rows.indexes().size() : (double) rows.expandedSize();
         double nanos = dictionary.nanos() + encoded * values.count() / leaf.rows() * nanosPerValue(encoding);
-        for (Effort effort : efforts) {
+        double rawBytes = 0;
+        for (int i = 0; i < efforts.length; i++) {
+            Effort effort = efforts[i];
+            if (i == 0 || effort.knowsMatches() != efforts[i - 1].knowsMatches()) {
+                rawBytes = scale * encoder.encodeBody(leaf, sample, encoding, effort.knowsMatches());
+            }
             // Bit-packed ids repeat as bytes only by chance.
             boolean findsRepeats = effort != Effort.NONE && encoding != ValueEncoding.DICTIONARY;
             double pageBytes = scale * encoder.compressedSize(effort) / (findsRepeats ? unseenRepeats : 1);
@@ -235,19 +263,20 @@ final class EncodingTrial {
         return valuesIn;
     }
 
-    private void attemptDictionary() {
+    /** Returns false if hardly any value recurs. */
+    private boolean attemptDictionary() {
         HashDictionary dictionary = new HashDictionary(values.type());
         double[] valuesIn = countByWindows(dictionary, encoder.definedEntries(leaf), leaf.definedCount());
         if (leaf.definedCount() >= MIN_SAMPLE_ROWS
                 && dictionary.entries().count()
                         > MAX_DISTINCT * leaf.definedCount() * rows.expandedSize() / leaf.rows()) {
-            return;
+            return false;
         }
         // The values seen once and twice tell how many were not seen (Chao's estimator), and how soon those will come.
         double unseen = 1 + valuesIn[1] * valuesIn[1] / (2 * valuesIn[2] + 0.1);
         double entries = dictionary.entries().count() - unseen * Math.expm1(-valuesIn[1] * (buffers - 1) / unseen);
         if (entries > MAX_ENTRIES) {
-            return;
+            return true;
         }
         Candidate own = costOf(dictionary, entries);
         double growth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
@@ -257,7 +286,8 @@ final class EncodingTrial {
         } else {
             attempt(ValueEncoding.DICTIONARY, own, growth, Effort.HUFFMAN);
         }
-        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, own, growth, Effort.MATCHES, Effort.HUFFMAN);
+        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, own, growth, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+        return true;
     }
 
     /** One buffer's part of the costs of a dictionary that grows to that size. */
@@ -291,8 +321,10 @@ final class EncodingTrial {
         double shortMatches = encoding == ValueEncoding.PLAIN && !floats ? 5 * bytes : 0;
         return switch (effort) {
             case NONE -> 0;
-            case MATCHES -> 0.3 * rawBytes + shortMatches;
-            case HUFFMAN -> 0.3 * rawBytes + 1.2 * bytes + shortMatches;
+            case KNOWN_MATCHES -> 0.05 * rawBytes;
+            case KNOWN_MATCHES_AND_HUFFMAN -> 0.05 * rawBytes + bytes;
+            case MATCHES -> 0.6 * rawBytes + shortMatches;
+            case HUFFMAN, LARGE_TABLE -> 0.6 * rawBytes + 1.2 * bytes + shortMatches;
             case THOROUGH -> rawBytes + 2 * bytes + 2 * shortMatches;
         };
     }

@@ -16,6 +16,10 @@ final class IndexList {
     private final IntList ends = new IntList();
     private final IntList times = new IntList();
     private long expandedSize;
+    /** All columns of a side share one list, so its repeats are found once. */
+    private final Repeats stretches = new Repeats();
+
+    private boolean stretchesAreFound;
 
     /** The indexes of all spans. New ones are appended here, and then made a span by {@link #endSpan}. */
     IntList indexes() {
@@ -62,10 +66,12 @@ final class IndexList {
         ends.truncate(0);
         times.truncate(0);
         expandedSize = 0;
+        stretchesAreFound = false;
     }
 
     /** Makes a span of the indexes that were appended since the last one, if there are any. */
     void endSpan(int repeats) {
+        stretchesAreFound = false;
         int last = spans() - 1;
         int length = indexes.size() - from(spans());
         expandedSize += (long) length * repeats;
@@ -84,7 +90,7 @@ final class IndexList {
 
     /** Returns every index as often as it occurs. The result is either this list's own array or that of the scratch. */
     int[] expand(IntList scratch) {
-        if (spans() == 1 && times(0) == 1) {
+        if (isExpanded()) {
             return indexes.array();
         }
         int[] expanded = scratch.scratch(Math.toIntExact(expandedSize));
@@ -98,6 +104,24 @@ final class IndexList {
             start += total;
         }
         return expanded;
+    }
+
+    /** Whether the indexes are one span that occurs once. */
+    boolean isExpanded() {
+        return spans() == 1 && times(0) == 1;
+    }
+
+    /**
+     * Returns the stretches that repeat in what {@link #expand} has returned.
+     *
+     * @param scratch with room for every index
+     */
+    Repeats repeatsIn(int[] expanded, int[] scratch) {
+        if (!stretchesAreFound) {
+            stretches.find(expanded, (int) expandedSize, scratch);
+            stretchesAreFound = true;
+        }
+        return stretches;
     }
 
     boolean hasSameSpans(IndexList other) {

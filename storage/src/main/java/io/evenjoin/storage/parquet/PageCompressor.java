@@ -28,12 +28,18 @@ final class PageCompressor implements AutoCloseable {
         /** The body is stored as it is. */
         NONE(0),
 
-        /** Only repeated bytes are removed, which takes little time if they come in long stretches. */
+        /** Only the matches that the encoder knows of are removed, and none are searched for. */
+        KNOWN_MATCHES(0),
+        /** The remaining bytes get a Huffman code. */
+        KNOWN_MATCHES_AND_HUFFMAN(0),
+        /** The library searches for matches, which takes little time if they come in long stretches. */
         MATCHES(-1),
 
         /** The remaining bytes get Huffman codes as well. On most columns, no higher level does better. */
         HUFFMAN(1),
 
+        /** The same with a larger hash table, which finds more words in long text. */
+        LARGE_TABLE(1),
         /** For long repeats among many short ones, such as numbers' high bytes, which the lower levels miss. */
         THOROUGH(3);
 
@@ -41,6 +47,16 @@ final class PageCompressor implements AutoCloseable {
 
         Effort(int level) {
             this.level = level;
+        }
+
+        /** Whether the body may have matches. With any other effort it must be written out. */
+        boolean knowsMatches() {
+            return this == KNOWN_MATCHES || this == KNOWN_MATCHES_AND_HUFFMAN;
+        }
+
+        /** The effort that does the same by a search. */
+        Effort withSearch() {
+            return this == KNOWN_MATCHES ? MATCHES : this == KNOWN_MATCHES_AND_HUFFMAN ? HUFFMAN : this;
         }
     }
 
@@ -54,8 +70,10 @@ final class PageCompressor implements AutoCloseable {
     private static final int SMALL_PAGE_BYTES = 512 << 10;
 
     private static final int SMALL_HASH_BITS = 12;
+    private static final int LARGE_HASH_BITS = 16;
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx();
+    private final ZstdFrames frames = new ZstdFrames();
     private final ByteList frame = new ByteList();
     private final ByteList extendedFrame = new ByteList();
     private final ByteList headerBytes = new ByteList();
@@ -74,7 +92,7 @@ final class PageCompressor implements AutoCloseable {
 
     /** The page's content is the body, and then the body's last {@code cycleBytes} so many more times. */
     Page dataPage(
-            ByteList body,
+            PageBody body,
             int cycleBytes,
             int moreCycles,
             int entries,
@@ -86,7 +104,7 @@ final class PageCompressor implements AutoCloseable {
                 .setData_page_header(new DataPageHeader(entries, encoding, Encoding.RLE, Encoding.RLE));
         int copiedBytes = Math.multiplyExact(cycleBytes, moreCycles);
         if (copiedBytes < ZstdFrames.MIN_COPIED_BYTES || effort == Effort.NONE) {
-            body.repeatFrom(body.size() - cycleBytes, 1 + moreCycles);
+            body.literals().repeatFrom(body.literals().size() - cycleBytes, 1 + moreCycles);
             return page(header, body, effort, memory);
         }
         compress(body, effort);
@@ -95,7 +113,7 @@ final class PageCompressor implements AutoCloseable {
         return page(header, body.size() + copiedBytes, extendedFrame, memory);
     }
 
-    Page dictionaryPage(ByteList body, int entries, PageMemory memory) {
+    Page dictionaryPage(PageBody body, int entries, PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN));
@@ -103,17 +121,16 @@ final class PageCompressor implements AutoCloseable {
     }
 
     /** Returns the size of the body's frame. */
-    int compress(ByteList body, Effort effort) {
+    int compress(PageBody body, Effort effort) {
         if (effort == Effort.NONE) {
             return ZstdFrames.storedSize(body.size());
         }
-        boolean thorough = effort == Effort.THOROUGH;
-        zstd.setLevel(effort.level);
-        ZstdParameters.set(
-                zstd, thorough ? 0 : MIN_MATCH_BYTES, thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS);
         frame.truncate(0);
-        frame.extend(Zstd.compressBound(body.size()));
-        frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
+        if (effort.knowsMatches()) {
+            frames.write(body, effort == Effort.KNOWN_MATCHES_AND_HUFFMAN, frame);
+        } else {
+            search(body.literals(), effort);
+        }
         return frame.size();
     }
 
@@ -122,10 +139,20 @@ final class PageCompressor implements AutoCloseable {
         zstd.close();
     }
 
-    private Page page(PageHeader header, ByteList body, Effort effort, PageMemory memory) {
+    private void search(ByteList body, Effort effort) {
+        boolean thorough = effort == Effort.THOROUGH;
+        zstd.setLevel(effort.level);
+        int hashBits = thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS;
+        ZstdParameters.set(
+                zstd, thorough ? 0 : MIN_MATCH_BYTES, effort == Effort.LARGE_TABLE ? LARGE_HASH_BITS : hashBits);
+        frame.extend(Zstd.compressBound(body.size()));
+        frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
+    }
+
+    private Page page(PageHeader header, PageBody body, Effort effort, PageMemory memory) {
         int size = compress(body, effort);
         return effort == Effort.NONE
-                ? page(header, body.size(), size, out -> ZstdFrames.store(body, frame, out), memory)
+                ? page(header, body.size(), size, out -> ZstdFrames.store(body.literals(), frame, out), memory)
                 : page(header, body.size(), frame, memory);
     }
 

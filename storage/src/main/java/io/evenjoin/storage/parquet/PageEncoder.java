@@ -1,7 +1,6 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.function.Consumer;
@@ -23,12 +22,15 @@ final class PageEncoder implements AutoCloseable {
     record DataPage(Page page, Encoding encoding, int entries, int nulls) {}
 
     private final PageCompressor compressor;
-    private final ByteList body = new ByteList();
+    private final PageBody body = new PageBody();
+    private final ByteList out = body.literals();
+    private final BinaryEncoder binaries = new BinaryEncoder();
     private final RleBitPackingEncoder rle = new RleBitPackingEncoder();
     private final DeltaEncoder delta = new DeltaEncoder();
     private final IndexList entries = new IndexList();
     private final IndexList defined = new IndexList();
     private final IntList expanded = new IntList();
+    private final IntList firstPlaces = new IntList();
     private final IntList identity = new IntList();
     private final IntList definedOnce = new IntList();
 
@@ -37,6 +39,8 @@ final class PageEncoder implements AutoCloseable {
 
     private int idBits;
     private ValueEncoding bodyEncoding;
+    /** Whether the body is one of runs, in which only a search finds matches. */
+    private boolean hasRuns;
 
     /** The page goes on after the body: that many of the body's last bytes occur so many more times. */
     private int cycleBytes;
@@ -87,8 +91,9 @@ final class PageEncoder implements AutoCloseable {
 
     /** Encodes the first entries of a dictionary as a page's body, and returns its size. */
     int encodeEntries(Values entries, int count) {
-        body.truncate(0);
-        writePlain(entries, identity(count), count);
+        body.clear();
+        hasRuns = false;
+        writePlain(entries, identity(count), count, Repeats.NONE, false);
         return body.size();
     }
 
@@ -131,40 +136,49 @@ final class PageEncoder implements AutoCloseable {
         return count == 1 ? 0 : 1 + count * bits / Byte.SIZE;
     }
 
-    /** Encodes the rows as one page's body, which stays valid until the next call, and returns its size. */
-    int encodeBody(LeafBuffer leaf, IndexList rows, ValueEncoding encoding) {
-        encodeUpToLastCycle(leaf, rows, encoding);
-        body.repeatFrom(body.size() - cycleBytes, 1 + moreCycles);
+    /**
+     * Encodes the rows as one page's body, which stays valid until the next call, and returns its size.
+     *
+     * @param withMatches what {@link Effort#knowsMatches} says of the efforts with which it will be compressed
+     */
+    int encodeBody(LeafBuffer leaf, IndexList rows, ValueEncoding encoding, boolean withMatches) {
+        encodeUpToLastCycle(leaf, rows, encoding, withMatches);
+        out.repeatFrom(out.size() - cycleBytes, 1 + moreCycles);
         return body.size();
     }
 
-    private void encodeUpToLastCycle(LeafBuffer leaf, IndexList rows, ValueEncoding encoding) {
-        body.truncate(0);
+    private void encodeUpToLastCycle(LeafBuffer leaf, IndexList rows, ValueEncoding encoding, boolean withMatches) {
+        body.clear();
         cycleBytes = 0;
         moreCycles = 0;
         IndexList all = rows;
         if (leaf.isRepeated()) {
             leaf.listEntries(rows, entries);
             all = entries;
-            rle.writeWithLength(leaf.repetitions(), all, leaf.descriptor().getMaxRepetitionLevel(), body);
+            rle.writeWithLength(leaf.repetitions(), all, leaf.descriptor().getMaxRepetitionLevel(), out);
         }
         int maxLevel = leaf.descriptor().getMaxDefinitionLevel();
         IndexList notNull = all;
-        if (leaf.hasNulls()) {
-            rle.writeWithLength(leaf.definitions(), all, maxLevel, body);
+        if (leaf.hasNulls() && maxLevel == 1 && all.isExpanded()) {
+            defined.clear();
+            rle.writeBitsWithLength(leaf.definitions(), all.indexes().array(), all.to(0), defined.indexes(), out);
+            defined.endSpan(1);
+            notNull = defined;
+        } else if (leaf.hasNulls()) {
+            rle.writeWithLength(leaf.definitions(), all, maxLevel, out);
             leaf.listDefined(all, defined);
             notNull = defined;
         } else {
-            RleBitPackingEncoder.writeRunWithLength(maxLevel, Math.toIntExact(all.expandedSize()), body);
+            RleBitPackingEncoder.writeRunWithLength(maxLevel, Math.toIntExact(all.expandedSize()), out);
         }
         // Not every reader takes a delta page without values. But a dictionary's pages must follow each other.
         bodyEncoding = notNull.expandedSize() > 0 || encoding.hasRuns() ? encoding : ValueEncoding.PLAIN;
-        writeValues(leaf.values(), notNull, bodyEncoding);
+        writeValues(leaf.values(), notNull, bodyEncoding, withMatches);
     }
 
     /** The size of the latest body after compression. */
     int compressedSize(Effort effort) {
-        return compressor.compress(body, effort);
+        return compressor.compress(body, forBody(effort));
     }
 
     @Override
@@ -173,35 +187,59 @@ final class PageEncoder implements AutoCloseable {
     }
 
     private DataPage encodePage(LeafBuffer leaf, IndexList rows, EncodingChooser.Choice choice, PageMemory memory) {
-        encodeUpToLastCycle(leaf, rows, choice.encoding());
+        encodeUpToLastCycle(leaf, rows, choice.encoding(), choice.effort().knowsMatches());
         int count = Math.toIntExact((leaf.isRepeated() ? entries : rows).expandedSize());
         int nulls = leaf.hasNulls() ? count - (int) defined.expandedSize() : 0;
         Encoding encoding = bodyEncoding.inParquet();
         return new DataPage(
-                compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, choice.effort(), memory),
+                compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, forBody(choice.effort()), memory),
                 encoding,
                 count,
                 nulls);
+    }
+
+    private Effort forBody(Effort effort) {
+        return hasRuns ? effort.withSearch() : effort;
     }
 
     private int idBits(ValueEncoding encoding) {
         return encoding == ValueEncoding.DICTIONARY ? idBits : (idBits + Byte.SIZE - 1) & -Byte.SIZE;
     }
 
-    private void writeValues(Values values, IndexList order, ValueEncoding encoding) {
+    private void writeValues(Values values, IndexList order, ValueEncoding encoding, boolean withMatches) {
+        hasRuns = encoding.hasRuns() && !(encoding == ValueEncoding.DICTIONARY_IN_WHOLE_BYTES && order.isExpanded());
+        if (hasRuns) {
+            writeRuns(values, order, encoding);
+            return;
+        }
+        int[] rows = order.expand(expanded);
         int count = (int) order.expandedSize();
+        boolean byRows = withMatches && (values.areNumbers() || encoding.isDictionary());
+        Repeats repeats = byRows ? order.repeatsIn(rows, firstPlaces.scratch(values.count())) : Repeats.NONE;
         switch (encoding) {
-            case PLAIN -> writePlain(values, order.expand(expanded), count);
-            case DICTIONARY, DICTIONARY_IN_WHOLE_BYTES -> {
-                body.write(idBits(encoding));
-                cycleBytes = rle.writeUpToLastCycle(ids.array(), order, idBits(encoding), body);
-                moreCycles = cycleBytes == 0 ? 0 : order.times(order.spans() - 1) - 1;
+            case DICTIONARY_IN_WHOLE_BYTES -> {
+                out.write(idBits(encoding));
+                WholeByteEncoder.writeIds(ids.array(), idBits(encoding) / Byte.SIZE, rows, count, repeats, body);
             }
-            case BOOLEAN_RUNS -> rle.writeWithLength(bitsOf(values), order, 1, body);
-            case DELTA -> delta.writeIntegers(values, order.expand(expanded), count, body);
-            case DELTA_IN_WHOLE_BYTES -> DeltaEncoder.writeIntegersInBytes(values, order.expand(expanded), count, body);
-            case DELTA_LENGTHS -> delta.writeLengthsAndContents(values, order.expand(expanded), count, body);
-            case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, order.expand(expanded), count, body);
+            case DELTA -> delta.writeIntegers(values, rows, count, out);
+            case DELTA_IN_WHOLE_BYTES -> WholeByteEncoder.writeDifferences(values, rows, count, repeats, body);
+            case DELTA_LENGTHS -> {
+                delta.writeLengths(values, rows, count, out);
+                binaries.write(values, rows, count, false, withMatches, body);
+            }
+            case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, rows, count, out);
+            default -> writePlain(values, rows, count, repeats, withMatches);
+        }
+    }
+
+    /** Never expands the rows. */
+    private void writeRuns(Values values, IndexList order, ValueEncoding encoding) {
+        if (encoding == ValueEncoding.BOOLEAN_RUNS) {
+            rle.writeWithLength(bitsOf(values), order, 1, out);
+        } else {
+            out.write(idBits(encoding));
+            cycleBytes = rle.writeUpToLastCycle(ids.array(), order, idBits(encoding), out);
+            moreCycles = cycleBytes == 0 ? 0 : order.times(order.spans() - 1) - 1;
         }
     }
 
@@ -214,13 +252,13 @@ final class PageEncoder implements AutoCloseable {
         return bits;
     }
 
-    private void writePlain(Values values, int[] indexes, int count) {
+    private void writePlain(Values values, int[] indexes, int count, Repeats repeats, boolean withMatches) {
         if (values.is(PrimitiveTypeName.BOOLEAN)) {
             writePlainBooleans(values.numbers(), indexes, count);
         } else if (values.areNumbers()) {
-            writePlainNumbers(values.numbers(), values.width(), indexes, count);
+            WholeByteEncoder.writePlain(values, indexes, count, repeats, body);
         } else {
-            writePlainBytes(values, indexes, count);
+            binaries.write(values, indexes, count, values.width() == 0, withMatches, body);
         }
     }
 
@@ -231,35 +269,7 @@ final class PageEncoder implements AutoCloseable {
             for (int i = 0; i < size; i++) {
                 word |= bits[indexes[from + i]] << i;
             }
-            body.writeNumber(word, (size + Byte.SIZE - 1) / Byte.SIZE);
-        }
-    }
-
-    /** Writes a whole word for each value. For an int, the next value overwrites the extra bytes. */
-    private void writePlainNumbers(long[] numbers, int width, int[] indexes, int count) {
-        int at = body.extend((long) count * width);
-        byte[] target = body.array();
-        for (int i = 0; i < count; i++, at += width) {
-            Words.put(target, at, numbers[indexes[i]]);
-        }
-    }
-
-    private void writePlainBytes(Values values, int[] indexes, int count) {
-        int[] offsets = values.offsets();
-        int lengthBytes = values.width() == 0 ? Integer.BYTES : 0;
-        long bytes = (long) count * lengthBytes;
-        for (int i = 0; i < count; i++) {
-            bytes += offsets[indexes[i] + 1] - offsets[indexes[i]];
-        }
-        int at = body.extend(bytes);
-        byte[] source = values.bytes();
-        byte[] target = body.array();
-        for (int i = 0; i < count; i++) {
-            int from = offsets[indexes[i]];
-            int length = offsets[indexes[i] + 1] - from;
-            Words.put(target, at, length);
-            Words.copyWithSlack(source, from, target, at + lengthBytes, length);
-            at += lengthBytes + length;
+            out.writeNumber(word, (size + Byte.SIZE - 1) / Byte.SIZE);
         }
     }
 
@@ -287,8 +297,7 @@ final class PageEncoder implements AutoCloseable {
         }
 
         void cut(IndexList rows) {
-            if (rows.spans() == 1
-                    && rows.times(0) == 1
+            if (rows.isExpanded()
                     && bytesOf(leaf, choice.encoding(), rows.indexes().array(), 0, rows.to(0)) <= 2L * pageBytes) {
                 pages.accept(encodePage(leaf, rows, choice, memory));
                 return;

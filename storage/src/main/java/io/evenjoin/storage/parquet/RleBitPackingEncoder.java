@@ -36,6 +36,32 @@ final class RleBitPackingEncoder {
         out.writeLengthAt(lengthAt);
     }
 
+    /**
+     * Does the same for levels of one bit, and in the same pass lists those of {@code indexes[0 .. count)} whose level is one. It takes
+     * 64 levels at a time, and makes a run only of words that are all zeros or all ones.
+     */
+    void writeBitsWithLength(int[] table, int[] indexes, int count, IntList ones, ByteList out) {
+        int lengthAt = out.extend(Integer.BYTES);
+        int[] kept = ones.scratch(count);
+        int keptCount = 0;
+        for (int from = 0, words; from < count; from += words * Long.SIZE) {
+            words = Math.min(STRETCH, (count - from + Long.SIZE - 1) / Long.SIZE);
+            for (int word = 0, i = from; word < words; word++) {
+                long bits = 0;
+                for (int end = Math.min(count, i + Long.SIZE); i < end; i++) {
+                    int level = table[indexes[i]];
+                    bits |= (long) level << i;
+                    kept[keptCount] = indexes[i];
+                    keptCount += level;
+                }
+                values[word] = bits;
+            }
+            writeWords(Math.min(count - from, words * Long.SIZE), out);
+        }
+        ones.truncate(keptCount);
+        out.writeLengthAt(lengthAt);
+    }
+
     /** Writes the table's value for each index of the list. */
     void write(int[] table, IndexList order, int width, ByteList out) {
         int cycleBytes = writeUpToLastCycle(table, order, width, out);
@@ -62,6 +88,31 @@ final class RleBitPackingEncoder {
             out.repeatFrom(start, order.times(span));
         }
         return 0;
+    }
+
+    /** Writes so many of the bits in {@code values}. */
+    private void writeWords(int count, ByteList out) {
+        for (int first = 0, end; first * Long.SIZE < count; first = end) {
+            boolean run = isRun(values[first]);
+            for (end = first + 1;
+                    end * Long.SIZE < count && (run ? values[end] == values[first] : !isRun(values[end])); ) {
+                end++;
+            }
+            int bits = Math.min(count, end * Long.SIZE) - first * Long.SIZE;
+            if (run) {
+                writeRun((int) values[first] & 1, bits, 1, out);
+            } else {
+                int groups = (bits + GROUP - 1) / GROUP;
+                out.writeVarint((long) groups << 1 | 1);
+                for (int word = first; word < end; word++, groups -= Long.BYTES) {
+                    out.writeNumber(values[word], Math.min(Long.BYTES, groups));
+                }
+            }
+        }
+    }
+
+    private static boolean isRun(long word) {
+        return word == 0 || word == -1;
     }
 
     private static boolean isOneRun(int[] table, int[] indexes, int from, int to) {

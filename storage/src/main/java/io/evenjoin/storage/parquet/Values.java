@@ -107,6 +107,14 @@ final class Values {
                 && Arrays.equals(bytes(), length, count * length, bytes(), 0, (count - 1) * length);
     }
 
+    /** Compares two binaries. */
+    boolean areEqual(int one, int other) {
+        int[] starts = offsets.array();
+        int length = starts[one + 1] - starts[one];
+        return length == starts[other + 1] - starts[other]
+                && Words.equal(bytes.array(), starts[one], bytes.array(), starts[other], length);
+    }
+
     /** Value {@code i} is {@code bytes[offsets[i] .. offsets[i + 1])}, and the array has slack after the last. */
     byte[] bytes() {
         return bytes.array();

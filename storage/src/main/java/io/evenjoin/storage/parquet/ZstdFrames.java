@@ -8,11 +8,12 @@ import io.evenjoin.core.batch.Words;
  *
  * <pre>
  *   a body that does not shrink    header | raw block | raw block | ...
+ *   a body with known matches      header | literals, sequences | literals, sequences | ...
  *   a body that ends in a cycle    header | the library's blocks, up to the first lap | copy | copy | ...
  * </pre>
  */
 final class ZstdFrames {
-    /** A shorter tail is better left to the library. A block must copy at least 131 bytes here. */
+    /** A shorter tail is better left to the library. */
     static final int MIN_COPIED_BYTES = 32 << 10;
 
     private static final int MAGIC = 0xFD2FB528;
@@ -30,22 +31,14 @@ final class ZstdFrames {
     private static final int ONE_REPEATED_BYTE = 1;
     private static final int COMPRESSED = 2;
 
-    /** No literals; one sequence; each of its three codes is given as a byte; and the first, for no literals, is zero. */
-    private static final int ONE_COPY = 0x00_54_01_00;
+    /** The content of a block that is not raw. Its headers may then add a little, and it still has no more than the most. */
+    private static final int MAX_CONTENT_BYTES = MAX_BLOCK_BYTES - 64;
 
-    private static final int ONE_COPY_BYTES = 4;
-
-    /** The format adds this to an offset, and takes it from a match's length. */
-    private static final int BIAS = 3;
-
-    /** The code of a long match is the position of its length's highest bit, plus this. */
-    private static final int MATCH_CODE_BASE = 36;
+    private final ZstdLiterals literals = new ZstdLiterals();
 
     interface Target {
         void write(byte[] bytes, int from, int length);
     }
-
-    private ZstdFrames() {}
 
     static int storedSize(int bodyBytes) {
         return HEADER_BYTES + BLOCK_HEADER_BYTES * blocksOf(bodyBytes) + bodyBytes;
@@ -61,6 +54,32 @@ final class ZstdFrames {
             out.write(scratch.array(), 0, scratch.size());
             out.write(body.array(), from, size);
             scratch.truncate(0);
+        }
+    }
+
+    /**
+     * Writes a body with its own matches.
+     *
+     * @param huffman whether the literals get a Huffman code
+     */
+    void write(PageBody body, boolean huffman, ByteList out) {
+        writeHeader(body.size(), Math.max(MAX_BLOCK_BYTES, Math.min(PageBody.MAX_DISTANCE, body.size())), out);
+        int[] places = body.places();
+        int allLiterals = body.literals().size();
+        for (int from = 0, first = 0, to, end; from < allLiterals || first < body.matches(); from = to, first = end) {
+            boolean beforeValues = huffman && from < body.valuesStart();
+            int limit = Math.min(MAX_CONTENT_BYTES, beforeValues ? body.valuesStart() - from : Integer.MAX_VALUE);
+            int matched = 0;
+            for (end = first;
+                    end < body.matches() && places[end] - from <= limit - matched - body.lengths()[end];
+                    end++) {
+                matched += body.lengths()[end];
+            }
+            to = from + Math.min(limit - matched, (end < body.matches() ? places[end] : allLiterals) - from);
+            int headerAt = out.extend(BLOCK_HEADER_BYTES);
+            literals.write(body.literals().array(), from, to, huffman, out);
+            ZstdSequences.write(body, first, end, from, out);
+            endCompressedBlock(headerAt, to == allLiterals && end == body.matches(), out);
         }
     }
 
@@ -86,17 +105,16 @@ final class ZstdFrames {
         }
     }
 
-    /** Each number's highest bit is in its code. The other bits follow, and a one marks their end. */
-    private static void writeCopy(int offset, int length, boolean last, ByteList out) {
-        int lengthBits = highestBit(length - BIAS);
-        int offsetBits = highestBit(offset + BIAS);
-        long bits = (long) (offset + BIAS) << lengthBits | (length - BIAS - (1 << lengthBits));
-        int bitBytes = (offsetBits + lengthBits) / Byte.SIZE + 1;
-        writeBlockHeader(COMPRESSED, ONE_COPY_BYTES + 2 + bitBytes, last, out);
-        out.writeNumber(ONE_COPY, ONE_COPY_BYTES);
-        out.write(offsetBits);
-        out.write(MATCH_CODE_BASE + lengthBits);
-        out.writeNumber(bits, bitBytes);
+    private static void writeCopy(int distance, int length, boolean last, ByteList out) {
+        int headerAt = out.extend(BLOCK_HEADER_BYTES);
+        out.write(ZstdLiterals.NONE);
+        ZstdSequences.writeOne(length, distance, out);
+        endCompressedBlock(headerAt, last, out);
+    }
+
+    private static void endCompressedBlock(int headerAt, boolean last, ByteList out) {
+        int size = out.size() - headerAt - BLOCK_HEADER_BYTES;
+        out.setNumber(headerAt, blockHeader(COMPRESSED, size, last), BLOCK_HEADER_BYTES);
     }
 
     private static void writeHeader(int contentBytes, int windowBytes, ByteList out) {
@@ -115,14 +133,18 @@ final class ZstdFrames {
     }
 
     private static void writeBlockHeader(int type, int size, boolean last, ByteList out) {
-        out.writeNumber(size << 3 | type << 1 | (last ? 1 : 0), BLOCK_HEADER_BYTES);
+        out.writeNumber(blockHeader(type, size, last), BLOCK_HEADER_BYTES);
+    }
+
+    private static int blockHeader(int type, int size, boolean last) {
+        return size << 3 | type << 1 | (last ? 1 : 0);
     }
 
     private static int blocksOf(int bytes) {
         return (bytes - 1) / MAX_BLOCK_BYTES + 1;
     }
 
-    private static int highestBit(int value) {
+    static int highestBit(int value) {
         return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
     }
 }

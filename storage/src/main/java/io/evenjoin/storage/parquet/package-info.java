@@ -8,7 +8,8 @@
  *   <li>{@code SideEncoder} copies one side's rows, once each, into a {@code LeafBuffer} for each Parquet column. An
  *       {@code IndexList} says where they repeat.
  *   <li>{@code ChunkEncoder} has {@code PageEncoder} make a page of each full buffer, in the encoding that
- *       {@code EncodingChooser} picked from the column's {@code EncodingTrial}.
+ *       {@code EncodingChooser} picked from the column's {@code EncodingTrial}. Rows that repeat become matches
+ *       in its {@code PageBody}, which {@code ZstdFrames} compresses without a search.
  *   <li>{@code FileWriter} writes each {@code EncodedRowGroup} in the background. {@code RowGroups} keeps the memory
  *       within the {@code WriterLimits}.
  * </ol>

@@ -25,12 +25,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each encoding at its edges, and what decides between them. */
 class EncodingsTest {
@@ -66,7 +68,77 @@ class EncodingsTest {
         }
         sample.addPairs(IntStream.range(0, 600).toArray(), new int[600]);
 
-        new ReadBack(sample, folder, writeAs(encoding, sample)).assertExact();
+        new ReadBack(sample, folder, writeAs(encoding, sample, Effort.values())).assertExact();
+    }
+
+    /** Stretches of every length repeat from near and far, across the blocks of each encoding, and with nulls among them. */
+    @ParameterizedTest
+    @EnumSource(names = {"PLAIN", "DICTIONARY_IN_WHOLE_BYTES", "DELTA_IN_WHOLE_BYTES", "DELTA_LENGTHS"})
+    void rowsThatRepeatBecomeMatches(ValueEncoding encoding) throws Exception {
+        int rows = 3000;
+        List<Field> fields = new ArrayList<>();
+        for (ColumnKind kind : ColumnKind.values()) {
+            if (suits(encoding, kind)) {
+                fields.add(SampleResult.distinct(kind, LEFT, rows));
+                fields.add(field(kind, rows, row -> random.nextInt(9) == 0 ? null : kind.value(row / 3 % 200, false)));
+            }
+        }
+        SampleResult sample = new SampleResult(fields);
+        for (int count : new int[] {2, 3, 2049, 2050, 8193, 17_000}) {
+            int[] listed = new int[count];
+            for (int at = 0, next = 0; at < count; ) {
+                int distance = at == 0 || random.nextInt(3) == 0 ? 0 : 1 + random.nextInt(1 << random.nextInt(14)) % at;
+                for (int end = Math.min(count, at + (1 << random.nextInt(10)) + random.nextInt(3)); at < end; at++) {
+                    listed[at] = distance == 0 ? next++ % rows : listed[at - distance];
+                }
+            }
+            sample.addPairs(listed, new int[count]);
+        }
+
+        new ReadBack(sample, folder, writeAs(encoding, sample, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN))
+                .assertExact();
+    }
+
+    /** A search saves nothing on random digits, a little on words of them, and nearly everything on documents that are much alike. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 3000, 20})
+    void longValuesAreHardlyLargerThanIfEveryPageWereSearched(int vocabulary) throws Exception {
+        int rows = 6000;
+        Field text = field(
+                ColumnKind.STRING,
+                rows,
+                row -> random.ints(100, 0, vocabulary)
+                        .mapToObj(word -> Integer.toUnsignedString((word + 1) * 0x9E3779B9))
+                        .collect(Collectors.joining(" ")));
+        SampleResult sample = new SampleResult(List.of(text));
+        for (int from = 0; from < rows; from += 100) {
+            sample.addPairs(IntStream.range(from, from + 100).toArray(), new int[100]);
+        }
+        long searched =
+                writeAs(ValueEncoding.PLAIN, sample, Effort.HUFFMAN).get(0).bytes();
+
+        ReadBack result = write(sample, new WriterLimits(MIB / 8, MIB, MIB, 16 * MIB, MIB, MIB, 1 << 30));
+
+        assertThat(result.bytes()).isLessThan((long) (1.07 * (double) searched));
+        result.assertExact();
+    }
+
+    @Test
+    void boundsAreExactForValuesThatBeginAlike() throws Exception {
+        int rows = 4000;
+        SampleResult sample = new SampleResult(IntStream.of(0, 3, 8, 21)
+                .mapToObj(common -> field(
+                        ColumnKind.STRING,
+                        rows,
+                        row -> "m".repeat(random.nextInt(300) == 0 ? random.nextInt(common + 1) : common)
+                                + Long.toString(
+                                        random.nextLong(1L << random.nextInt(1, 60)), random.nextBoolean() ? 2 : 36)))
+                .toList());
+        for (int from = 0; from < rows; from += 100) {
+            sample.addPairs(IntStream.range(from, from + 100).toArray(), new int[100]);
+        }
+
+        new ReadBack(sample, folder, writeAs(ValueEncoding.PLAIN, sample, Effort.NONE)).assertExact();
     }
 
     @Test
@@ -179,19 +251,23 @@ class EncodingsTest {
         };
     }
 
-    /** Writes each list of left rows as a row group, with random efforts. */
-    private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample) throws IOException {
+    /** Writes each list of left rows as a row group, with any of these efforts. */
+    private List<DataFile> writeAs(ValueEncoding encoding, SampleResult sample, Effort... efforts) throws IOException {
         ResultLayout layout = sample.layout().withStatistics();
         try (FileWriter files = new FileWriter(layout, SampleResult.filesIn(folder), layout.limits())) {
             RowGroups groups = new RowGroups(new WriterPool(layout, layout.limits(), 1), files);
             SideEncoder side = new SideEncoder(LEFT, groups, MIB);
             for (OutputBatch output : sample.outputs) {
                 RowPairs pairs = (RowPairs) output;
-                side.addInner(new Chunk(pairs.left(), pairs.leftRows(), 0, pairs.count()), 1);
+                int[] distinct =
+                        Arrays.stream(pairs.leftRows()).distinct().sorted().toArray();
+                int[] order = Arrays.stream(pairs.leftRows())
+                        .map(row -> Arrays.binarySearch(distinct, row))
+                        .toArray();
+                side.addListed(new Chunk(pairs.left(), distinct, 0, distinct.length), order, pairs.count());
                 for (ChunkEncoder chunk : side.chunks()) {
                     if (!chunk.keepsOrResumesChoice(true)) {
-                        chunk.use(
-                                new Choice(encoding, Effort.values()[random.nextInt(Effort.values().length)], 0), true);
+                        chunk.use(new Choice(encoding, efforts[random.nextInt(efforts.length)], 0), true);
                     }
                 }
                 PageMemory memory = new PageMemory();

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
+import io.airlift.compress.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The library reads our frames, at once and as a stream. Only the stream holds them to their window. */
+/** The library reads our frames, at once and as a stream. Only the stream holds them to their window. They are also given to Trino's reader, which shares no code with it. */
 class ZstdFramesTest {
     private final ByteList frame = new ByteList();
 
@@ -50,6 +55,79 @@ class ZstdFramesTest {
         assertThat(frame.size()).isLessThan(compressed.size() + 20 + body.size() / 8000);
     }
 
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 300));
+    }
+
+    /** Lengths and distances of every size, among bytes of which anything from one to all are frequent, and some very rare. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void knownMatchesReadBack(int seed) throws IOException {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        ZstdFrames frames = new ZstdFrames();
+        for (int page = 0; page < 2; page++) {
+            PageBody body = new PageBody();
+            ByteList content = new ByteList();
+            IntSupplier bytes = randomBytes(random);
+            addLiterals(1 + upTo(12, random), random::nextInt, body, content);
+            body.startValues();
+            int literalBits = random.nextInt(19);
+            int matchBits = random.nextInt(19);
+            for (int size = upTo(20, random), distance = 1; content.size() < size; ) {
+                addLiterals(upTo(literalBits, random), bytes, body, content);
+                distance = random.nextBoolean() ? distance : 1 + upTo(20, random) % content.size();
+                int length = PageBody.MIN_MATCH_BYTES + upTo(matchBits, random);
+                body.addMatch(length, distance);
+                for (int i = 0; i < length; i++) {
+                    content.write(content.array()[content.size() - distance]);
+                }
+            }
+            addLiterals(upTo(literalBits, random), bytes, body, content);
+            frame.truncate(0);
+
+            frames.write(body, seed % 4 > 0, frame);
+
+            assertContent(content);
+        }
+    }
+
+    @Test
+    void aByteThatTheSampleMissesStillGetsACode() throws IOException {
+        PageBody body = new PageBody();
+        ByteList content = body(100_000, 16);
+        content.array()[1000] = (byte) 200;
+        body.literals().write(content.toArray());
+
+        new ZstdFrames().write(body, true, frame);
+
+        assertContent(content);
+        assertThat(frame.size()).isLessThan(52_000);
+    }
+
+    private static IntSupplier randomBytes(Random random) {
+        int symbols = 1 + upTo(8, random);
+        int first = random.nextBoolean() ? 0 : random.nextInt(256);
+        int stride = 1 + 2 * random.nextInt(3);
+        return switch (random.nextInt(3)) {
+            case 0 -> () -> first + stride * random.nextInt(symbols);
+            case 1 -> () -> first + stride * Long.numberOfTrailingZeros(random.nextLong());
+            default -> () -> random.nextInt(300) == 0 ? random.nextInt() : first + random.nextInt(symbols);
+        };
+    }
+
+    /** Small numbers are as likely as large ones. */
+    private static int upTo(int bits, Random random) {
+        return random.nextInt(1 << random.nextInt(bits + 1));
+    }
+
+    private static void addLiterals(int count, IntSupplier bytes, PageBody body, ByteList content) {
+        for (int i = 0; i < count; i++) {
+            int next = bytes.getAsInt();
+            body.literals().write(next);
+            content.write(next);
+        }
+    }
+
     private static ByteList body(int bytes, int symbols) {
         ByteList body = new ByteList();
         new Random(bytes).ints(bytes, 0, symbols).forEach(body::write);
@@ -59,6 +137,9 @@ class ZstdFramesTest {
     private void assertContent(ByteList expected) throws IOException {
         assertThat(Arrays.mismatch(Zstd.decompress(frame.toArray(), expected.size()), expected.toArray()))
                 .isEqualTo(-1);
+        byte[] inJava = new byte[expected.size()];
+        new ZstdDecompressor().decompress(frame.array(), 0, frame.size(), inJava, 0, inJava.length);
+        assertThat(Arrays.mismatch(inJava, expected.toArray())).isEqualTo(-1);
         try (ZstdInputStream stream = new ZstdInputStream(new ByteArrayInputStream(frame.toArray()))) {
             assertThat(Arrays.mismatch(stream.readAllBytes(), expected.toArray()))
                     .isEqualTo(-1);

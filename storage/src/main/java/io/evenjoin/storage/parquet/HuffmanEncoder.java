@@ -1,0 +1,91 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.Words;
+
+/**
+ * Writes bytes in a {@link HuffmanCode}, from the last to the first. It looks up two bytes at once, and writes eight at once if all are
+ * frequent and their codes fit in a word. That is nearly always so for text.
+ */
+final class HuffmanEncoder {
+    /** Filling the table of pairs must take a small part of the time that it saves. */
+    private static final int MIN_BYTES_PER_PAIR = 16;
+
+    private static final int MAX_GROUP_BITS = Long.SIZE - Byte.SIZE;
+    /** A pair's entry is its codes, then this bit, and then their length. A sum of entries thus counts those that are not zero. */
+    private static final int PRESENT = 1 << 7;
+
+    private static final int CODE_SHIFT = 10;
+
+    private final int[] pairs = new int[1 << Short.SIZE];
+    private HuffmanCode code;
+    private int[] paired = new int[0];
+
+    /** Prepares to write about so many bytes in that code. */
+    void use(HuffmanCode next, int bytes) {
+        for (int second : paired) {
+            for (int first : paired) {
+                pairs[second << Byte.SIZE | first] = 0;
+            }
+        }
+        code = next;
+        paired = code.mostFrequent((int) Math.sqrt((double) bytes / MIN_BYTES_PER_PAIR));
+        for (int second : paired) {
+            for (int first : paired) {
+                int both = code.bits(first) << code.length(second) | code.bits(second);
+                pairs[second << Byte.SIZE | first] =
+                        both << CODE_SHIFT | PRESENT | (code.length(first) + code.length(second));
+            }
+        }
+    }
+
+    /** Writes one stream. Returns false if it meets a byte that has no code. */
+    boolean write(byte[] bytes, int from, int to, ByteList out) {
+        BitWriter stream = new BitWriter(out, (long) (to - from) * HuffmanCode.MAX_BITS / Byte.SIZE + Long.BYTES);
+        for (int end = to; end > from; ) {
+            end = writeGroups(bytes, from, end, stream);
+            for (int stop = Math.max(from, end - Long.BYTES); end > stop; end--) {
+                int symbol = bytes[end - 1] & 0xFF;
+                if (code.length(symbol) == 0) {
+                    return false;
+                }
+                stream.add(code.bits(symbol), code.length(symbol));
+                stream.flush();
+            }
+        }
+        stream.finish();
+        return true;
+    }
+
+    /** Writes groups of eight bytes for as long as it can, and returns where it stopped. It keeps the stream's state in registers. */
+    private int writeGroups(byte[] bytes, int from, int to, BitWriter stream) {
+        int[] table = pairs;
+        byte[] target = stream.target;
+        int at = stream.at;
+        long pending = stream.pending;
+        int bits = stream.pendingBits;
+        int end = to;
+        for (; end - Long.BYTES >= from; end -= Long.BYTES) {
+            long word = Words.get(bytes, end - Long.BYTES);
+            int a = table[(char) word];
+            int b = table[(char) (word >>> 16)];
+            int c = table[(char) (word >>> 32)];
+            int d = table[(char) (word >>> 48)];
+            int length = (a + b + c + d - 4 * PRESENT) & ((1 << CODE_SHIFT) - 1);
+            if (length > MAX_GROUP_BITS) {
+                break;
+            }
+            // A shift takes only the lowest six bits of an entry, which are its length.
+            long group = (((long) (a >>> CODE_SHIFT) << b | b >>> CODE_SHIFT) << c | c >>> CODE_SHIFT) << d;
+            pending |= (group | d >>> CODE_SHIFT) << bits;
+            Words.put(target, at, pending);
+            bits += length;
+            at += bits >>> 3;
+            pending >>>= bits & ~7;
+            bits &= 7;
+        }
+        stream.at = at;
+        stream.pending = pending;
+        stream.pendingBits = bits;
+        return end;
+    }
+}

@@ -1,0 +1,94 @@
+package io.evenjoin.storage.parquet;
+
+import java.util.Arrays;
+
+/**
+ * A page before compression. Bytes that are known to repeat earlier ones need not be written out: a <i>match</i> says how many they
+ * are, and how far back they begin. It may overlap what it repeats. The other bytes are the <i>literals</i>.
+ *
+ * <pre>
+ *   content    a b c a b c a b c d e d e
+ *   literals   a b c             d e
+ *   matches          6 from 3 back   2 from 2 back
+ * </pre>
+ */
+final class PageBody {
+    /** A shorter match takes about as many bytes as it saves. */
+    static final int MIN_MATCH_BYTES = 8;
+
+    /** Every reader of zstd can look so far back. */
+    static final int MAX_DISTANCE = 8 << 20;
+
+    /** A longer match is cut, so that each fits in a block of zstd. */
+    private static final int MAX_MATCH_BYTES = 120 << 10;
+
+    private final ByteList literals = new ByteList();
+    private int[] places = new int[16];
+    private int[] lengths = new int[16];
+    private int[] distances = new int[16];
+    private int matches;
+    private int matchedBytes;
+    private int valuesStart;
+
+    ByteList literals() {
+        return literals;
+    }
+
+    int size() {
+        return Math.addExact(literals.size(), matchedBytes);
+    }
+
+    int matches() {
+        return matches;
+    }
+
+    /** For each match, the number of literals before it. */
+    int[] places() {
+        return places;
+    }
+
+    int[] lengths() {
+        return lengths;
+    }
+
+    int[] distances() {
+        return distances;
+    }
+
+    /** Where the levels and lengths end, if the encoder has said so. Their bytes are unlike those of text. */
+    int valuesStart() {
+        return valuesStart;
+    }
+
+    void startValues() {
+        valuesStart = literals.size();
+    }
+
+    /** Appends a match to the literals so far. */
+    void addMatch(int length, int distance) {
+        matchedBytes = Math.addExact(matchedBytes, length);
+        int left = length;
+        for (; left > MAX_MATCH_BYTES + MIN_MATCH_BYTES; left -= MAX_MATCH_BYTES) {
+            append(MAX_MATCH_BYTES, distance);
+        }
+        append(left, distance);
+    }
+
+    void clear() {
+        literals.truncate(0);
+        matches = 0;
+        matchedBytes = 0;
+        valuesStart = 0;
+    }
+
+    private void append(int length, int distance) {
+        if (matches == places.length) {
+            places = Arrays.copyOf(places, 2 * matches);
+            lengths = Arrays.copyOf(lengths, 2 * matches);
+            distances = Arrays.copyOf(distances, 2 * matches);
+        }
+        places[matches] = literals.size();
+        lengths[matches] = length;
+        distances[matches++] = distance;
+    }
+}
