@@ -17,6 +17,7 @@ public final class BatchDeserializer {
 
     private final Map<Integer, Dictionary> dictionaries;
     private final List<ColumnArrays> arrays = new ArrayList<>();
+    private HexPacker hex = new HexPacker(List.of());
     private long[] integers = new long[0];
 
     private static final class ColumnArrays {
@@ -24,7 +25,6 @@ public final class BatchDeserializer {
         int[] offsets = new int[0];
         int[] ids = new int[0];
         boolean[] nulls = new boolean[0];
-        byte[] text = new byte[0];
     }
 
     /** @param dictionaries by column */
@@ -33,98 +33,60 @@ public final class BatchDeserializer {
     }
 
     public Batch deserialize(SerializedRows rows) {
-        return deserialize(rows, column -> true);
+        return deserialize(rows.header());
     }
 
-    /** Deserialises the wanted columns. Of the others, it leaves out all but what {@link BatchSerializer#count} reads. */
-    public Batch deserialize(SerializedRows rows, IntPredicate isWanted) {
-        Header header = rows.header();
-        Column[] columns = new Column[header.format().ownColumns()];
+    public Batch deserialize(Header header) {
+        if (!hex.patterns().equals(header.format().patterns())) {
+            hex = new HexPacker(header.format().patterns());
+        }
+        return hex.unpack(deserializePacked(header, column -> true), column -> true);
+    }
+
+    /**
+     * Deserialises the wanted columns, and leaves hexadecimal ids packed. Of the other columns it leaves out all but what
+     * {@link BatchSerializer#count} reads.
+     */
+    public Batch deserializePacked(Header header, IntPredicate isWanted) {
+        Column[] columns = new Column[header.format().columns().size()];
         if (integers.length < header.rows()) {
             integers = new long[roomFor(header.rows())];
         }
-        while (arrays.size() < header.format().columns().size()) {
+        while (arrays.size() < columns.length) {
             arrays.add(new ColumnArrays());
         }
-        for (int index = 0, nextNumber = columns.length; index < columns.length; index++) {
-            columns[index] = column(rows.bytes(), header, index, isWanted.test(index));
-            HexPattern pattern = header.format().patterns().get(index);
-            if (pattern != null) {
-                columns[index] = withHex(
-                        rows.bytes(), header, pattern, nextNumber, (BytesColumn) columns[index], isWanted.test(index));
-                nextNumber += pattern.numbers();
-            }
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = column(header, index, isWanted.test(index));
         }
         return new Batch(header.rows(), List.of(columns));
     }
 
-    private Column column(byte[] bytes, Header header, int index, boolean isWanted) {
+    private Column column(Header header, int index, boolean isWanted) {
         Fields fields = header.format().columns().get(index);
         ColumnArrays own = arrays.get(index);
         int rows = header.rows();
-        boolean[] nulls =
-                isWanted && fields.nulls() != null ? nulls(unpack(bytes, header, fields.nulls()), rows, own) : null;
+        boolean[] nulls = isWanted && fields.nulls() != null ? nulls(unpack(header, fields.nulls()), rows, own) : null;
         if (!fields.hasHeap()) {
-            return isWanted ? numbers(bytes, header, fields.values(), nulls, own) : SKIPPED;
+            return isWanted ? numbers(header, fields.values(), nulls, own) : SKIPPED;
         }
-        BytesColumn values = heap(bytes, header, index, nulls, own);
+        BytesColumn values = heap(header, index, nulls, own);
         return isWanted && fields.ids() != null
-                ? new DictionaryColumn(
-                        dictionaries.get(index), ids(unpack(bytes, header, fields.ids()), rows, own), values)
+                ? new DictionaryColumn(dictionaries.get(index), ids(unpack(header, fields.ids()), rows, own), values)
                 : values;
     }
 
-    /** Merges the values that were packed into numbers with the others. If they are not wanted, only their lengths are right. */
-    private BytesColumn withHex(
-            byte[] bytes, Header header, HexPattern pattern, int firstNumber, BytesColumn others, boolean isWanted) {
-        List<Fields> fields = header.format().columns();
-        ColumnArrays own = arrays.get(firstNumber);
-        int rows = header.rows();
-        BitField flags = fields.get(firstNumber).nulls();
-        boolean[] differs = flags == null ? null : nulls(unpack(bytes, header, flags), rows, own);
-        if (own.offsets.length <= rows) {
-            own.offsets = new int[integers.length + 1];
-        }
-        own.offsets[0] = 0;
-        int fixedLength = pattern.length();
-        if (differs == null) {
-            BytesColumn.countUp(own.offsets, 0, rows, fixedLength);
-        } else {
-            for (int row = 0; row < rows; row++) {
-                integers[row] = differs[row] ? others.length(row) : pattern.length();
-            }
-            fixedLength = sumUp(integers, rows, own.offsets);
-        }
-        if (isWanted) {
-            if (own.text.length < own.offsets[rows] + BytesColumn.SLACK_BYTES) {
-                own.text = new byte[roomFor(own.offsets[rows] + BytesColumn.SLACK_BYTES)];
-            }
-            for (int number = pattern.numbers() - 1; number >= 0; number--) {
-                long[] numbers =
-                        unpack(bytes, header, fields.get(firstNumber + number).values());
-                pattern.unpack(number, numbers, rows, differs, own.offsets, own.text);
-            }
-            for (int row = 0; differs != null && row < rows; row++) {
-                if (differs[row]) {
-                    Words.copy(bytes, others.offsets()[row], own.text, own.offsets[row], others.length(row));
-                }
-            }
-        }
-        return new BytesColumn(own.offsets, own.text, others.nulls(), fixedLength);
-    }
-
-    private LongColumn numbers(byte[] bytes, Header header, BitField field, boolean[] nulls, ColumnArrays own) {
+    private LongColumn numbers(Header header, BitField field, boolean[] nulls, ColumnArrays own) {
         if (own.values.length < header.rows()) {
             own.values = new long[integers.length];
         }
-        field.unpack(bytes, header.records(), header.format().recordBytes(), header.rows(), own.values);
+        field.unpack(header.bytes(), header.records(), header.format().recordBytes(), header.rows(), own.values);
         if (nulls != null) {
             zeroNulls(integers, header.rows(), own.values);
         }
         return new LongColumn(own.values, nulls);
     }
 
-    private BytesColumn heap(byte[] bytes, Header header, int index, boolean[] nulls, ColumnArrays own) {
+    private BytesColumn heap(Header header, int index, boolean[] nulls, ColumnArrays own) {
         int rows = header.rows();
         if (own.offsets.length <= rows) {
             own.offsets = new int[integers.length + 1];
@@ -135,13 +97,13 @@ public final class BatchDeserializer {
         if (isEmpty || lengths.bits() == 0) {
             int length = isEmpty ? 0 : (int) lengths.least();
             BytesColumn.countUp(own.offsets, 0, rows, length);
-            return new BytesColumn(own.offsets, bytes, nulls, length);
+            return new BytesColumn(own.offsets, header.bytes(), nulls, length);
         }
-        return new BytesColumn(own.offsets, bytes, nulls, sumUp(unpack(bytes, header, lengths), rows, own.offsets));
+        return new BytesColumn(own.offsets, header.bytes(), nulls, sumUp(unpack(header, lengths), rows, own.offsets));
     }
 
-    private long[] unpack(byte[] bytes, Header header, BitField field) {
-        field.unpack(bytes, header.records(), header.format().recordBytes(), header.rows(), integers);
+    private long[] unpack(Header header, BitField field) {
+        field.unpack(header.bytes(), header.records(), header.format().recordBytes(), header.rows(), integers);
         return integers;
     }
 

@@ -16,110 +16,144 @@ import java.util.function.IntFunction;
  * </pre>
  */
 public final class BatchSerializer {
-    /** So many rows are written at a time, a word of each in turn. Their records stay in the nearest cache meanwhile. */
-    private static final int STEP_ROWS = 512;
+    /** So many rows are written at a time, which keeps their words in the nearest cache. */
+    private static final int STEP_ROWS = 1024;
 
-    private final RowFormat format;
+    /** So many words of a record are written at once. */
+    private static final int STEP_WORDS = 4;
+
+    /** The last words of an output's last record reach so far beyond it. */
+    private static final int SPARE_BYTES = STEP_WORDS * Long.BYTES;
+
+    /** The places of so many records are fetched into the cache, and then written. */
+    private static final int PREFETCH_ROWS = 128;
+
     private final int[] rows;
-
-    /** By column and output: the bytes that were counted for a heap, and then where its next value goes. */
-    private final int[][] heaps;
-
     private final int[] nextRecords;
     private final int[] starts;
-    private final long[] words = new long[STEP_ROWS];
-    private final long[] integers = new long[STEP_ROWS];
-    private final int[] places = new int[STEP_ROWS];
-
-    /** By word of a record: the columns that have bits in it. */
-    private final List<int[]> columnsByWord = new ArrayList<>();
-
+    private final List<Heap> heaps = new ArrayList<>();
+    private RowFormat format;
     private byte[] bytes;
+    private long[][] words = new long[STEP_WORDS][0];
+    private long[] integers;
+    private int[] places;
 
-    /** @param format must hold every row that is written */
-    public BatchSerializer(RowFormat format, int outputs) {
-        this.format = format;
+    @SuppressWarnings("UnusedVariable") // See Words.prefetch.
+    private int prefetched;
+
+    /** One column of bytes. */
+    private final class Heap {
+        final int column;
+
+        /** By output: the bytes that were counted, and then where its next value goes. */
+        final int[] next = new int[rows.length];
+
+        /** While all values have this length, their bytes follow from their rows and are not counted. */
+        int fixedLength;
+
+        Heap(int column, int fixedLength) {
+            this.column = column;
+            this.fixedLength = fixedLength;
+        }
+
+        void count(BytesColumn values, int count, int[] outputs) {
+            if (values.fixedLength() != fixedLength || fixedLength == BytesColumn.VARIABLE) {
+                catchUp();
+                if (values.fixedLength() != 0) {
+                    countLengths(values.offsets(), count, outputs, next);
+                }
+            }
+        }
+
+        void catchUp() {
+            for (int output = 0; fixedLength > 0 && output < next.length; output++) {
+                next[output] = Math.multiplyExact(fixedLength, rows[output]);
+            }
+            fixedLength = BytesColumn.VARIABLE;
+        }
+    }
+
+    public BatchSerializer(int outputs) {
         rows = new int[outputs];
         nextRecords = new int[outputs];
         starts = new int[outputs];
-        heaps = new int[format.columns().size()][];
-        Arrays.setAll(heaps, column -> format.columns().get(column).hasHeap() ? new int[outputs] : null);
-        for (int column = 0; column < heaps.length; column++) {
-            Fields fields = format.columns().get(column);
-            for (int word = fields.values().firstBit() / Long.SIZE; word * Long.SIZE < fields.endBit(); word++) {
-                if (word == columnsByWord.size()) {
-                    columnsByWord.add(new int[] {column, column});
-                }
-                columnsByWord.get(word)[1] = column;
-            }
-        }
     }
 
     /** Serialises a whole batch, for {@link BatchBuilder#deserialize}. */
     public static byte[] serialize(Batch batch) {
-        BatchSerializer serializer =
-                new BatchSerializer(new RowFormat.Builder().add(batch).build(), 1);
+        BatchSerializer serializer = new BatchSerializer(1);
         int[] outputs = new int[batch.rows()];
         serializer.count(batch, outputs);
-        serializer.allocate(byte[]::new);
+        serializer.allocate(new RowFormat.Builder().add(batch).build(), byte[]::new);
         serializer.write(batch, outputs);
         return serializer.output(0).alone().bytes();
     }
 
     /** Makes room for row {@code i} in output {@code outputs[i]}. It reads no column of numbers. */
     public void count(Batch batch, int[] outputs) {
-        countRows(outputs, batch.rows(), rows);
-        for (int column = 0; column < heaps.length; column++) {
-            if (heaps[column] != null && format.columns().get(column).values().bits() > 0) {
-                countLengths(DictionaryColumn.plainPart(batch.column(column)), batch.rows(), outputs, heaps[column]);
+        for (int column = 0, heap = 0; column < batch.columns().size(); column++) {
+            if (!(batch.column(column) instanceof LongColumn)) {
+                BytesColumn values = DictionaryColumn.plainPart(batch.column(column));
+                if (heap == heaps.size()) {
+                    heaps.add(new Heap(column, values.fixedLength()));
+                }
+                heaps.get(heap++).count(values, batch.rows(), outputs);
             }
         }
+        countRows(outputs, batch.rows(), rows);
+    }
+
+    /** The rows that were counted for an output. */
+    public int rows(int output) {
+        return rows[output];
+    }
+
+    /** Returns the size of the array that {@link #allocate} will ask for. Call it once all batches are counted. */
+    public long sizeBytes(RowFormat rowFormat) {
+        heaps.forEach(Heap::catchUp);
+        long headerBytes = (1L + heaps.size()) * Integer.BYTES + rowFormat.toBytes().length;
+        long size = BytesColumn.SLACK_BYTES;
+        for (int output = 0; output < rows.length; output++) {
+            size += headerBytes + (long) rows[output] * rowFormat.recordBytes() + SPARE_BYTES;
+            for (Heap heap : heaps) {
+                size += Integer.toUnsignedLong(heap.next[output]);
+            }
+        }
+        return size;
     }
 
     /**
      * Lays the outputs out, and writes their headers.
      *
+     * @param rowFormat must hold every row that was counted
      * @param arrayOfSize gives an array of at least that size, which need not be zeroed
      */
-    public void allocate(IntFunction<byte[]> arrayOfSize) {
+    public void allocate(RowFormat rowFormat, IntFunction<byte[]> arrayOfSize) {
+        format = rowFormat;
+        bytes = arrayOfSize.apply(Math.toIntExact(sizeBytes(format)));
         byte[] formatBytes = format.toBytes();
-        long size = BytesColumn.SLACK_BYTES;
-        for (int output = 0; output < rows.length; output++) {
-            // The last word of the last record reaches beyond it.
-            size += Integer.BYTES + formatBytes.length + (long) rows[output] * format.recordBytes() + Long.BYTES;
-            for (int column = 0; column < heaps.length; column++) {
-                size += heaps[column] == null ? 0 : Integer.BYTES + heapBytes(column, output);
-            }
-        }
-        bytes = arrayOfSize.apply(Math.toIntExact(size));
         ByteBuffer headers = ByteBuffer.wrap(bytes);
         for (int output = 0; output < rows.length; output++) {
             starts[output] = headers.position();
             headers.putInt(rows[output]).put(formatBytes);
             placeHeaps(output, headers);
-            headers.position(nextRecords[output] + rows[output] * format.recordBytes() + Long.BYTES);
+            headers.position(nextRecords[output] + rows[output] * format.recordBytes() + SPARE_BYTES);
         }
     }
 
     /** Writes the rows of a batch that was counted, in the same order of batches. */
     public void write(Batch batch, int[] outputs) {
+        if (words[0].length < Math.min(STEP_ROWS, batch.rows())) {
+            places = new int[Math.min(STEP_ROWS, 2 * batch.rows())];
+            integers = new long[places.length];
+            words = new long[STEP_WORDS][places.length];
+        }
         for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
             int count = Math.min(STEP_ROWS, batch.rows() - from);
-            place(outputs, from, count, format.recordBytes(), nextRecords, places);
-            // A record's last word spills over into the next record, whose first word is therefore written after it.
-            for (int word = columnsByWord.size() - 1; word >= 0; word--) {
-                pack(batch, from, count, word);
-                scatterWords(words, count, places, word * Long.BYTES, bytes);
-            }
-            for (int column = 0; column < heaps.length; column++) {
-                if (heaps[column] != null) {
-                    scatterValues(
-                            DictionaryColumn.plainPart(batch.column(column)),
-                            from,
-                            from + count,
-                            outputs,
-                            heaps[column]);
-                }
+            writeRecords(batch, from, count, outputs);
+            for (Heap heap : heaps) {
+                BytesColumn values = DictionaryColumn.plainPart(batch.column(heap.column));
+                scatterValues(values, from, from + count, outputs, heap.next);
             }
         }
     }
@@ -135,32 +169,45 @@ public final class BatchSerializer {
         }
     }
 
-    private static void countLengths(BytesColumn values, int count, int[] outputs, int[] heap) {
-        int[] offsets = values.offsets();
+    private static void countLengths(int[] offsets, int count, int[] outputs, int[] heap) {
         for (int row = 0; row < count; row++) {
             heap[outputs[row]] += offsets[row + 1] - offsets[row];
         }
     }
 
-    private long heapBytes(int column, int output) {
-        BitField lengths = format.columns().get(column).values();
-        return lengths.bits() == 0 ? lengths.least() * rows[output] : heaps[column][output];
-    }
-
     private void placeHeaps(int output, ByteBuffer header) {
-        int at = header.position();
-        for (int[] heap : heaps) {
-            at += heap == null ? 0 : Integer.BYTES;
-        }
-        for (int column = 0; column < heaps.length; column++) {
-            if (heaps[column] != null) {
-                int length = (int) heapBytes(column, output);
-                header.putInt(length);
-                heaps[column][output] = at;
-                at += length;
-            }
+        int at = header.position() + heaps.size() * Integer.BYTES;
+        for (Heap heap : heaps) {
+            int length = heap.next[output];
+            header.putInt(length);
+            heap.next[output] = at;
+            at += length;
         }
         nextRecords[output] = at;
+    }
+
+    /** A record's last words spill over into the next records, whose first words are therefore written after them. */
+    private void writeRecords(Batch batch, int from, int count, int[] outputs) {
+        place(outputs, from, count, format.recordBytes(), nextRecords, places);
+        int recordWords = (format.recordBytes() + Long.BYTES - 1) / Long.BYTES;
+        int column = format.columns().size() - 1;
+        for (int first = (recordWords - 1) & -STEP_WORDS; first >= 0; first -= STEP_WORDS) {
+            for (int word = 0; word < Math.min(STEP_WORDS, recordWords - first); word++) {
+                Arrays.fill(words[word], 0, count, 0);
+            }
+            for (; column >= 0; column--) {
+                Fields fields = format.columns().get(column);
+                pack(batch.column(column), fields, from, count, first);
+                if (fields.values().firstBit() < first * Long.SIZE) {
+                    break; // The column begins in the words before these.
+                }
+            }
+            for (int row = 0; row < count; row += PREFETCH_ROWS) {
+                int end = Math.min(count, row + PREFETCH_ROWS);
+                prefetched += Words.prefetch(places, row, end, (first + STEP_WORDS) * Long.BYTES - 1, bytes);
+                Words.scatter(words, places, row, end, first * Long.BYTES, bytes);
+            }
+        }
     }
 
     private static void place(int[] outputs, int first, int count, int length, int[] next, int[] places) {
@@ -172,33 +219,34 @@ public final class BatchSerializer {
         }
     }
 
-    private void pack(Batch batch, int from, int count, int word) {
-        Arrays.fill(words, 0, count, 0);
-        for (int index = columnsByWord.get(word)[0]; index <= columnsByWord.get(word)[1]; index++) {
-            Fields fields = format.columns().get(index);
-            Column column = batch.column(index);
-            if (fields.values().overlaps(word)) {
-                if (column instanceof LongColumn numbers) {
-                    System.arraycopy(numbers.values(), from, integers, 0, count);
-                } else {
-                    readLengths(DictionaryColumn.plainPart(column).offsets(), from, count, integers);
-                }
-                fields.values().pack(integers, count, word, words);
+    /** Sets a column's bits in the words from this one on. */
+    private void pack(Column column, Fields fields, int from, int count, int firstWord) {
+        if (column instanceof LongColumn numbers) {
+            long[] values = numbers.values();
+            if (from > 0) {
+                System.arraycopy(values, from, integers, 0, count);
             }
-            if (fields.ids() != null && fields.ids().overlaps(word)) {
-                readIds(((DictionaryColumn) column).ids(), from, count, integers);
-                fields.ids().pack(integers, count, word, words);
-            }
-            if (column.nulls() != null
-                    && fields.nulls() != null
-                    && fields.nulls().overlaps(word)) {
-                Words.getBits(column.nulls(), from, count, integers);
-                fields.nulls().pack(integers, count, word, words);
-            }
+            fields.values().pack(from > 0 ? integers : values, count, firstWord, words);
+        } else if (fields.values().bits() > 0) {
+            readLengths(DictionaryColumn.plainPart(column), from, count, integers);
+            fields.values().pack(integers, count, firstWord, words);
+        }
+        if (fields.ids() != null) {
+            readIds(((DictionaryColumn) column).ids(), from, count, integers);
+            fields.ids().pack(integers, count, firstWord, words);
+        }
+        if (column.nulls() != null && fields.nulls() != null) {
+            Words.getBits(column.nulls(), from, count, integers);
+            fields.nulls().pack(integers, count, firstWord, words);
         }
     }
 
-    private static void readLengths(int[] offsets, int from, int count, long[] lengths) {
+    private static void readLengths(BytesColumn values, int from, int count, long[] lengths) {
+        if (values.fixedLength() != BytesColumn.VARIABLE) {
+            Arrays.fill(lengths, 0, count, values.fixedLength());
+            return;
+        }
+        int[] offsets = values.offsets();
         for (int i = 0; i < count; i++) {
             lengths[i] = (long) offsets[from + i + 1] - offsets[from + i];
         }
@@ -210,18 +258,18 @@ public final class BatchSerializer {
         }
     }
 
-    private static void scatterWords(long[] words, int count, int[] places, int offset, byte[] target) {
-        for (int i = 0; i < count; i++) {
-            Words.put(target, places[i] + offset, words[i]);
-        }
-    }
-
     private void scatterValues(BytesColumn values, int from, int to, int[] outputs, int[] heap) {
         int length = values.fixedLength();
+        if (values.offsets()[from] == values.offsets()[to]) {
+            return;
+        }
         if (length == BytesColumn.VARIABLE) {
-            scatterVariable(values, from, to, outputs, heap, bytes);
-        } else if (length > 0) {
+            int count = placeVariable(values.offsets(), from, to, outputs, heap, places, integers);
+            prefetched += Words.prefetch(places, 0, count, 0, bytes);
+            scatterVariable(values.bytes(), integers, count, places, bytes);
+        } else {
             place(outputs, from, to - from, length, heap, places);
+            prefetched += Words.prefetch(places, 0, to - from, length, bytes);
             scatterFixed(values.bytes(), values.offsets()[from], length, to - from, places, bytes);
         }
     }
@@ -232,18 +280,25 @@ public final class BatchSerializer {
         }
     }
 
-    private static void scatterVariable(
-            BytesColumn values, int from, int to, int[] outputs, int[] heap, byte[] target) {
-        int[] offsets = values.offsets();
-        byte[] source = values.bytes();
+    /** Lists the values that are not empty, without a branch: where each ends in its heap, and its start beside its length. */
+    private static int placeVariable(
+            int[] offsets, int from, int to, int[] outputs, int[] next, int[] ends, long[] ranges) {
+        int count = 0;
         for (int row = from; row < to; row++) {
             int length = offsets[row + 1] - offsets[row];
-            if (length > 0) {
-                int output = outputs[row];
-                int place = heap[output];
-                heap[output] = place + length;
-                Words.copy(source, offsets[row], target, place, length);
-            }
+            int end = next[outputs[row]] + length;
+            next[outputs[row]] = end;
+            ends[count] = end;
+            ranges[count] = (long) offsets[row] << Integer.SIZE | length;
+            count += -length >>> (Integer.SIZE - 1);
+        }
+        return count;
+    }
+
+    private static void scatterVariable(byte[] source, long[] ranges, int count, int[] ends, byte[] target) {
+        for (int i = 0; i < count; i++) {
+            int length = (int) ranges[i];
+            Words.copy(source, (int) (ranges[i] >>> Integer.SIZE), target, ends[i] - length, length);
         }
     }
 }

@@ -20,12 +20,22 @@ record BitField(long least, long step, int bits, int firstBit) {
         return firstBit + bits;
     }
 
-    boolean overlaps(int word) {
-        return bits > 0 && firstBit < (word + 1) * Long.SIZE && endBit() > word * Long.SIZE;
+    /** The greatest value that the field can hold. */
+    long greatest() {
+        long room = step == 1 ? Long.MAX_VALUE - least : Long.divideUnsigned(Long.MAX_VALUE - least, step);
+        return least + step * (Long.compareUnsigned(mask(), room) < 0 ? mask() : room);
     }
 
-    /** Sets the field's bits in that word of each record. The arrays have one index, or the loop would not be vectorised. */
-    void pack(long[] values, int count, int word, long[] words) {
+    /** Sets the field's bits in each record, as far as they are in the given words: {@code words[0]} is that word of each. */
+    void pack(long[] values, int count, int firstWord, long[][] words) {
+        int end = Math.min(endBit(), (firstWord + words.length) * Long.SIZE);
+        for (int word = Math.max(firstWord, firstBit / Long.SIZE); bits > 0 && word * Long.SIZE < end; word++) {
+            packWord(values, count, word, words[word - firstWord]);
+        }
+    }
+
+    /** The arrays have one index, or the loop would not be vectorised. */
+    private void packWord(long[] values, int count, int word, long[] words) {
         long base = least;
         long mask = mask();
         int evenBits = Long.numberOfTrailingZeros(step);
@@ -91,7 +101,7 @@ record BitField(long least, long step, int bits, int firstBit) {
         /** Adds the first values, except for nulls. */
         void add(long[] values, boolean[] nulls, int count) {
             narrowStep(values, count);
-            if (nulls == null && contains(values, count)) {
+            if ((least == Long.MIN_VALUE && greatest == Long.MAX_VALUE) || (nulls == null && contains(values, count))) {
                 return;
             }
             long low = least;
@@ -103,17 +113,16 @@ record BitField(long least, long step, int bits, int firstBit) {
                     high = Math.max(high, value);
                 }
             }
-            least = low;
-            greatest = high;
+            boolean needsAllBits = step == 1 && low <= high && high - low < 0;
+            least = needsAllBits ? Long.MIN_VALUE : low;
+            greatest = needsAllBits ? Long.MAX_VALUE : high;
         }
 
         /** Adds all that a field can hold. */
         void add(BitField field) {
-            long room = Long.divideUnsigned(Long.MAX_VALUE - field.least, field.step);
-            long steps = Long.compareUnsigned(field.mask(), room) < 0 ? field.mask() : room;
             least = Math.min(least, field.least);
-            greatest = Math.max(greatest, field.least + field.step * steps);
-            step = commonDivisor(step, field.step);
+            greatest = Math.max(greatest, field.greatest());
+            step = step == field.step ? step : commonDivisor(step, field.step);
         }
 
         BitField at(int bit) {

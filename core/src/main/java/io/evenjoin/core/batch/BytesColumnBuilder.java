@@ -69,9 +69,12 @@ public final class BytesColumnBuilder extends ColumnBuilder {
         appendNulls(source, count);
         noteLength(column.fixedLength(), count);
         System.arraycopy(column.bytes(), from[0], bytes, offsets[rows], length);
-        int shift = offsets[rows] - from[0];
-        for (int i = 1; i <= count; i++) {
-            offsets[rows + i] = from[i] + shift;
+        if (length == 0) {
+            BytesColumn.countUp(offsets, rows, count, 0);
+        } else {
+            int shift = offsets[rows] - from[0];
+            System.arraycopy(from, 1, offsets, rows + 1, count);
+            addTo(offsets, rows + 1, rows + 1 + count, shift);
         }
         rows += count;
     }
@@ -101,6 +104,12 @@ public final class BytesColumnBuilder extends ColumnBuilder {
             Words.copyWithSlack(column.bytes(), column.offsets()[positions[i]], bytes, start, offsets[row + 1] - start);
         }
         rows += to - from;
+    }
+
+    private static void addTo(int[] values, int from, int to, int added) {
+        for (int i = from; i < to; i++) {
+            values[i] += added;
+        }
     }
 
     private void gatherFixed(BytesColumn source, int[] positions, int from, int to) {

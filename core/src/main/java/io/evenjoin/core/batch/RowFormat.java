@@ -3,10 +3,7 @@ package io.evenjoin.core.batch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * The layout of some {@link SerializedRows}. Each row is a record of one fixed size, with all its integers bit-packed
@@ -31,7 +28,7 @@ public final class RowFormat {
     private static final int MAX_FIELD_BYTES = 1 + 2 * Long.BYTES;
 
     private final List<Fields> columns;
-    private final SortedMap<Integer, HexPattern> patterns;
+    private final List<HexPattern> patterns;
     private final int recordBytes;
 
     /**
@@ -52,7 +49,7 @@ public final class RowFormat {
         }
     }
 
-    private RowFormat(List<Fields> columns, SortedMap<Integer, HexPattern> patterns) {
+    private RowFormat(List<Fields> columns, List<HexPattern> patterns) {
         this.patterns = patterns;
         this.columns = columns;
         recordBytes = (endBit(columns) + Byte.SIZE - 1) / Byte.SIZE;
@@ -62,18 +59,18 @@ public final class RowFormat {
         return columns;
     }
 
-    /** By column. Their numbers are in this order. */
-    SortedMap<Integer, HexPattern> patterns() {
+    /** Those of the {@link HexPacker} that packed the rows. */
+    public List<HexPattern> patterns() {
         return patterns;
     }
 
-    /** How many columns the rows had before their hexadecimal ids were packed. */
-    int ownColumns() {
-        int count = columns.size();
-        for (HexPattern pattern : patterns.values()) {
-            count -= pattern.numbers();
+    /** Returns a bound on the size of a row as a batch, without the values of its dictionary ids. */
+    public long maxRowBytes() {
+        long bytes = 0;
+        for (Fields column : columns) {
+            bytes += Long.BYTES + (column.hasHeap ? column.values.greatest() : 0);
         }
-        return count;
+        return bytes;
     }
 
     int recordBytes() {
@@ -86,18 +83,19 @@ public final class RowFormat {
                 + columns.size() * (1 + 2 * MAX_FIELD_BYTES)
                 + patterns.size() * HexPattern.MAX_WRITTEN_BYTES);
         bytes.putInt(columns.size());
-        for (int index = 0; index < columns.size(); index++) {
+        for (int index = 0, pattern = 0; index < columns.size(); index++) {
             Fields column = columns.get(index);
+            boolean isHex = pattern < patterns.size() && patterns.get(pattern).column() == index;
             bytes.put((byte) ((column.hasHeap ? BYTES : 0)
-                    | (patterns.containsKey(index) ? HEX : 0)
+                    | (isHex ? HEX : 0)
                     | (column.ids == null ? 0 : IDS)
                     | (column.nulls == null ? 0 : NULLS)));
             write(column.values, bytes);
             if (column.ids != null) {
                 write(column.ids, bytes);
             }
-            if (patterns.containsKey(index)) {
-                patterns.get(index).write(bytes);
+            if (isHex) {
+                patterns.get(pattern++).write(bytes);
             }
         }
         return Arrays.copyOf(bytes.array(), bytes.position());
@@ -106,13 +104,13 @@ public final class RowFormat {
     static RowFormat read(ByteBuffer bytes) {
         int count = bytes.getInt();
         List<Fields> columns = new ArrayList<>(count);
-        SortedMap<Integer, HexPattern> patterns = new TreeMap<>();
+        List<HexPattern> patterns = new ArrayList<>();
         while (columns.size() < count) {
             int flags = bytes.get();
             BitField values = read(bytes, endBit(columns));
             BitField ids = (flags & IDS) == 0 ? null : read(bytes, values.endBit());
             if ((flags & HEX) != 0) {
-                patterns.put(columns.size(), HexPattern.read(bytes));
+                patterns.add(HexPattern.read(columns.size(), bytes));
             }
             columns.add(Fields.of((flags & BYTES) != 0, values, ids, (flags & NULLS) != 0));
         }
@@ -139,7 +137,7 @@ public final class RowFormat {
     /** Finds the narrowest format for all the rows that it is shown. Their columns must be of the same classes. */
     public static final class Builder {
         private final List<Ranges> columns = new ArrayList<>();
-        private final SortedMap<Integer, HexPattern> patterns;
+        private final List<HexPattern> patterns;
 
         private static final class Ranges {
             final BitField.Range values = new BitField.Range();
@@ -154,10 +152,10 @@ public final class RowFormat {
         }
 
         public Builder() {
-            this(Collections.emptySortedMap());
+            this(List.of());
         }
 
-        Builder(SortedMap<Integer, HexPattern> patterns) {
+        Builder(List<HexPattern> patterns) {
             this.patterns = patterns;
         }
 
@@ -179,23 +177,14 @@ public final class RowFormat {
             return this;
         }
 
-        /** Adds serialised rows as they will be deserialised, by their format alone. */
-        public Builder add(SerializedRows rows) {
-            RowFormat added = rows.header().format();
-            int ownColumns = added.ownColumns();
-            for (int index = 0, nextNumber = ownColumns; index < ownColumns; index++) {
+        /** Adds all that another format can hold. Its columns must be packed alike. */
+        public Builder add(RowFormat added) {
+            for (int index = 0; index < added.columns.size(); index++) {
                 Fields column = added.columns.get(index);
                 Ranges ranges = ranges(index);
                 ranges.hasHeap = column.hasHeap;
                 ranges.hasNulls |= column.nulls != null;
-                HexPattern pattern = added.patterns.get(index);
-                if (pattern == null || added.columns.get(nextNumber).nulls != null) {
-                    ranges.values.add(column.values);
-                }
-                if (pattern != null) {
-                    ranges.values.add(pattern.length(), pattern.length());
-                    nextNumber += pattern.numbers();
-                }
+                ranges.values.add(column.values);
                 if (column.ids != null) {
                     ranges.ids().add(column.ids);
                 }
@@ -203,9 +192,9 @@ public final class RowFormat {
             return this;
         }
 
-        /** Adds a last column of numbers of any size, without nulls. */
-        public Builder addWideColumn() {
-            ranges(columns.size()).values.add(Long.MIN_VALUE, Long.MAX_VALUE);
+        /** Adds a last column without nulls, which keeps only so many low bits of its numbers. */
+        public Builder addLowBits(int bits) {
+            ranges(columns.size()).values.add(0, (1L << bits) - 1);
             return this;
         }
 

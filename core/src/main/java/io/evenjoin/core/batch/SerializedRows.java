@@ -12,7 +12,7 @@ public record SerializedRows(byte[] bytes, int from, int length) {
      *
      * @param heaps where each column's heap begins in the array, and lastly where the records do
      */
-    record Header(int rows, RowFormat format, int[] heaps) {
+    public record Header(byte[] bytes, int rows, RowFormat format, int[] heaps) {
         int records() {
             return heaps[heaps.length - 1];
         }
@@ -33,7 +33,7 @@ public record SerializedRows(byte[] bytes, int from, int length) {
         return of(array);
     }
 
-    Header header() {
+    public Header header() {
         ByteBuffer input = ByteBuffer.wrap(bytes, from, length);
         int rows = input.getInt();
         RowFormat format = RowFormat.read(input);
@@ -44,6 +44,6 @@ public record SerializedRows(byte[] bytes, int from, int length) {
         for (int column = 0; column < heaps.length; column++) {
             heaps[column] += input.position();
         }
-        return new Header(rows, format, heaps);
+        return new Header(bytes, rows, format, heaps);
     }
 }

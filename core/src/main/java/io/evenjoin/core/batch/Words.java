@@ -48,6 +48,75 @@ public final class Words {
         }
     }
 
+    /** Reads so many words that are side by side. */
+    public static void getLongs(byte[] bytes, int first, int count, long[] words) {
+        Objects.checkFromIndexSize(first, (long) count * Long.BYTES, bytes.length);
+        Objects.checkFromIndexSize(0, count, words.length);
+        UNSAFE.copyMemory(bytes, BASE + first, words, Unsafe.ARRAY_LONG_BASE_OFFSET, (long) count * Long.BYTES);
+    }
+
+    /** Reads so many 32-bit integers that are side by side. */
+    public static void getInts(byte[] bytes, int first, int count, long[] values) {
+        Objects.checkFromIndexSize(first, (long) count * Integer.BYTES, bytes.length);
+        for (int i = 0; i < count; i++) {
+            values[i] = UNSAFE.getInt(bytes, BASE + first + (long) i * Integer.BYTES);
+        }
+    }
+
+    /** Reads the word so far after each of the first offsets. Where that is beyond the array, it reads the array's last word. */
+    static void gather(byte[] bytes, int[] offsets, int distance, int count, long[] words) {
+        int last = bytes.length - Long.BYTES;
+        if (count > 0 && offsets[count - 1] > last - distance) {
+            for (int i = 0; i < count; i++) {
+                words[i] = get(bytes, Math.min(offsets[i], last - distance) + distance);
+            }
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            words[i] = get(bytes, offsets[i] + distance);
+        }
+    }
+
+    /** Writes four words side by side, one from each array, so far after each of {@code places[from .. to)}. */
+    static void scatter(long[][] words, int[] places, int from, int to, int distance, byte[] bytes) {
+        long[] first = words[0];
+        long[] second = words[1];
+        long[] third = words[2];
+        long[] fourth = words[3];
+        for (int i = from; i < to; i++) {
+            int at = places[i] + distance;
+            checkRange(bytes, at, 4 * Long.BYTES);
+            long address = BASE + at;
+            UNSAFE.putLong(bytes, address, first[i]);
+            UNSAFE.putLong(bytes, address + Long.BYTES, second[i]);
+            UNSAFE.putLong(bytes, address + 2 * Long.BYTES, third[i]);
+            UNSAFE.putLong(bytes, address + 3 * Long.BYTES, fourth[i]);
+        }
+    }
+
+    /**
+     * Reads the byte so far after each of {@code places[from .. to)}, which brings it into the cache. Java has no
+     * instruction for that. A processor waits for many reads at once, but for only a few writes.
+     *
+     * @return a sum that the caller must store, or the compiler would leave the reads out
+     */
+    static int prefetch(int[] places, int from, int to, int distance, byte[] bytes) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += bytes[places[i] + distance];
+        }
+        return sum;
+    }
+
+    /** Whether any of the first words is not zero. */
+    static boolean any(long[] words, int count) {
+        long all = 0;
+        for (int i = 0; i < count; i++) {
+            all |= words[i];
+        }
+        return all != 0;
+    }
+
     /** Reads flags as 0 or 1. The compiler would branch on each, and mispredict. */
     public static void getBits(boolean[] flags, int from, int count, long[] bits) {
         Objects.checkFromIndexSize(from, count, flags.length);

@@ -17,6 +17,7 @@ import io.evenjoin.core.task.WorkUnit.Budget;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Joins a bucket in parts that fit in the cache, and defers what would overload its worker. It decides before it emits
@@ -50,9 +51,8 @@ final class BucketJoin {
 
     OutputBatches join(Iterator<Frame> frames) {
         Fetch fetch = bucket.fetch();
-        boolean fits = TaskResources.workingBytes(fetch.rows(), fetch.bytes()) <= resources.workingBytes();
         // Partitioning the frames as they arrive saves a pass over the disk, but keeps their order of arrival.
-        List<Both<SpillableBuffer>> parts = !fits && !spec.tuning().fixedOrder()
+        List<Both<SpillableBuffer>> parts = !spec.tuning().fixedOrder() && !fitsAsColumns(fetch)
                 ? partitioner.receive(fetch, frames)
                 : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
         parts.forEach(emitter::received);
@@ -60,6 +60,10 @@ final class BucketJoin {
         return OutputBatches.ofEach(parts, part -> divide(part, order, 1))
                 .thenRun(this::requireAllRowsJoined)
                 .thenRun(() -> emitter.leaveUndone(deferred, remainder));
+    }
+
+    private boolean fitsAsColumns(Fetch fetch) {
+        return TaskResources.workingBytes(fetch.rows(), fetch.bytes()) <= resources.workingBytes();
     }
 
     private void requireAllRowsJoined() {
@@ -73,18 +77,19 @@ final class BucketJoin {
         if (remainder.exists()) {
             return defer(buffers);
         }
-        long bytes = workingBytes(buffers);
-        if (bytes > resources.workingBytes() && depth <= MAX_SPLIT_DEPTH) {
-            List<Both<SpillableBuffer>> parts = partitioner.split(buffers, order);
-            return OutputBatches.ofEach(parts, part -> {
-                boolean mostlyOneKey = workingBytes(part) > 0.9 * bytes;
-                return divide(part, order.within(parts.size()), mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
-            });
+        Optional<List<Both<SpillableBuffer>>> inMemory =
+                new RadixPartitioner(spec, resources, order, buffers).partition();
+        if (inMemory.isPresent() || depth > MAX_SPLIT_DEPTH) {
+            return OutputBatches.ofEach(
+                    inMemory.orElse(List.of(buffers)),
+                    part -> remainder.exists() ? defer(part) : joinPart(part, order));
         }
-        List<Both<SpillableBuffer>> parts = bytes > resources.workingBytes()
-                ? List.of(buffers)
-                : new RadixPartitioner(spec, resources, order).partition(buffers);
-        return OutputBatches.ofEach(parts, part -> remainder.exists() ? defer(part) : joinPart(part, order));
+        long bytes = workingBytes(buffers);
+        List<Both<SpillableBuffer>> parts = partitioner.split(buffers, order);
+        return OutputBatches.ofEach(parts, part -> {
+            boolean mostlyOneKey = workingBytes(part) > 0.9 * bytes;
+            return divide(part, order.within(parts.size()), mostlyOneKey ? MAX_SPLIT_DEPTH + 1 : depth + 1);
+        });
     }
 
     private OutputBatches joinPart(Both<SpillableBuffer> buffers, KeyOrder order) {

@@ -20,8 +20,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Partitions a bucket's rows by hash inside one task, as in a Grace hash join. The mappers have counted the bucket, so
- * one that is too large is partitioned as it arrives: no row goes to disk twice, and the disk gets large frames however
+ * Partitions a bucket's rows by hash inside one task, as in a Grace hash join. Once a bucket's frames have filled
+ * the memory, it is partitioned as it arrives: no row goes to disk twice, and the disk gets large frames however
  * small the shuffle's are.
  *
  * <pre>
@@ -37,15 +37,23 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
     /** The size of a part, in cache sizes. So small a part is joined before the garbage collector has to move it. */
     private static final int CACHES_PER_PART = 64;
 
-    /** Receives a fetch into parts that should each fit in memory with room to spare. */
+    /** Receives a fetch as one part if its frames fit in memory, and otherwise as parts that should each fit with room to spare. */
     List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
-        Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
+        Both<SpillableBuffer> held = Both.of(side -> new SpillableBuffer(spec, side, resources));
         Both<BatchDeserializer> deserializers = spec.dictionaries().map(BatchDeserializer::new);
+        Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
         fetch.receive(frames, frame -> {
             Side side = frame.header().side();
+            if (division.isEmpty && resources.canHold(frame.payload().length())) {
+                held.on(side).add(frame);
+                return;
+            }
+            if (division.isEmpty) {
+                division.addAll(held);
+            }
             division.add(side, deserializers.on(side).deserialize(frame.payload()));
         });
-        return division.finish();
+        return division.isEmpty ? List.of(held) : division.finish();
     }
 
     /** Partitions a part again, within its range of the order, and discards it. */
@@ -87,6 +95,7 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
         private final LongToIntFunction partOfHash;
         private final List<Both<SpillableBuffer>> parts;
         private final Both<PartitionBuffer> partitionBuffers;
+        private boolean isEmpty = true;
 
         Division(GracePartitioner partitioner, int count, LongToIntFunction partOfHash) {
             spec = partitioner.spec();
@@ -100,14 +109,19 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
         }
 
         List<Both<SpillableBuffer>> of(Both<SpillableBuffer> buffers) {
+            addAll(buffers);
+            return finish();
+        }
+
+        void addAll(Both<SpillableBuffer> buffers) {
             for (Side side : Side.values()) {
                 buffers.on(side).batches().forEachRemaining(batch -> add(side, batch));
                 buffers.on(side).discard();
             }
-            return finish();
         }
 
         void add(Side side, Batch batch) {
+            isEmpty = false;
             long[] hashes = new long[batch.rows()];
             int[] partitions = new int[batch.rows()];
             spec.hashKeys(side, batch, hashes);

@@ -17,6 +17,16 @@ record LoadedSlice(Batch batch, BitSet matched, int firstRow) {
         }
     }
 
+    /** Marks many rows, which is quicker in words than in the set. */
+    void markMany(int[] positions, int count) {
+        long[] words = new long[(firstRow + batch.rows()) / Long.SIZE + 1];
+        for (int i = 0, first = firstRow; i < count; i++) {
+            int row = first + positions[i];
+            words[row >>> 6] |= 1L << row;
+        }
+        matched.or(BitSet.valueOf(words));
+    }
+
     boolean isMatched(int position) {
         return matched.get(firstRow + position);
     }

@@ -315,7 +315,7 @@ final class PairEnumerator implements OutputBatches {
     private void markWholeGroups(Side side) {
         if (spec.type().tracksMatches(side)) {
             Members members = groups.members().on(side);
-            sides.on(side).mark(members.positions(), 0, members.starts()[groups.count()]);
+            sides.on(side).markMany(members.positions(), members.starts()[groups.count()]);
         }
     }
 }

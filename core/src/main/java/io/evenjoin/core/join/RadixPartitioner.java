@@ -4,16 +4,24 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.HexPacker;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.RowFormat;
 import io.evenjoin.core.batch.SerializedRows;
+import io.evenjoin.core.batch.SerializedRows.Header;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.AbstractList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Partitions a bucket that fits in memory into parts that each fit in a core's cache, as in a radix hash join. The hash
+ * Partitions a bucket in memory into parts that each fit in a core's cache, as in a radix hash join. The hash
  * table's look-ups, and above all the writer's reads of every column in key order, are random accesses to a batch: in a
  * whole bucket each would miss the cache.
  *
@@ -23,86 +31,178 @@ import java.util.List;
  *                                         +--> ...    --+
  * </pre>
  *
- * The parts wait in their serialised form, which is about half as large. Each is then deserialised into the same arrays.
+ * The parts wait in their serialised form, with their hexadecimal ids still packed, which is often less than half as large
+ * as columns. Each is then deserialised into the same arrays. So a bucket need not fit in memory as columns.
  */
-record RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order) {
-    /** A part's number fits in a byte. */
-    private static final int MAX_PARTS = 256;
+final class RadixPartitioner {
+    /** The last line of each part must stay in the cache while they are written. */
+    private static final int MAX_PARTS = 1024;
+
+    /** A row's hash and part, between the two passes. */
+    private static final int NOTED_BYTES = Integer.BYTES + Character.BYTES;
+
+    private final JoinSpec spec;
+    private final TaskResources resources;
+    private final KeyOrder order;
+    private final Both<SpillableBuffer> buffers;
+    private final long workingBytes;
+    private final int parts;
+
+    RadixPartitioner(JoinSpec spec, TaskResources resources, KeyOrder order, Both<SpillableBuffer> buffers) {
+        this.spec = spec;
+        this.resources = resources;
+        this.order = order;
+        this.buffers = buffers;
+        workingBytes = buffers.left().workingBytes() + buffers.right().workingBytes();
+        parts = (int) Math.min(MAX_PARTS, workingBytes / spec.tuning().cacheBytes() + 1);
+    }
 
     /**
-     * Returns the parts, each of which is valid until another is asked for. The given buffers are discarded, unless they
-     * are small enough to be the only part.
+     * Returns the parts, each of which is valid until another is asked for, or nothing if they would not fit in memory. Once it
+     * has made several parts, it discards the buffers.
      */
-    List<Both<SpillableBuffer>> partition(Both<SpillableBuffer> buffers) {
-        long bytes = buffers.left().workingBytes() + buffers.right().workingBytes();
-        int parts = (int) Math.min(MAX_PARTS, bytes / spec.tuning().cacheBytes() + 1);
-        if (parts == 1) {
-            return List.of(buffers);
+    Optional<List<Both<SpillableBuffer>>> partition() {
+        resources.stopIfKilled();
+        boolean fitsAsColumns = workingBytes <= resources.workingBytes();
+        long rows = buffers.left().rows() + buffers.right().rows();
+        long room = resources.workingBytes() - NOTED_BYTES * rows;
+        if (parts == 1
+                || (!fitsAsColumns
+                        && buffers.left().payloadBytes() + buffers.right().payloadBytes() > room)) {
+            return fitsAsColumns ? Optional.of(List.of(buffers)) : Optional.empty();
         }
-        Both<BatchDeserializer> deserializers = spec.dictionaries().map(BatchDeserializer::new);
-        Both<BatchSerializer> partitioned =
-                Both.of(side -> partition(side, buffers.on(side), parts, deserializers.on(side)));
-        return new AbstractList<>() {
+        Both<Parts> sides = Both.of(Parts::new);
+        if (!fitsAsColumns && sides.left().memoryBytes() + sides.right().memoryBytes() > room) {
+            resources.arrays().keepWithin(0);
+            return Optional.empty();
+        }
+        sides.left().write();
+        sides.right().write();
+        return Optional.of(new AbstractList<>() {
             @Override
             public Both<SpillableBuffer> get(int part) {
-                return Both.of(side -> buffer(
-                        side,
-                        deserializers.on(side).deserialize(partitioned.on(side).output(part))));
+                return sides.map(side -> side.load(part));
             }
 
             @Override
             public int size() {
                 return parts;
             }
-        };
+        });
     }
 
-    /** Each row takes its hash along, as a last column, so that the hash table need not compute it again. */
-    private BatchSerializer partition(Side side, SpillableBuffer buffer, int parts, BatchDeserializer deserializer) {
-        BatchSerializer serializer =
-                new BatchSerializer(buffer.format().addWideColumn().build(), parts);
-        long[] allHashes = resources.arrays().hashes(Math.toIntExact(buffer.rows()));
-        byte[] allParts = new byte[(int) buffer.rows()];
-        long[] hashes = new long[spec.tuning().batchRows()];
-        int[] partOfRow = new int[hashes.length];
-        int first = 0;
-        for (SerializedRows frame : buffer.frames()) {
-            Batch keys = deserializer.deserialize(frame, spec.keys().on(side)::hasColumn);
-            spec.hashKeys(side, keys, hashes);
-            System.arraycopy(hashes, 0, allHashes, first, keys.rows());
-            assignParts(hashes, keys.rows(), parts, partOfRow, allParts, first);
-            serializer.count(keys, partOfRow);
-            first += keys.rows();
+    /** One side's parts. Each row takes the low bits of its hash along, as a last column, for its part's hash table. */
+    private final class Parts {
+        private final Side side;
+        private final SpillableBuffer buffer;
+        private final HexPacker hex;
+        private final BatchDeserializer deserializer;
+        private final BatchSerializer serializer = new BatchSerializer(parts);
+        private final long[] hashes = new long[spec.tuning().batchRows()];
+        private final int[] partOfRow = new int[hashes.length];
+        private final int[] allHashes;
+        private final char[] allParts;
+        private final RowFormat format;
+
+        Parts(Side side) {
+            this.side = side;
+            buffer = buffers.on(side);
+            hex = new HexPacker(buffer.usualPatterns());
+            deserializer = new BatchDeserializer(spec.dictionaries().on(side));
+            allHashes = resources.arrays().hashes(side, Math.toIntExact(buffer.rows()));
+            allParts = resources.arrays().partOfRow(side, (int) buffer.rows());
+            format = count();
         }
-        serializer.allocate(bytes -> resources.arrays().parts(side, bytes));
-        first = 0;
-        for (SerializedRows frame : buffer.frames()) {
-            Batch rows = deserializer.deserialize(frame);
-            System.arraycopy(allHashes, first, hashes, 0, rows.rows());
-            recallParts(allParts, first, rows.rows(), partOfRow);
-            serializer.write(rows.plus(List.of(new LongColumn(hashes, null))), partOfRow);
-            first += rows.rows();
+
+        /** Returns a bound on the memory of all the parts, with the largest of them as columns. */
+        long memoryBytes() {
+            long rowBytes = format.maxRowBytes()
+                    + hex.maxTextBytes()
+                    + spec.dictionaries().on(side).values().stream()
+                            .mapToLong(Dictionary::maxLength)
+                            .sum();
+            long rows = IntStream.range(0, parts).map(serializer::rows).max().orElseThrow();
+            return serializer.sizeBytes(format) + TaskResources.workingBytes(rows, rows * rowBytes);
         }
-        buffer.discard();
-        return serializer;
+
+        void write() {
+            serializer.allocate(format, bytes -> resources.arrays().parts(side, bytes));
+            List<Column> ofHashes = List.of(new LongColumn(hashes, null));
+            int first = 0;
+            for (SerializedRows frame : buffer.frames()) {
+                Batch packed = packed(frame.header(), column -> true);
+                recall(allHashes, allParts, first, packed.rows(), hashes, partOfRow);
+                serializer.write(packed.plus(ofHashes), partOfRow);
+                first += packed.rows();
+            }
+            buffer.discard();
+        }
+
+        SpillableBuffer load(int part) {
+            if (serializer.rows(part) == 0) {
+                return new SpillableBuffer(spec, side, resources);
+            }
+            Batch packed =
+                    deserializer.deserializePacked(serializer.output(part).header(), column -> true);
+            List<Column> columns = packed.columns();
+            int last = columns.size() - 1;
+            Batch rows = hex.unpack(new Batch(packed.rows(), columns.subList(0, last)), column -> true);
+            return SpillableBuffer.of(spec, side, rows, ((LongColumn) columns.get(last)).values(), resources);
+        }
+
+        /** Hashes and counts the rows, and returns a format for all of them. */
+        private RowFormat count() {
+            RowFormat.Builder ranges = new RowFormat.Builder();
+            IntPredicate isKey = spec.keys().on(side)::hasColumn;
+            int columns = spec.columnTypes().on(side).size();
+            int first = 0;
+            for (SerializedRows rows : buffer.frames()) {
+                Header frame = rows.header();
+                Batch packed = packed(frame, column -> isKey.test(hex.sourceOf(column, columns)));
+                if (isPackedAlike(frame)) {
+                    ranges.add(frame.format());
+                } else {
+                    ranges.add(packed);
+                }
+                spec.hashKeys(side, hex.unpack(packed, isKey), hashes);
+                noteHashes(hashes, frame.rows(), allHashes, first);
+                order.toParts(hashes, frame.rows(), parts);
+                noteParts(hashes, frame.rows(), partOfRow, allParts, first);
+                serializer.count(packed, partOfRow);
+                first += frame.rows();
+            }
+            return ranges.addLowBits(Integer.SIZE).build();
+        }
+
+        /** Returns a frame's rows as {@link #hex} packs them. Its mapper has nearly always found the same patterns. */
+        private Batch packed(Header frame, IntPredicate isWanted) {
+            return isPackedAlike(frame)
+                    ? deserializer.deserializePacked(frame, isWanted)
+                    : hex.pack(deserializer.deserialize(frame));
+        }
+
+        private boolean isPackedAlike(Header frame) {
+            return frame.format().patterns().equals(hex.patterns());
+        }
     }
 
-    private void assignParts(long[] hashes, int rows, int parts, int[] partOfRow, byte[] allParts, int first) {
+    private static void noteHashes(long[] hashes, int rows, int[] allHashes, int first) {
         for (int row = 0; row < rows; row++) {
-            partOfRow[row] = order.part(hashes[row], parts);
-            allParts[first + row] = (byte) partOfRow[row];
+            allHashes[first + row] = (int) hashes[row];
         }
     }
 
-    private static void recallParts(byte[] allParts, int first, int rows, int[] partOfRow) {
+    private static void noteParts(long[] parts, int rows, int[] partOfRow, char[] allParts, int first) {
         for (int row = 0; row < rows; row++) {
-            partOfRow[row] = Byte.toUnsignedInt(allParts[first + row]);
+            partOfRow[row] = (int) parts[row];
+            allParts[first + row] = (char) parts[row];
         }
     }
 
-    private SpillableBuffer buffer(Side side, Batch withHashes) {
-        int last = withHashes.columns().size() - 1;
-        Batch rows = new Batch(withHashes.rows(), withHashes.columns().subList(0, last));
-        return SpillableBuffer.of(spec, side, rows, ((LongColumn) withHashes.column(last)).values(), resources);
+    private static void recall(int[] allHashes, char[] allParts, int first, int rows, long[] hashes, int[] partOfRow) {
+        for (int row = 0; row < rows; row++) {
+            hashes[row] = allHashes[first + row];
+            partOfRow[row] = allParts[first + row];
+        }
     }
 }

@@ -12,7 +12,8 @@ public final class ReusedArrays {
     private static final byte[] NONE = {};
 
     private final byte[][] parts = {NONE, NONE};
-    private long[] hashes = new long[0];
+    private int[][] hashes = new int[2][0];
+    private char[][] partOfRow = new char[2][0];
     private GroupByHash keyTable;
 
     /** Returns an array of at least this size for a side's parts, which holds anything. */
@@ -24,11 +25,18 @@ public final class ReusedArrays {
         return parts[side.ordinal()];
     }
 
-    long[] hashes(int rows) {
-        if (hashes.length < rows) {
-            hashes = new long[roomFor(rows)];
+    int[] hashes(Side side, int rows) {
+        if (hashes[side.ordinal()].length < rows) {
+            hashes[side.ordinal()] = new int[roomFor(rows)];
         }
-        return hashes;
+        return hashes[side.ordinal()];
+    }
+
+    char[] partOfRow(Side side, int rows) {
+        if (partOfRow[side.ordinal()].length < rows) {
+            partOfRow[side.ordinal()] = new char[roomFor(rows)];
+        }
+        return partOfRow[side.ordinal()];
     }
 
     GroupByHash keyTable(JoinSpec spec) {
@@ -39,10 +47,12 @@ public final class ReusedArrays {
     /** Lets go of the arrays, unless they fit in this much memory. */
     void keepWithin(long bytes) {
         long tableBytes = keyTable == null ? 0 : keyTable.heldBytes();
-        if ((long) parts[0].length + parts[1].length + (long) Long.BYTES * hashes.length + tableBytes > bytes) {
+        long rowBytes = (Integer.BYTES + Character.BYTES) * ((long) hashes[0].length + hashes[1].length);
+        if ((long) parts[0].length + parts[1].length + rowBytes + tableBytes > bytes) {
             parts[0] = NONE;
             parts[1] = NONE;
-            hashes = new long[0];
+            hashes = new int[2][0];
+            partOfRow = new char[2][0];
             keyTable = null;
         }
     }

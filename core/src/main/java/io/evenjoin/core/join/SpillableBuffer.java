@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchDeserializer;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.HexPattern;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.Fetch;
@@ -24,8 +24,10 @@ public final class SpillableBuffer {
     private final Side side;
     private final TaskResources resources;
     private final List<Entry> entries = new ArrayList<>();
-    private final RowFormat.Builder format = new RowFormat.Builder();
     private RowStats stats = RowStats.NONE;
+    private List<HexPattern> leadingPatterns = List.of();
+    private long leadRows;
+    private long payloadBytes;
     private Slice loadedSlice;
     private Batch loaded;
     private long[] loadedHashes;
@@ -110,11 +112,12 @@ public final class SpillableBuffer {
     void add(Frame frame) {
         resources.stopIfKilled();
         SerializedRows payload = frame.payload().alone();
-        format.add(payload);
+        vote(payload.header().format().patterns(), frame.header().rows());
         Content content = resources.tryHold(payload.length())
                 ? new Held(payload)
                 : new Spilled(resources.spillFile().append(payload.bytes()));
         entries.add(new Entry(frame.header(), content));
+        payloadBytes += payload.length();
         stats = stats.plus(frame.header().stats());
     }
 
@@ -123,13 +126,27 @@ public final class SpillableBuffer {
         return () -> entries.stream().map(this::payload).iterator();
     }
 
-    /** Returns the ranges of all those frames' values. */
-    RowFormat.Builder format() {
-        return format;
+    /** Returns the patterns by which most of those frames' rows are packed, or else none. */
+    List<HexPattern> usualPatterns() {
+        return 2 * leadRows > rows() ? leadingPatterns : List.of();
+    }
+
+    /** The majority vote of Boyer and Moore. */
+    private void vote(List<HexPattern> patterns, int rows) {
+        leadRows += patterns.equals(leadingPatterns) ? rows : -rows;
+        if (leadRows < 0) {
+            leadingPatterns = patterns;
+            leadRows = -leadRows;
+        }
     }
 
     long rows() {
         return stats.rows();
+    }
+
+    /** The size of the frames that were added. */
+    long payloadBytes() {
+        return payloadBytes;
     }
 
     double meanRowBytes() {
@@ -183,7 +200,7 @@ public final class SpillableBuffer {
         return loaded;
     }
 
-    /** Returns the routing hashes of a slice's keys. */
+    /** Returns hashes of a slice's keys, for a hash table. Both sides of a join have the same kind. */
     long[] hashes(Slice slice) {
         Batch batch = load(slice);
         if (loadedHashes == null) {

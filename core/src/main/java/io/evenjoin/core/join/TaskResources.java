@@ -48,8 +48,12 @@ public final class TaskResources implements AutoCloseable {
         return spillFile.sizeBytes();
     }
 
+    boolean canHold(int bytes) {
+        return heldBytes + bytes <= memoryBytes / 3;
+    }
+
     boolean tryHold(int bytes) {
-        boolean fits = heldBytes + bytes <= memoryBytes / 3;
+        boolean fits = canHold(bytes);
         heldBytes += fits ? bytes : 0;
         return fits;
     }

@@ -55,18 +55,26 @@ final class UnpairedRows implements OutputBatches {
     @Override
     public OutputBatch next() {
         int count = 0;
-        int index = next;
-        for (; index < slice.rows() && count < positions.length; index++) {
-            int position = order == null ? index : order[index];
-            positions[count] = position;
-            count += (int) (wanted[position >>> 6] >>> position) & 1;
+        while (next < slice.rows() && count < positions.length) {
+            int end = Math.min(slice.rows(), next + positions.length - count);
+            count = list(wanted, order, next, end, positions, count);
+            next = end;
         }
-        next = index;
         if (count == 0) {
             return null;
         }
         return side == Side.LEFT
                 ? new RowPairs(buffer.load(slice), positions, noRows, padding, count)
                 : new RowPairs(noRows, padding, buffer.load(slice), positions, count);
+    }
+
+    private static int list(long[] wanted, int[] order, int from, int to, int[] positions, int listed) {
+        int count = listed;
+        for (int index = from; index < to; index++) {
+            int position = order == null ? index : order[index];
+            positions[count] = position;
+            count += (int) (wanted[position >>> 6] >>> position) & 1;
+        }
+        return count;
     }
 }

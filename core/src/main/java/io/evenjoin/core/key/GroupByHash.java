@@ -19,17 +19,17 @@ import java.util.stream.IntStream;
  * other. It takes a few hundred rows at a time, in three passes:
  *
  * <pre>
- *   1. look up their hashes, and begin a group for each new one      cells --> group id --> its hash
+ *   1. look up their hashes, and begin a group for each new one      a cell has a group id, and a tag from its hash
  *   2. copy the keys of the new groups
  *   3. compare each row with its group's key, a column at a time
  * </pre>
  *
- * Each loop is short and hardly branches, so its cache misses overlap. A key whose hash another key had first fails the
+ * Each loop is short and hardly branches, so its cache misses overlap. A key that finds another key with its tag fails the
  * third pass, and gets its group from a search tree. So a look-up takes logarithmic time even if all keys collide.
  */
 public final class GroupByHash {
     private static final int STEP_ROWS = 512;
-    private static final int CELLS_PER_GROUP = 4;
+    private static final int CELLS_PER_GROUP = 2;
     private static final int FREE = -1;
 
     private final Key key;
@@ -40,7 +40,9 @@ public final class GroupByHash {
     /** The first row of each group that the current step has begun. */
     private final int[] firstRows = new int[STEP_ROWS + 1];
 
-    private int[] cells = new int[0];
+    /** Each is {@link #FREE}, or has the {@link #tagOf tag} of a hash in its high half and a group id in its low half. */
+    private long[] cells = new long[0];
+
     private long[] groupHashes = new long[0];
     private int size;
 
@@ -62,7 +64,7 @@ public final class GroupByHash {
 
     /** The memory of the table itself. */
     public long heldBytes() {
-        return (long) Integer.BYTES * cells.length + (long) Long.BYTES * groupHashes.length;
+        return (long) Long.BYTES * cells.length + (long) Long.BYTES * groupHashes.length;
     }
 
     /** Returns the distinct rows, by group id. */
@@ -92,7 +94,10 @@ public final class GroupByHash {
             int to = Math.min(batch.rows(), from + STEP_ROWS);
             reserve(size + to - from);
             int known = size;
-            lookUpHashes(rowHashes, from, to, groupIds);
+            size += lookUpHashes(cells, known, rowHashes, from, to, groupIds, firstRows);
+            for (int group = known; group < size; group++) {
+                groupHashes[group] = rowHashes[firstRows[group - known]];
+            }
             keys.gather(batch, firstRows, 0, size - known);
             if (!keysAgree(batch, from, to, groupIds)) {
                 separateCollisions(batch, rowHashes, from, to, groupIds);
@@ -101,32 +106,36 @@ public final class GroupByHash {
         return groupIds;
     }
 
-    /** Each row prepares a new group, which it keeps if its cell is free. So only a cell of another hash takes a branch. */
-    private void lookUpHashes(long[] rowHashes, int from, int to, int[] groupIds) {
-        int[] table = cells;
-        long[] hashes = groupHashes;
-        int mask = table.length - 1;
-        int known = size;
-        int groups = known;
-        int probes = 0;
-        for (int row = from; row < to; ) {
-            long rowHash = rowHashes[row];
-            hashes[groups] = rowHash;
-            firstRows[groups - known] = row;
-            int cell = ((int) rowHash + probes) & mask;
-            int found = table[cell];
-            int isFree = found >> 31;
-            int group = found + ((groups - FREE) & isFree);
-            if (hashes[group] == rowHash) {
-                table[cell] = group;
-                groupIds[row++] = group;
-                groups -= isFree;
-                probes = 0;
-            } else {
-                probes++;
+    /**
+     * Each row prepares a new group, which it keeps if its cell is free. So only a cell of another hash takes a branch.
+     * Returns the number of new groups.
+     */
+    private static int lookUpHashes(
+            long[] cells, int known, long[] rowHashes, int from, int to, int[] groupIds, int[] firstRows) {
+        int mask = cells.length - 1;
+        int added = 0;
+        for (int row = from; row < to; row++) {
+            long tag = tagOf(rowHashes[row]);
+            int cell = (int) rowHashes[row] & mask;
+            long found = cells[cell];
+            long isFree = found >> (Long.SIZE - 1);
+            while (((found ^ tag) & ~isFree) >>> Integer.SIZE != 0) {
+                cell = (cell + 1) & mask;
+                found = cells[cell];
+                isFree = found >> (Long.SIZE - 1);
             }
+            found &= tag | (known + added) | ~isFree;
+            cells[cell] = found;
+            groupIds[row] = (int) found;
+            firstRows[added] = row;
+            added -= (int) isFree;
         }
-        size = groups;
+        return added;
+    }
+
+    /** Returns 31 bits that depend on both halves of a hash, in the high half of a cell. */
+    private static long tagOf(long hash) {
+        return (hash >>> Integer.SIZE ^ hash) << (Integer.SIZE + 1) >>> 1;
     }
 
     private void reserve(int groups) {
@@ -134,14 +143,19 @@ public final class GroupByHash {
             return;
         }
         groupHashes = Arrays.copyOf(groupHashes, 2 * Integer.highestOneBit(groups));
-        cells = new int[Math.multiplyExact(CELLS_PER_GROUP, groupHashes.length)];
+        cells = new long[Math.multiplyExact(CELLS_PER_GROUP, groupHashes.length)];
         Arrays.fill(cells, FREE);
         for (int group = 0; group < size; group++) {
             int cell = (int) groupHashes[group] & (cells.length - 1);
-            while (cells[cell] != FREE && groupHashes[cells[cell]] != groupHashes[group]) {
+            long tag = tagOf(groupHashes[group]);
+            while (cells[cell] != FREE && (cells[cell] ^ tag) >>> Integer.SIZE != 0) {
                 cell = (cell + 1) & (cells.length - 1);
             }
-            cells[cell] = cells[cell] == FREE ? group : cells[cell];
+            if (cells[cell] == FREE) {
+                cells[cell] = tag | group;
+            } else { // Two keys of one tag may meet only now, in the larger table.
+                collisions.put(encode(keys.build(), group), group);
+            }
         }
     }
 

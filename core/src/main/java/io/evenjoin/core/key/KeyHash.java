@@ -27,7 +27,6 @@ import java.util.SplittableRandom;
  */
 public record KeyHash(long seed, long point, long tagWeight) implements Serializable {
     private static final int PRIME_BITS = 61;
-    private static final long PRIME = (1L << PRIME_BITS) - 1;
 
     /** These two widths keep every sum below 2^63. */
     private static final int LOW_BITS = 60;
@@ -117,9 +116,11 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
     }
 
     private void addWords(byte[] bytes, int first, int stride, int length, int tag, int rows, long[] hashes) {
+        long point = this.point;
+        long tagWeight = this.tagWeight;
         long mask = Words.mask(length);
         for (int i = 0, at = first; i < rows; i++, at += stride) {
-            hashes[i] = add(hashes[i], Words.get(bytes, at) & mask, tag);
+            hashes[i] = add(hashes[i], Words.get(bytes, at) & mask, tag, point, tagWeight);
         }
     }
 
@@ -144,11 +145,15 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         return add(hash, Words.get(bytes, at) & Words.mask(to - at), LAST_WORD + to - at);
     }
 
-    /** Adds one word. 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
     private long add(long hash, long word, long tag) {
-        long low = hash * point;
-        long high = Math.multiplyHigh(hash, point) << (Long.SIZE - PRIME_BITS) | low >>> PRIME_BITS;
+        return add(hash, word, tag, point, tagWeight);
+    }
+
+    /** Adds one word. 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
+    private static long add(long hash, long word, long tag, long point, long tagWeight) {
+        long shifted = point << (Long.SIZE - PRIME_BITS);
+        long product = Math.multiplyHigh(hash, shifted) + (hash * shifted >>> (Long.SIZE - PRIME_BITS));
         long tagged = tag << (Long.SIZE - LOW_BITS) | word >>> LOW_BITS;
-        return (low & PRIME) + high + (word & ((1L << LOW_BITS) - 1)) + tagged * tagWeight;
+        return product + (word & ((1L << LOW_BITS) - 1)) + tagged * tagWeight;
     }
 }

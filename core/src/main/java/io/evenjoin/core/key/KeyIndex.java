@@ -29,6 +29,17 @@ public final class KeyIndex implements Serializable {
         return cells[cellOf(hash)] - 1;
     }
 
+    /** Lists the positions of the first hashes that may be in the set, and returns their number. It has no branch to mispredict. */
+    public int listCandidates(long[] others, int count, int[] positions) {
+        int[] table = cells;
+        int listed = 0;
+        for (int i = 0; i < count; i++) {
+            positions[listed] = i;
+            listed += -table[(int) others[i] & (table.length - 1)] >>> (Integer.SIZE - 1);
+        }
+        return listed;
+    }
+
     private int cellOf(long hash) {
         int mask = cells.length - 1;
         int cell = (int) hash & mask;

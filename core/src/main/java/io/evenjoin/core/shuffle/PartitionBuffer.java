@@ -92,9 +92,9 @@ public final class PartitionBuffer {
             return;
         }
         Batch batch = rows.build();
-        BatchSerializer serializer = new BatchSerializer(format.build(), frames);
+        BatchSerializer serializer = new BatchSerializer(frames);
         serializer.count(batch, frameOfRow);
-        serializer.allocate(this::arrayOfSize);
+        serializer.allocate(format.build(), this::arrayOfSize);
         serializer.write(batch, frameOfRow);
         for (int frame = FULL + 1; frame < frames; frame++) {
             output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
@@ -107,7 +107,7 @@ public final class PartitionBuffer {
     /** The first batch in the buffer decides which columns are packed as hexadecimal ids. */
     private void beginWith(Batch first) {
         HexPacker found = new HexPacker(first);
-        if (hex == null || !hex.packsLike(found)) {
+        if (hex == null || !hex.patterns().equals(found.patterns())) {
             hex = found;
             rows = new BatchBuilder(hex.pack(first).columnTypes(), dictionaries, 0);
         }
@@ -145,18 +145,37 @@ public final class PartitionBuffer {
         return batch;
     }
 
-    /** A frame of wide rows ends early, because a receiver loads whole frames. */
     private void assignFrames(int[] partitionOfRow, int count, int start) {
-        long maxFrameBytes = capacityBytes / 4;
-        for (int row = 0; row < count; row++) {
-            int frame = openFrames[partitionOfRow[row] - DROP];
-            if (frameRows[frame] == maxFrameRows || frameBytes[frame] + rowBytes[row] > maxFrameBytes) {
-                frame = openFrame(partitionOfRow[row]);
-            }
-            frameRows[frame]++;
-            frameBytes[frame] += rowBytes[row];
+        for (int row = assignToOpenFrames(partitionOfRow, 0, count, start); row < count; ) {
+            int frame = openFrame(partitionOfRow[row]);
+            frameRows[frame] = 1;
+            frameBytes[frame] = rowBytes[row];
             frameOfRow[start + row] = frame;
+            row = assignToOpenFrames(partitionOfRow, row + 1, count, start);
         }
+    }
+
+    /** Returns the first row whose frame is full. A frame of wide rows ends early, because a receiver loads whole frames. */
+    private int assignToOpenFrames(int[] partitionOfRow, int from, int to, int start) {
+        long maxBytes = capacityBytes / 4;
+        int maxRows = maxFrameRows;
+        int[] open = openFrames;
+        int[] rowsOfFrame = frameRows;
+        long[] bytesOfFrame = frameBytes;
+        long[] bytesOfRow = rowBytes;
+        int[] assigned = frameOfRow;
+        for (int row = from; row < to; row++) {
+            int frame = open[partitionOfRow[row] - DROP];
+            int rowsBefore = rowsOfFrame[frame];
+            long bytes = bytesOfFrame[frame] + bytesOfRow[row];
+            if (rowsBefore == maxRows || bytes > maxBytes) {
+                return row;
+            }
+            rowsOfFrame[frame] = rowsBefore + 1;
+            bytesOfFrame[frame] = bytes;
+            assigned[start + row] = frame;
+        }
+        return to;
     }
 
     private int openFrame(int partition) {
@@ -166,8 +185,6 @@ public final class PartitionBuffer {
             frameBytes = Arrays.copyOf(frameBytes, 2 * frames);
         }
         framePartitions[frames] = partition;
-        frameRows[frames] = 0;
-        frameBytes[frames] = 0;
         openFrames[partition - DROP] = frames;
         return frames++;
     }

@@ -33,6 +33,7 @@ final class Router {
     private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] partitions = new int[0];
+    private int[] candidates = new int[0];
 
     Router(JoinSpec spec, Routes routes, Side side, KeyLabels labeler) {
         this.spec = spec;
@@ -50,6 +51,7 @@ final class Router {
         if (partitions.length < batch.rows()) {
             hashes = new long[batch.rows()];
             partitions = new int[batch.rows()];
+            candidates = new int[batch.rows()];
         }
         Key key = spec.keys().on(side);
         spec.hashKeys(side, batch, hashes);
@@ -88,17 +90,25 @@ final class Router {
     }
 
     private void assignPartitions(Batch batch, boolean[] unmatchable) {
-        int nullKeyPartition = spec.type().keepsUnmatched(side) ? routes.nullKeyPartition(side) : PartitionBuffer.DROP;
-        for (int row = 0; row < batch.rows(); row++) {
+        int rows = batch.rows();
+        routes.coldPartitions(hashes, rows, partitions);
+        for (int i = 0, count = listCandidates(rows); i < count; i++) {
+            int row = candidates[i];
             int hot = hotKeys.indexOf(hashes[row]);
-            if (unmatchable != null && unmatchable[row]) {
-                partitions[row] = nullKeyPartition;
-            } else if (hot != KeyIndex.ABSENT) {
+            if (hot != KeyIndex.ABSENT && (unmatchable == null || !unmatchable[row])) {
                 partitions[row] = nextSubPartition(hot, batch, row);
-            } else {
-                partitions[row] = routes.coldPartition(hashes[row]);
             }
         }
+        int nullKeyPartition = spec.type().keepsUnmatched(side) ? routes.nullKeyPartition(side) : PartitionBuffer.DROP;
+        for (int row = 0; unmatchable != null && row < rows; row++) {
+            if (unmatchable[row]) {
+                partitions[row] = nullKeyPartition;
+            }
+        }
+    }
+
+    private int listCandidates(int rows) {
+        return hotRowsSeen.length == 0 ? 0 : hotKeys.listCandidates(hashes, rows, candidates);
     }
 
     private int nextSubPartition(int hot, Batch batch, int row) {

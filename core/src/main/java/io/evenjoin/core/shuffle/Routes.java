@@ -116,6 +116,19 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return deferred ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
+    /** Fills in the {@link #coldPartition} of each of the first hashes. */
+    void coldPartitions(long[] hashes, int count, int[] ofHash) {
+        if (round <= 1 && buckets > 0) {
+            for (int i = 0, range = buckets; i < count; i++) {
+                ofHash[i] = Key.reduce(hashes[i], range);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                ofHash[i] = coldPartition(hashes[i]);
+            }
+        }
+    }
+
     /** Hashes a key to a bucket, differently in each later round so that keys which shared a bucket are separated. */
     static int bucketOf(long hash, int round, int buckets) {
         return Key.reduce(round <= 1 ? hash : Key.mix(hash + round), buckets);

@@ -125,24 +125,31 @@ class BatchSerializerTest {
     }
 
     private static BatchSerializer inTwo(Batch batch, RowFormat.Builder format, int[] outputs) {
-        BatchSerializer serializer = new BatchSerializer(format.add(batch).build(), 2);
+        BatchSerializer serializer = new BatchSerializer(2);
         serializer.count(batch, outputs);
-        serializer.allocate(BatchSerializerTest::usedArray);
+        serializer.allocate(format.add(batch).build(), BatchSerializerTest::usedArray);
         serializer.write(batch, outputs);
         return serializer;
     }
 
     private static BatchSerializer partition(List<SerializedRows> frames, BatchDeserializer deserializer, int[] parts) {
         RowFormat.Builder format = new RowFormat.Builder();
-        frames.forEach(format::add);
-        BatchSerializer serializer = new BatchSerializer(format.build(), 3);
+        BatchSerializer serializer = new BatchSerializer(3);
         int first = 0;
         for (SerializedRows frame : frames) {
-            Batch lengths = deserializer.deserialize(frame, column -> false);
+            SerializedRows.Header header = frame.header();
+            Batch lengths;
+            if (header.format().patterns().isEmpty()) {
+                lengths = deserializer.deserializePacked(header, column -> false);
+                format.add(header.format());
+            } else {
+                lengths = deserializer.deserialize(header);
+                format.add(lengths);
+            }
             serializer.count(lengths, Arrays.copyOfRange(parts, first, parts.length));
             first += lengths.rows();
         }
-        serializer.allocate(BatchSerializerTest::usedArray);
+        serializer.allocate(format.build(), BatchSerializerTest::usedArray);
         first = 0;
         for (SerializedRows frame : frames) {
             Batch batch = deserializer.deserialize(frame);

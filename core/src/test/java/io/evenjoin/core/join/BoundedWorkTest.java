@@ -86,7 +86,7 @@ class BoundedWorkTest {
             Both<SpillableBuffer> buffers = JoinFixtures.buffers(spec, Both.of(side -> ONE_KEY), resources);
             killed = true;
             assertStops(buffers, all -> new GracePartitioner(spec, resources).split(all, KeyOrder.of(1)));
-            assertStops(buffers, all -> new RadixPartitioner(spec, resources, KeyOrder.of(1)).partition(all));
+            assertStops(buffers, all -> new RadixPartitioner(spec, resources, KeyOrder.of(1), all).partition());
             assertStops(
                     buffers,
                     all -> new BufferJoin(spec, null, all, resources).pairs().next());

@@ -2,9 +2,11 @@ package io.evenjoin.core.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,25 @@ class GroupByHashTest {
                 assertThat(groupByHash.groupIds(Keys.longs(values, new long[rows])))
                         .isEqualTo(IntStream.range(0, rows).toArray());
             }
+        }
+    }
+
+    /** These hashes have one tag, and so mistake each other's cells, but only in some sizes of the table. */
+    @Test
+    void keepsItsGroupIdsWhenKeysFirstCollideInALargerTable() {
+        for (int seed = 0; seed < 20; seed++) {
+            long[] hashes = new Random(seed)
+                    .longs(20_000)
+                    .map(bits -> bits << 32 | bits & 0xffffffffL)
+                    .toArray();
+            long[] values = LongStream.range(0, hashes.length).toArray();
+            GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, KeyHash.of(1));
+            Batch keys = Keys.longs(values, values);
+
+            int[] first = groupByHash.groupIds(keys, hashes);
+
+            assertThat(groupByHash.groupIds(keys, hashes)).isEqualTo(first);
+            assertThat(groupByHash.size()).isEqualTo(values.length);
         }
     }
 

@@ -74,11 +74,7 @@ final class ColumnReader {
 
     /** The bytes of the values in the window's rows {@code [from, to)}. Zero for numbers. */
     long valueBytes(int from, int to) {
-        long total = 0;
-        for (int row = from; holdsBytes && row < to; row++) {
-            total += ByteRange.length(window[row]);
-        }
-        return total;
+        return holdsBytes ? ByteRange.totalLength(window, from, to) : 0;
     }
 
     /** Returns the window's rows {@code [from, to)} as a column. This overwrites the rows before them. */
@@ -94,8 +90,8 @@ final class ColumnReader {
         if (!pageHasIds) {
             return copy(rows, valueBytes(0, rows));
         }
-        long otherBytes = takeIds(window, rows, ids);
-        return new DictionaryColumn(dictionary, ids, copy(rows, otherBytes));
+        takeIds(window, rows, ids);
+        return new DictionaryColumn(dictionary, ids, copy(rows, valueBytes(0, rows)));
     }
 
     private BytesColumn copy(int rows, long valueBytes) {
@@ -112,16 +108,14 @@ final class ColumnReader {
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null, fixedLength);
     }
 
-    /** Moves the ids out of the window, and leaves empty ranges in their place. Returns the bytes of the other values. */
-    private static long takeIds(long[] window, int rows, int[] ids) {
-        long otherBytes = 0;
+    /** Moves the ids out of the window, and leaves empty ranges in their place. */
+    private static void takeIds(long[] window, int rows, int[] ids) {
         for (int row = 0; row < rows; row++) {
-            long range = window[row];
-            ids[row] = ByteRange.id(range);
-            window[row] = range & ~(range >> (Long.SIZE - 1));
-            otherBytes += ByteRange.length(window[row]);
+            ids[row] = ByteRange.id(window[row]);
         }
-        return otherBytes;
+        for (int row = 0; row < rows; row++) {
+            window[row] &= (window[row] >>> (Long.SIZE - 1)) - 1;
+        }
     }
 
     long heldBytes() {

@@ -35,8 +35,8 @@ final class PlainDecoder implements Decoder {
     public void read(long[] values, int count) {
         switch (column.getType()) {
             case BOOLEAN -> readBits(values, count);
-            case INT32, FLOAT -> readInts(page.bytes(), page.advance((long) count * Integer.BYTES), values, count);
-            case INT64, DOUBLE -> readLongs(page.bytes(), page.advance((long) count * Long.BYTES), values, count);
+            case INT32, FLOAT -> Words.getInts(page.bytes(), page.advance((long) count * Integer.BYTES), count, values);
+            case INT64, DOUBLE -> Words.getLongs(page.bytes(), page.advance((long) count * Long.BYTES), count, values);
             case INT96, FIXED_LEN_BYTE_ARRAY -> readFixedRanges(values, count);
             case BYTE_ARRAY -> readRanges(values, count);
         }
@@ -64,18 +64,6 @@ final class PlainDecoder implements Decoder {
                 bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
         RleBitPackingDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
         bitsRead += count;
-    }
-
-    private static void readInts(byte[] bytes, int start, long[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = (int) Words.get(bytes, start + i * Integer.BYTES);
-        }
-    }
-
-    private static void readLongs(byte[] bytes, int start, long[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = Words.get(bytes, start + i * Long.BYTES);
-        }
     }
 
     private void readFixedRanges(long[] values, int count) {
