@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
-import io.evenjoin.core.batch.BytesColumnBuilder;
-import io.evenjoin.core.batch.ColumnBuilder;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
-import io.evenjoin.core.batch.LongColumnBuilder;
+import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.result.ResultColumn;
@@ -70,12 +70,12 @@ final class Rows {
         return new ResultLayout(MessageTypeParser.parseMessageType("message m {" + schema + "}"), Map.of(), fields);
     }
 
-    private static void append(ColumnBuilder column, long value) {
-        ((LongColumnBuilder) column).appendValue(value);
+    private static void append(Column.Builder column, long value) {
+        ((LongColumn.Builder) column).appendValue(value);
     }
 
-    private static void append(ColumnBuilder column, String value) {
-        BytesColumnBuilder text = (BytesColumnBuilder) column;
+    private static void append(Column.Builder column, String value) {
+        BytesColumn.Builder text = (BytesColumn.Builder) column;
         int start = text.appendValue(value.length());
         System.arraycopy(value.getBytes(US_ASCII), 0, text.bytes(), start, value.length());
     }

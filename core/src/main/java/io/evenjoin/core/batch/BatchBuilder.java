@@ -5,7 +5,7 @@ import java.util.Map;
 
 /** A growing {@link Batch}. What {@link #build} returns shares its arrays, and is valid until the next change. */
 public final class BatchBuilder {
-    private final ColumnBuilder[] columns;
+    private final Column.Builder[] columns;
 
     public BatchBuilder(List<ColumnType> columnTypes, int expectedRows) {
         this(columnTypes, Map.of(), expectedRows);
@@ -13,20 +13,20 @@ public final class BatchBuilder {
 
     /** @param dictionaries for the columns that are to be built as a {@link DictionaryColumn}, by index */
     public BatchBuilder(List<ColumnType> columnTypes, Map<Integer, Dictionary> dictionaries, int expectedRows) {
-        columns = new ColumnBuilder[columnTypes.size()];
+        columns = new Column.Builder[columnTypes.size()];
         for (int i = 0; i < columns.length; i++) {
             columns[i] = switch (columnTypes.get(i)) {
-                case LONG -> new LongColumnBuilder(expectedRows);
+                case LONG -> new LongColumn.Builder(expectedRows);
                 case BYTES ->
                     dictionaries.containsKey(i)
-                            ? new DictionaryColumnBuilder(dictionaries.get(i), expectedRows)
-                            : new BytesColumnBuilder(expectedRows);
+                            ? new DictionaryColumn.Builder(dictionaries.get(i), expectedRows)
+                            : new BytesColumn.Builder(expectedRows);
             };
         }
     }
 
     /** Returns a column's builder, for appending single values. Every column must get the same number. */
-    public ColumnBuilder column(int index) {
+    public Column.Builder column(int index) {
         return columns[index];
     }
 
@@ -38,13 +38,13 @@ public final class BatchBuilder {
 
     /** Makes room for so many more rows. */
     public void reserve(int rows) {
-        for (ColumnBuilder column : columns) {
+        for (Column.Builder column : columns) {
             column.reserve(rows);
         }
     }
 
     public void appendNulls(int rows) {
-        for (ColumnBuilder column : columns) {
+        for (Column.Builder column : columns) {
             for (int row = 0; row < rows; row++) {
                 column.appendNull();
             }
@@ -70,7 +70,7 @@ public final class BatchBuilder {
 
     public long sizeBytes() {
         long bytes = 0;
-        for (ColumnBuilder column : columns) {
+        for (Column.Builder column : columns) {
             bytes += column.sizeBytes();
         }
         return bytes;
@@ -85,7 +85,7 @@ public final class BatchBuilder {
     }
 
     public void clear() {
-        for (ColumnBuilder column : columns) {
+        for (Column.Builder column : columns) {
             column.clear();
         }
     }

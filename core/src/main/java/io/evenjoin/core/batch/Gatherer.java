@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Copies some rows of one batch after another into arrays that it reuses. Dictionary ids stay ids. All batches must have the same types. */
 public final class Gatherer {
-    private final List<ColumnBuilder> builders = new ArrayList<>();
+    private final List<Column.Builder> builders = new ArrayList<>();
     private final List<int[]> ids = new ArrayList<>();
 
     /** Returns the rows at {@code positions[from .. to)}, as a batch that is valid until the next call. */
@@ -14,10 +14,10 @@ public final class Gatherer {
         for (Column column : source.columns()) {
             int index = columns.size();
             if (index == builders.size()) {
-                builders.add(column instanceof LongColumn ? new LongColumnBuilder(0) : new BytesColumnBuilder(0));
+                builders.add(column instanceof LongColumn ? new LongColumn.Builder(0) : new BytesColumn.Builder(0));
                 ids.add(new int[0]);
             }
-            ColumnBuilder builder = builders.get(index);
+            Column.Builder builder = builders.get(index);
             builder.clear();
             if (column instanceof DictionaryColumn encoded) {
                 builder.gather(encoded.others(), positions, from, to);

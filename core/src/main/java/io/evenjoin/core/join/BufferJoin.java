@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.MatchedRows.LoadedSlice;
 import io.evenjoin.core.join.SpillableBuffer.Slice;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.result.Candidates;

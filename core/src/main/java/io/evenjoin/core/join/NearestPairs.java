@@ -4,6 +4,7 @@ import static io.evenjoin.core.join.NearestPartners.NONE;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.MatchedRows.LoadedSlice;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Band;

@@ -2,6 +2,7 @@ package io.evenjoin.core.join;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.join.MatchedRows.LoadedSlice;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.key.KeyGroups.Members;
 import io.evenjoin.core.result.Tile;

@@ -196,7 +196,7 @@ class BatchSerializerTest {
                 .limit(6 + random.nextInt(62))
                 .toArray();
         double oddShare = random.nextInt(3) / 20.0;
-        BytesColumnBuilder builder = new BytesColumnBuilder(rows);
+        BytesColumn.Builder builder = new BytesColumn.Builder(rows);
         for (int row = 0; row < rows; row++) {
             if (random.nextDouble() < oddShare / 2) {
                 builder.appendNull();
@@ -232,7 +232,7 @@ class BatchSerializerTest {
         LongSupplier value = random.nextInt(8) == 0
                 ? () -> EXTREMES[random.nextInt(EXTREMES.length)]
                 : () -> base + (random.nextLong() >> shift) * step;
-        LongColumnBuilder builder = new LongColumnBuilder(rows);
+        LongColumn.Builder builder = new LongColumn.Builder(rows);
         for (int row = 0; row < rows; row++) {
             if (random.nextDouble() < nullShare) {
                 builder.appendNull();

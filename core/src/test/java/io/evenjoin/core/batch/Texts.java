@@ -10,7 +10,7 @@ final class Texts {
     private Texts() {}
 
     static BytesColumn column(List<String> values) {
-        BytesColumnBuilder builder = new BytesColumnBuilder(values.size());
+        BytesColumn.Builder builder = new BytesColumn.Builder(values.size());
         for (String value : values) {
             if (value == null) {
                 builder.appendNull();

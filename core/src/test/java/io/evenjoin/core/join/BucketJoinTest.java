@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.BytesColumnBuilder;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
@@ -136,15 +135,15 @@ class BucketJoinTest {
     private void map(Side side, List<List<String>> rows) {
         BatchBuilder batch = new BatchBuilder(COLUMNS, rows.size());
         for (List<String> row : rows) {
-            append(row.get(0), (BytesColumnBuilder) batch.column(0));
-            append(row.get(1), (BytesColumnBuilder) batch.column(1));
+            append(row.get(0), (BytesColumn.Builder) batch.column(0));
+            append(row.get(1), (BytesColumn.Builder) batch.column(1));
         }
         Mapper.Input input = new Mapper.Input(side, List.of(batch.build()).iterator(), (keys, row) -> "");
         new Mapper(spec, new Routes(1, 1, List.of(), 3, new long[0]), mappers++, input)
                 .forEachRemaining(frame -> frames.add(frame.alone()));
     }
 
-    private static void append(String value, BytesColumnBuilder column) {
+    private static void append(String value, BytesColumn.Builder column) {
         if (value == null) {
             column.appendNull();
         } else {

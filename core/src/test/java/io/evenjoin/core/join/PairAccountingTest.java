@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.join.MatchedRows.LoadedSlice;
 import io.evenjoin.core.key.KeyGroups;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;

@@ -2,7 +2,7 @@ package io.evenjoin.core.key;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
-import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.LongColumn;
 import java.util.List;
@@ -33,13 +33,13 @@ final class Keys {
                 rows.size());
         for (byte[][] row : rows) {
             for (int part = 0; part < row.length; part++) {
-                append((BytesColumnBuilder) builder.column(part), row[part]);
+                append((BytesColumn.Builder) builder.column(part), row[part]);
             }
         }
         return builder.build();
     }
 
-    private static void append(BytesColumnBuilder column, byte[] value) {
+    private static void append(BytesColumn.Builder column, byte[] value) {
         if (value == null) {
             column.appendNull();
         } else {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.ColumnType;
-import io.evenjoin.core.batch.LongColumnBuilder;
+import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -144,14 +144,14 @@ class RerunCheckTest {
     private static Batch batch(List<Row> rows) {
         BatchBuilder builder = new BatchBuilder(TYPES, rows.size());
         for (Row row : rows) {
-            append((LongColumnBuilder) builder.column(0), row.key());
-            append((LongColumnBuilder) builder.column(1), row.number());
-            append((BytesColumnBuilder) builder.column(2), row.text());
+            append((LongColumn.Builder) builder.column(0), row.key());
+            append((LongColumn.Builder) builder.column(1), row.number());
+            append((BytesColumn.Builder) builder.column(2), row.text());
         }
         return builder.build();
     }
 
-    private static void append(LongColumnBuilder column, Long value) {
+    private static void append(LongColumn.Builder column, Long value) {
         if (value == null) {
             column.appendNull();
         } else {
@@ -159,7 +159,7 @@ class RerunCheckTest {
         }
     }
 
-    private static void append(BytesColumnBuilder column, String value) {
+    private static void append(BytesColumn.Builder column, String value) {
         if (value == null) {
             column.appendNull();
         } else {

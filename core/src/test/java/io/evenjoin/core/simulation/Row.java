@@ -3,13 +3,11 @@ package io.evenjoin.core.simulation;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.BytesColumnBuilder;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
-import io.evenjoin.core.batch.LongColumnBuilder;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.spec.TieOrder;
@@ -125,7 +123,7 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
                 .filter(id -> id % 2 == 0 && payload(id) != null)
                 .toArray();
         BatchBuilder values = new BatchBuilder(List.of(ColumnType.BYTES), 0);
-        Arrays.stream(ids).forEach(id -> append((BytesColumnBuilder) values.column(0), payload(id)));
+        Arrays.stream(ids).forEach(id -> append((BytesColumn.Builder) values.column(0), payload(id)));
         return new Dictionary(
                 (BytesColumn) values.build().column(0),
                 IntStream.range(0, ids.length).toArray());
@@ -135,16 +133,16 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
         if (key == null) {
             builder.column(0).appendNull();
         } else {
-            ((LongColumnBuilder) builder.column(0)).appendValue(key);
+            ((LongColumn.Builder) builder.column(0)).appendValue(key);
         }
-        ((LongColumnBuilder) builder.column(1)).appendValue(collider);
-        append((BytesColumnBuilder) builder.column(2), new byte[key == null ? 0 : (int) (key / 8 % 20)]);
-        ((LongColumnBuilder) builder.column(ID)).appendValue(id);
-        ((LongColumnBuilder) builder.column(TIME)).appendValue(time);
-        ((LongColumnBuilder) builder.column(END)).appendValue(end);
-        append((BytesColumnBuilder) builder.column(PAYLOAD), payload(id));
-        ((LongColumnBuilder) builder.column(PLACE)).appendValue(place);
-        ((BytesColumnBuilder) builder.column(FILLER)).appendValue(width);
+        ((LongColumn.Builder) builder.column(1)).appendValue(collider);
+        append((BytesColumn.Builder) builder.column(2), new byte[key == null ? 0 : (int) (key / 8 % 20)]);
+        ((LongColumn.Builder) builder.column(ID)).appendValue(id);
+        ((LongColumn.Builder) builder.column(TIME)).appendValue(time);
+        ((LongColumn.Builder) builder.column(END)).appendValue(end);
+        append((BytesColumn.Builder) builder.column(PAYLOAD), payload(id));
+        ((LongColumn.Builder) builder.column(PLACE)).appendValue(place);
+        ((BytesColumn.Builder) builder.column(FILLER)).appendValue(width);
     }
 
     private static byte[] payload(int id) {
@@ -153,7 +151,7 @@ record Row(Long key, long collider, int id, long time, long end, long place, int
         return id % 7 == 3 ? null : bytes;
     }
 
-    private static void append(BytesColumnBuilder column, byte[] value) {
+    private static void append(BytesColumn.Builder column, byte[] value) {
         if (value == null) {
             column.appendNull();
         } else {

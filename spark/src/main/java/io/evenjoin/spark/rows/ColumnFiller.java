@@ -1,8 +1,8 @@
 package io.evenjoin.spark.rows;
 
-import io.evenjoin.core.batch.BytesColumnBuilder;
-import io.evenjoin.core.batch.ColumnBuilder;
-import io.evenjoin.core.batch.LongColumnBuilder;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.LongColumn;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
@@ -19,10 +19,10 @@ public final class ColumnFiller {
     private final int ordinal;
     private final DataType type;
     private final ValueEncoding encoding;
-    private final ColumnBuilder column;
+    private final Column.Builder column;
     private final UnsafeProjection asOpaque;
 
-    ColumnFiller(int ordinal, DataType type, ColumnBuilder column) {
+    ColumnFiller(int ordinal, DataType type, Column.Builder column) {
         this.ordinal = ordinal;
         this.type = ValueEncoding.stored(type);
         this.column = column;
@@ -35,10 +35,10 @@ public final class ColumnFiller {
     void append(InternalRow row) {
         if (row.isNullAt(ordinal)) {
             column.appendNull();
-        } else if (column instanceof LongColumnBuilder longs) {
+        } else if (column instanceof LongColumn.Builder longs) {
             longs.appendValue(longOf(row, ordinal, type, encoding));
         } else {
-            appendBytes(row, (BytesColumnBuilder) column);
+            appendBytes(row, (BytesColumn.Builder) column);
         }
     }
 
@@ -56,7 +56,7 @@ public final class ColumnFiller {
         };
     }
 
-    private void appendBytes(InternalRow row, BytesColumnBuilder bytes) {
+    private void appendBytes(InternalRow row, BytesColumn.Builder bytes) {
         switch (encoding) {
             case STRING -> {
                 UTF8String text = row.getUTF8String(ordinal);
@@ -86,11 +86,11 @@ public final class ColumnFiller {
                 : Decimal.apply(value.toJavaBigDecimal(), decimalType.precision(), decimalType.scale());
     }
 
-    private static void append(BytesColumnBuilder bytes, byte[] value) {
+    private static void append(BytesColumn.Builder bytes, byte[] value) {
         append(bytes, value, Platform.BYTE_ARRAY_OFFSET, value.length);
     }
 
-    private static void append(BytesColumnBuilder bytes, Object base, long offset, int length) {
+    private static void append(BytesColumn.Builder bytes, Object base, long offset, int length) {
         int at = bytes.appendValue(length);
         Platform.copyMemory(base, offset, bytes.bytes(), (long) Platform.BYTE_ARRAY_OFFSET + at, length);
     }

@@ -2,7 +2,7 @@ package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.BytesColumnBuilder;
+import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Dictionary;
@@ -15,7 +15,7 @@ import org.apache.spark.unsafe.types.UTF8String;
 public final class TextResults {
     private final TextIds numbering = new TextIds();
     private final BatchBuilder builder = new BatchBuilder(List.of(ColumnType.BYTES), 0);
-    private final BytesColumnBuilder others = (BytesColumnBuilder) builder.column(0);
+    private final BytesColumn.Builder others = (BytesColumn.Builder) builder.column(0);
     private boolean givenUp;
     private boolean coded;
     private int[] ids = {};

@@ -8,6 +8,7 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import org.apache.parquet.format.RowGroup;
 
 /**

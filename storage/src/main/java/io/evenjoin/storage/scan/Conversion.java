@@ -1,6 +1,7 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 
 /** Converts a decoded Parquet value to the form that a column batch holds. */
 enum Conversion {

@@ -3,6 +3,7 @@ package io.evenjoin.storage.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.storage.scan.Decoder.ByteRange;
+
 /** Decodes DELTA_LENGTH_BYTE_ARRAY: all values' lengths, delta-encoded, and then all their bytes. */
 final class DeltaLengthDecoder implements Decoder {
     private final DeltaDecoder lengths;

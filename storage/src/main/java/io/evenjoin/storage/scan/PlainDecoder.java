@@ -1,6 +1,7 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 

@@ -3,6 +3,7 @@ package io.evenjoin.storage.scan;
 import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 
 /** Decodes unsigned 64-bit numbers as decimals, as Spark does: a zero byte for the sign, then the big-endian value. */
 final class UnsignedDecoder implements Decoder {

@@ -4,6 +4,7 @@ import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import io.evenjoin.storage.scan.Decoder.ByteRange;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
