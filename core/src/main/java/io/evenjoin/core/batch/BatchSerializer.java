@@ -222,11 +222,8 @@ public final class BatchSerializer {
     /** Sets a column's bits in the words from this one on. */
     private void pack(Column column, Fields fields, int from, int count, int firstWord) {
         if (column instanceof LongColumn numbers) {
-            long[] values = numbers.values();
-            if (from > 0) {
-                System.arraycopy(values, from, integers, 0, count);
-            }
-            fields.values().pack(from > 0 ? integers : values, count, firstWord, words);
+            BitField field = fields.values();
+            field.pack(field.integers(numbers.values(), from, count, integers), count, firstWord, words);
         } else if (fields.values().bits() > 0) {
             readLengths(DictionaryColumn.plainPart(column), from, count, integers);
             fields.values().pack(integers, count, firstWord, words);

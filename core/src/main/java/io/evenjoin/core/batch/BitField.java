@@ -1,26 +1,54 @@
 package io.evenjoin.core.batch;
 
+import java.util.Optional;
+
 /**
  * Some bits of every record of a {@link RowFormat}, which hold one integer by frame-of-reference encoding.
  *
  * <pre>
  *   value = least + step * (the bits)        5000, 9000, 6000:  least 5000, step 1000, and 0, 4, 1 in three bits
  * </pre>
+ *
+ * A double differs from another in nearly all its bits. But most doubles in tables are short decimals, such as prices, and the
+ * field then holds their digits, as in ALP (Afroozeh, Kuffo and Boncz): 2.5 and 4.99 are 250 and 499.
+ *
+ * @param places how many of those digits follow the decimal point, or {@link #INTEGERS}
  */
-record BitField(long least, long step, int bits, int firstBit) {
+record BitField(long least, long step, int bits, int firstBit, int places) {
+    static final int INTEGERS = -1;
+
+    /** Adding this to a double of less than 2^51 rounds it to an integer, which is then in the low bits. */
+    private static final double ROUNDER = 0x1.8p52;
+
+    private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+
     /** A field is read by one load of a word, from the byte that it begins in. A wider one must begin at that byte. */
     private static final int MAX_UNALIGNED_BITS = Long.SIZE - (Byte.SIZE - 1);
 
     /** Returns a field that begins at this bit, or as soon after it as it may. */
-    static BitField at(int bit, long least, long step, int bits) {
-        return new BitField(least, step, bits, bits > MAX_UNALIGNED_BITS ? (bit + Byte.SIZE - 1) & -Byte.SIZE : bit);
+    static BitField at(int bit, long least, long step, int bits, int places) {
+        return new BitField(
+                least, step, bits, bits > MAX_UNALIGNED_BITS ? (bit + Byte.SIZE - 1) & -Byte.SIZE : bit, places);
+    }
+
+    /** Returns the integers that stand for {@code values[from .. from + count)}, at the start of the same array or the spare one. */
+    long[] integers(long[] values, int from, int count, long[] spare) {
+        if (places != INTEGERS) {
+            double power = POWERS_OF_TEN[places];
+            for (int i = 0; i < count; i++) {
+                spare[i] = digitsOf(values[from + i], power);
+            }
+        } else if (from > 0) {
+            System.arraycopy(values, from, spare, 0, count);
+        }
+        return places == INTEGERS && from == 0 ? values : spare;
     }
 
     int endBit() {
         return firstBit + bits;
     }
 
-    /** The greatest value that the field can hold. */
+    /** The greatest integer that the field can hold. */
     long greatest() {
         long room = step == 1 ? Long.MAX_VALUE - least : Long.divideUnsigned(Long.MAX_VALUE - least, step);
         return least + step * (Long.compareUnsigned(mask(), room) < 0 ? mask() : room);
@@ -69,6 +97,21 @@ record BitField(long least, long step, int bits, int firstBit) {
                 values[i] = base + (values[i] >>> shift & mask);
             }
         }
+        if (places != INTEGERS) {
+            double power = POWERS_OF_TEN[places];
+            for (int i = 0; i < count; i++) {
+                values[i] = doubleOf(values[i], power);
+            }
+        }
+    }
+
+    private static long digitsOf(long doubleBits, double power) {
+        return Double.doubleToRawLongBits(Double.longBitsToDouble(doubleBits) * power + ROUNDER)
+                - Double.doubleToRawLongBits(ROUNDER);
+    }
+
+    private static long doubleOf(long digits, double power) {
+        return Double.doubleToRawLongBits((double) digits / power);
     }
 
     private long mask() {
@@ -84,7 +127,73 @@ record BitField(long least, long step, int bits, int firstBit) {
         return inverse;
     }
 
-    /** Finds the narrowest field for the integers that it is shown. */
+    private static int bitsFor(long unsigned) {
+        return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
+    }
+
+    /**
+     * Finds out whether all values are the bits of short decimals. It knows no types: a value is one if its digits give the same
+     * bits back. Nearly every integer fails at once.
+     */
+    private static final class Decimals {
+        /** Below this, the error of a product is too small to round wrongly, so a decimal is also one with more places. */
+        private static final double MAX_DIGITS = 0x1p50;
+
+        private int places;
+        private double least = Double.POSITIVE_INFINITY;
+        private double greatest = Double.NEGATIVE_INFINITY;
+
+        void giveUp() {
+            places = POWERS_OF_TEN.length;
+        }
+
+        void add(long[] values, int count) {
+            for (int done = 0; places < POWERS_OF_TEN.length; places++) {
+                done = addWhileExact(values, done, count);
+                if (done == count) {
+                    return;
+                }
+            }
+        }
+
+        void add(BitField field) {
+            if (field.places == INTEGERS) {
+                giveUp();
+                return;
+            }
+            places = Math.max(places, field.places);
+            least = Math.min(least, (double) field.least / POWERS_OF_TEN[field.places]);
+            greatest = Math.max(greatest, (double) field.greatest() / POWERS_OF_TEN[field.places]);
+        }
+
+        Optional<BitField> at(int bit) {
+            if (places == POWERS_OF_TEN.length || Math.max(-least, greatest) * POWERS_OF_TEN[places] >= MAX_DIGITS) {
+                return Optional.empty();
+            }
+            long from = (long) Math.rint(least * POWERS_OF_TEN[places]);
+            long to = (long) Math.rint(greatest * POWERS_OF_TEN[places]);
+            return Optional.of(BitField.at(bit, from, 1, bitsFor(to - from), places));
+        }
+
+        private int addWhileExact(long[] values, int from, int to) {
+            double power = POWERS_OF_TEN[places];
+            double low = least;
+            double high = greatest;
+            int i = from;
+            for (; i < to && doubleOf(digitsOf(values[i], power), power) == values[i]; i++) {
+                double value = Double.longBitsToDouble(values[i]);
+                if (value < low || value > high) {
+                    low = Math.min(low, value);
+                    high = Math.max(high, value);
+                }
+            }
+            least = low;
+            greatest = high;
+            return i;
+        }
+    }
+
+    /** Finds the narrowest field for the values that it is shown. */
     static final class Range {
         private long least = Long.MAX_VALUE;
         private long greatest = Long.MIN_VALUE;
@@ -92,7 +201,10 @@ record BitField(long least, long step, int bits, int firstBit) {
         /** A common divisor of all values, or zero while all are zero. Times in whole milliseconds have 1,000. */
         private long step;
 
+        private final Decimals decimals = new Decimals();
+
         void add(long from, long to) {
+            decimals.giveUp();
             least = Math.min(least, from);
             greatest = Math.max(greatest, to);
             step = 1;
@@ -100,6 +212,7 @@ record BitField(long least, long step, int bits, int firstBit) {
 
         /** Adds the first values, except for nulls. */
         void add(long[] values, boolean[] nulls, int count) {
+            decimals.add(values, count);
             narrowStep(values, count);
             if ((least == Long.MIN_VALUE && greatest == Long.MAX_VALUE) || (nulls == null && contains(values, count))) {
                 return;
@@ -120,6 +233,13 @@ record BitField(long least, long step, int bits, int firstBit) {
 
         /** Adds all that a field can hold. */
         void add(BitField field) {
+            decimals.add(field);
+            if (field.places != INTEGERS) {
+                least = Long.MIN_VALUE;
+                greatest = Long.MAX_VALUE;
+                step = 1;
+                return;
+            }
             least = Math.min(least, field.least);
             greatest = Math.max(greatest, field.greatest());
             step = step == field.step ? step : commonDivisor(step, field.step);
@@ -127,11 +247,14 @@ record BitField(long least, long step, int bits, int firstBit) {
 
         BitField at(int bit) {
             if (least > greatest) {
-                return BitField.at(bit, 0, 1, 0);
+                return BitField.at(bit, 0, 1, 0, INTEGERS);
             }
             long positiveStep = Math.max(1, step);
             long steps = Long.divideUnsigned(greatest - least, positiveStep);
-            return BitField.at(bit, least, positiveStep, Long.SIZE - Long.numberOfLeadingZeros(steps));
+            BitField integers = BitField.at(bit, least, positiveStep, bitsFor(steps), INTEGERS);
+            return decimals.at(bit)
+                    .filter(digits -> digits.bits < integers.bits)
+                    .orElse(integers);
         }
 
         /** A quick test that the compiler vectorises, which it does not for a minimum. It fails on a range of 64 bits. */

@@ -76,12 +76,12 @@ public final class HexPacker {
 
     /** Returns the column from which a packed column was made, of so many that a batch had. */
     public int sourceOf(int column, int ownColumns) {
-        int end = ownColumns;
-        for (int i = 0; column >= ownColumns; i++) {
-            end += patterns.get(i).numbers();
-            if (column < end) {
-                return patterns.get(i).column();
+        int next = ownColumns;
+        for (HexPattern pattern : patterns) {
+            if (column >= next && column < next + pattern.numbers()) {
+                return pattern.column();
             }
+            next += pattern.numbers();
         }
         return column;
     }
@@ -234,7 +234,7 @@ public final class HexPacker {
         }
         int[] offsets = values.offsets();
         for (int row = 0; row < rows; row++) {
-            differences[row] = (offsets[row + 1] - offsets[row]) ^ length;
+            differences[row] = (long) offsets[row + 1] - offsets[row] - length;
         }
     }
 

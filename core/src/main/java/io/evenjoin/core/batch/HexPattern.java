@@ -152,7 +152,7 @@ public final class HexPattern {
             int right = shift;
             for (int i = 0; i < count; i++) {
                 long values = numbers[i] >>> right & 0x0f * EACH_BYTE;
-                long letters = (values + 0x76 * EACH_BYTE) & 0x80 * EACH_BYTE;
+                long letters = (values + 0x76 * EACH_BYTE) & (EACH_BYTE << 7);
                 texts[i] = zeros + values + ((letters - (letters >>> 7)) & gaps);
             }
         }

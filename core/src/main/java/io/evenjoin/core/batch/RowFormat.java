@@ -24,8 +24,11 @@ public final class RowFormat {
     private static final int IDS = 2;
     private static final int NULLS = 4;
     private static final int HEX = 8;
-    private static final int STEP = 0x80;
-    private static final int MAX_FIELD_BYTES = 1 + 2 * Long.BYTES;
+
+    /** In the byte that has the width of a field: a step and a number of decimal places follow. */
+    private static final int SCALED = 0x80;
+
+    private static final int MAX_FIELD_BYTES = 2 + 2 * Long.BYTES;
 
     private final List<Fields> columns;
     private final List<HexPattern> patterns;
@@ -41,7 +44,7 @@ public final class RowFormat {
     record Fields(boolean hasHeap, BitField values, BitField ids, BitField nulls) {
         static Fields of(boolean hasHeap, BitField values, BitField ids, boolean hasNulls) {
             int end = (ids == null ? values : ids).endBit();
-            return new Fields(hasHeap, values, ids, hasNulls ? BitField.at(end, 0, 1, 1) : null);
+            return new Fields(hasHeap, values, ids, hasNulls ? BitField.at(end, 0, 1, 1, BitField.INTEGERS) : null);
         }
 
         int endBit() {
@@ -118,16 +121,19 @@ public final class RowFormat {
     }
 
     private static void write(BitField field, ByteBuffer bytes) {
-        bytes.put((byte) (field.bits() | (field.step() == 1 ? 0 : STEP))).putLong(field.least());
-        if (field.step() != 1) {
-            bytes.putLong(field.step());
+        boolean isScaled = field.step() != 1 || field.places() != BitField.INTEGERS;
+        bytes.put((byte) (field.bits() | (isScaled ? SCALED : 0))).putLong(field.least());
+        if (isScaled) {
+            bytes.putLong(field.step()).put((byte) field.places());
         }
     }
 
     private static BitField read(ByteBuffer bytes, int bit) {
         int bits = Byte.toUnsignedInt(bytes.get());
         long least = bytes.getLong();
-        return BitField.at(bit, least, (bits & STEP) == 0 ? 1 : bytes.getLong(), bits & ~STEP);
+        return (bits & SCALED) == 0
+                ? BitField.at(bit, least, 1, bits, BitField.INTEGERS)
+                : BitField.at(bit, least, bytes.getLong(), bits & ~SCALED, bytes.get());
     }
 
     private static int endBit(List<Fields> columns) {

@@ -109,7 +109,7 @@ public final class Words {
     }
 
     /** Whether any of the first words is not zero. */
-    static boolean any(long[] words, int count) {
+    public static boolean any(long[] words, int count) {
         long all = 0;
         for (int i = 0; i < count; i++) {
             all |= words[i];

@@ -152,7 +152,7 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
     /** Adds one word. 2^61 is 1 modulo the prime, so the product's upper bits are simply added to its lower ones. */
     private static long add(long hash, long word, long tag, long point, long tagWeight) {
         long shifted = point << (Long.SIZE - PRIME_BITS);
-        long product = Math.multiplyHigh(hash, shifted) + (hash * shifted >>> (Long.SIZE - PRIME_BITS));
+        long product = Math.multiplyHigh(hash, shifted) + ((hash * shifted) >>> (Long.SIZE - PRIME_BITS));
         long tagged = tag << (Long.SIZE - LOW_BITS) | word >>> LOW_BITS;
         return product + (word & ((1L << LOW_BITS) - 1)) + tagged * tagWeight;
     }

@@ -43,7 +43,7 @@ public record KeyOrder(int round, long scale) {
             hashes[i] = Key.mix(hashes[i] - ofRound);
         }
         for (int i = 0; i < count; i++) {
-            hashes[i] = ((hashes[i] >>> Integer.SIZE) * factor & (END - 1)) * parts >>> Integer.SIZE;
+            hashes[i] = ((((hashes[i] >>> Integer.SIZE) * factor) & (END - 1)) * parts) >>> Integer.SIZE;
         }
     }
 

@@ -120,6 +120,71 @@ class BatchSerializerTest {
         assertThat(format.columns().stream().map(RowFormat.Fields::endBit)).containsExactly(10, 20, 21);
     }
 
+    /** Each mapper's decimals have other places and sizes, and some have a value that is no short decimal. */
+    @Test
+    void everyBitOfADoubleSurvivesTwoPartitionings() {
+        int packedFrames = 0;
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            BatchDeserializer deserializer = new BatchDeserializer(Map.of());
+            List<SerializedRows> frames = new ArrayList<>();
+            List<List<Object>> expected = new ArrayList<>();
+            for (int mapper = random.nextInt(3); mapper >= 0; mapper--) {
+                int rows = 1 + random.nextInt(random.nextBoolean() ? 4 : 1500);
+                Batch batch = new Batch(rows, List.of(decimals(rows, random)));
+                int[] outputs = random.ints(rows, 0, 2).toArray();
+                SerializedRows frame = inTwo(batch, outputs).output(0).alone();
+                packedFrames +=
+                        frame.header().format().columns().get(0).values().places() >= 0 ? 1 : 0;
+                frames.add(frame);
+                expected.addAll(rowsOf(rows(batch), outputs, 0));
+            }
+            int[] parts = random.ints(expected.size(), 0, 3).toArray();
+            BatchSerializer second = partition(frames, deserializer, parts);
+            for (int part = 0; part < 3; part++) {
+                assertThat(rows(deserializer.deserialize(second.output(part))))
+                        .as("seed %d", seed)
+                        .isEqualTo(rowsOf(expected, parts, part));
+            }
+        }
+        assertThat(packedFrames).isGreaterThan(1500);
+    }
+
+    @Test
+    void aPriceTakesTheBitsOfItsDigits() {
+        long[] prices = LongStream.range(0, 1024)
+                .map(cents -> Double.doubleToRawLongBits((cents - 500) / 100.0))
+                .toArray();
+
+        RowFormat format = new RowFormat.Builder()
+                .add(new Batch(1024, List.of(new LongColumn(prices, null))))
+                .build();
+
+        assertThat(format.columns().get(0).endBit()).isEqualTo(10);
+    }
+
+    private static Column decimals(int rows, Random random) {
+        double[] odd = {-0.0, Double.NaN, Double.NEGATIVE_INFINITY, Double.MIN_VALUE, 0x1p63, -0x1p63, 0.1 + 0.2, 1e300
+        };
+        int shift = 5 + random.nextInt(58);
+        int places = random.nextInt(11);
+        boolean varies = random.nextBoolean();
+        double oddShare = random.nextInt(4) == 0 ? 1.0 / rows : 0;
+        double nullShare = random.nextInt(2) / 4.0;
+        LongColumn.Builder builder = new LongColumn.Builder(rows);
+        for (int row = 0; row < rows; row++) {
+            double value = (double) (random.nextLong() >> shift)
+                    / Math.pow(10, varies ? Math.floorDiv(places * (row + 1), rows) : places);
+            if (random.nextDouble() < nullShare) {
+                builder.appendNull();
+            } else {
+                builder.appendValue(Double.doubleToRawLongBits(
+                        random.nextDouble() < oddShare ? odd[random.nextInt(odd.length)] : value));
+            }
+        }
+        return builder.build();
+    }
+
     private static BatchSerializer inTwo(Batch batch, int[] outputs) {
         return inTwo(batch, new RowFormat.Builder(), outputs);
     }

@@ -32,7 +32,7 @@ class GroupByHashTest {
         for (int seed = 0; seed < 20; seed++) {
             long[] hashes = new Random(seed)
                     .longs(20_000)
-                    .map(bits -> bits << 32 | bits & 0xffffffffL)
+                    .map(bits -> (bits << 32) | (bits & 0xffffffffL))
                     .toArray();
             long[] values = LongStream.range(0, hashes.length).toArray();
             GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, KeyHash.of(1));

@@ -26,6 +26,8 @@ final class ColumnReader {
     private final int[] ids;
     private byte[] bytes = new byte[SLACK_BYTES];
     private boolean windowHasNulls;
+    private int windowRows;
+    private long windowBytes;
 
     private Conversion conversion;
     private RleBitPackingDecoder levels;
@@ -71,11 +73,13 @@ final class ColumnReader {
             spread(window, present, levelWindow, rows);
         }
         leftInPage -= rows;
+        windowRows = rows;
+        windowBytes = holdsBytes ? totalLength(window, 0, rows) : 0;
     }
 
     /** The bytes of the values in the window's rows {@code [from, to)}. Zero for numbers. */
     long valueBytes(int from, int to) {
-        return holdsBytes ? ByteRange.totalLength(window, from, to) : 0;
+        return !holdsBytes || to - from == windowRows ? windowBytes : totalLength(window, from, to);
     }
 
     /** Returns the window's rows {@code [from, to)} as a column. This overwrites the rows before them. */
@@ -91,8 +95,8 @@ final class ColumnReader {
         if (!pageHasIds) {
             return copy(rows, valueBytes(0, rows));
         }
-        takeIds(window, rows, ids);
-        return new DictionaryColumn(dictionary, ids, copy(rows, valueBytes(0, rows)));
+        long otherBytes = takeIds(window, rows, ids) ? totalLength(window, 0, rows) : 0;
+        return new DictionaryColumn(dictionary, ids, copy(rows, otherBytes));
     }
 
     private BytesColumn copy(int rows, long valueBytes) {
@@ -109,19 +113,28 @@ final class ColumnReader {
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null, fixedLength);
     }
 
-    /** Moves the ids out of the window, and leaves empty ranges in their place. */
-    private static void takeIds(long[] window, int rows, int[] ids) {
+    /** Moves the ids out of the window, and leaves empty ranges in their place. Returns whether any other range remains. */
+    private static boolean takeIds(long[] window, int rows, int[] ids) {
         for (int row = 0; row < rows; row++) {
             ids[row] = ByteRange.id(window[row]);
         }
         for (int row = 0; row < rows; row++) {
             window[row] &= (window[row] >>> (Long.SIZE - 1)) - 1;
         }
+        return Words.any(window, rows);
+    }
+
+    private static long totalLength(long[] ranges, int from, int to) {
+        long total = 0;
+        for (int i = from; i < to; i++) {
+            total += ByteRange.length(ranges[i]);
+        }
+        return total;
     }
 
     long heldBytes() {
-        long windowBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
-        return pages.heldBytes() + windowBytes + bytes.length;
+        long arrayBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
+        return pages.heldBytes() + arrayBytes + bytes.length;
     }
 
     void close() {

@@ -63,15 +63,6 @@ interface Decoder {
             return (int) (range >>> Integer.SIZE);
         }
 
-        /** Adds up the lengths of {@code ranges[from .. to)}, as longs so that the compiler vectorises the loop. */
-        static long totalLength(long[] ranges, int from, int to) {
-            long total = 0;
-            for (int i = from; i < to; i++) {
-                total += ranges[i] & 0xffffffffL;
-            }
-            return total;
-        }
-
         static int length(long range) {
             return (int) range;
         }

@@ -13,6 +13,8 @@ import java.util.Arrays;
  * </pre>
  */
 final class RleBitPackingDecoder implements Decoder {
+    private static final int MAX_BITS = 56;
+
     private final ByteCursor input;
     private final int widthBits;
     private long leftInRun;
@@ -26,11 +28,24 @@ final class RleBitPackingDecoder implements Decoder {
         this.widthBits = widthBits;
     }
 
-    /** Reads values of up to 56 bits. */
+    /** Reads values of up to {@link #MAX_BITS}, as many from each word as it surely has. */
     static void unpack(byte[] bytes, long firstBit, int widthBits, long[] values, int from, int to) {
         long mask = (1L << widthBits) - 1;
         long bit = firstBit;
-        for (int i = from; i < to; i++) {
+        int i = from;
+        for (; widthBits <= MAX_BITS / 4 && i < to - 3; i += 4, bit += 4L * widthBits) {
+            long word = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+            values[i] = word & mask;
+            values[i + 1] = (word >>>= widthBits) & mask;
+            values[i + 2] = (word >>>= widthBits) & mask;
+            values[i + 3] = word >>> widthBits & mask;
+        }
+        for (; widthBits <= MAX_BITS / 2 && i < to - 1; i += 2, bit += 2L * widthBits) {
+            long word = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+            values[i] = word & mask;
+            values[i + 1] = word >>> widthBits & mask;
+        }
+        for (; i < to; i++) {
             values[i] = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
             bit += widthBits;
         }
