@@ -2,7 +2,6 @@ package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Dictionary;
