@@ -11,20 +11,24 @@ import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.core.report.Units;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.reference.verify.DistributedDuckDb;
 import io.evenjoin.reference.verify.FingerprintCache;
 import io.evenjoin.reference.verify.Restatements;
-import io.evenjoin.reference.verify.VerificationResult;
 import io.evenjoin.reference.verify.Verifier;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.OutputColumn;
+import io.evenjoin.storage.store.Concurrently;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,13 +42,20 @@ import picocli.CommandLine.Spec;
         description = "Compares a result, row for row, with DuckDB's join of its inputs. Exits with 1 if they differ.",
         footer = "%nExample:%n  evenjoin verify joined")
 public final class VerifyCommand implements Callable<Integer> {
-    private static final int MISMATCH = 1;
+    /** One result leaves most workers idle while a few group its inputs or join its heaviest key. */
+    private static final int RESULTS_AT_ONCE = 12;
+
+    private final Set<DuckDb> opened = ConcurrentHashMap.newKeySet();
+    private volatile boolean cancelled;
 
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "DIR", description = "A committed result, or iceberg:NAME[@SNAPSHOT][/COLUMN=VALUE].")
-    private String folder;
+    @Parameters(
+            paramLabel = "DIR",
+            arity = "1..*",
+            description = "A committed result, or iceberg:NAME[@SNAPSHOT][/COLUMN=VALUE]. The workers check several at once.")
+    private List<String> folders;
 
     @Option(
             names = "--where",
@@ -103,34 +114,64 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws Exception {
         Console console = Console.of(command);
         SparkSettings settings = sparkOptions.settings();
-        VerificationResult result = onWorkers
-                ? verifyOnWorkers(console, settings)
-                : verify(console, settings.hadoop(), Optional.empty(), () -> {});
-        console.tell(
-                result.isExact()
-                        ? "Verified: all " + Units.count(result.rows()) + " rows are exactly those of DuckDB's join."
-                        : "MISMATCH. " + String.join(" ", result.discrepancies()));
-        console.printSummary(JsonSummary.withStatus(result.isExact() ? "verified" : "mismatch")
-                .with("rows", result.rows())
-                .with("expected_rows", result.expectedRows())
-                .withUptime()
-                .with("discrepancies", result.discrepancies()));
-        return result.isExact() ? 0 : MISMATCH;
-    }
-
-    private VerificationResult verifyOnWorkers(Console console, SparkSettings settings) throws Exception {
+        if (!onWorkers) {
+            return Interruption.guard(() -> verifyAll(console, settings.hadoop(), Optional.empty()), this::cancel);
+        }
         try (Session session = new Session(AuxiliaryJobs.settings(settings))) {
             session.awaitWorkers(console::tell);
             DistributedDuckDb workers = new DistributedDuckDb(session.spark(), new AuxiliaryJobs(session));
-            return verify(console, session.hadoop(), Optional.of(workers), session::stop);
+            return Interruption.guard(() -> verifyAll(console, session.hadoop(), Optional.of(workers)), () -> {
+                cancel();
+                session.stop();
+            });
         }
     }
 
-    private VerificationResult verify(
-            Console console, Configuration hadoop, Optional<DistributedDuckDb> workers, Runnable stopWorkers)
+    private int verifyAll(Console console, Configuration hadoop, Optional<DistributedDuckDb> workers) throws Exception {
+        if (folders.size() == 1) {
+            Verdict verdict;
+            try (ProgressDisplay progress = console.progress()) {
+                verdict = verify(folders.get(0), hadoop, workers, progress);
+            }
+            console.tell(verdict.sentence());
+            console.printSummary(verdict.json().withUptime());
+            return verdict.exitCode();
+        }
+        List<Verdict> verdicts = Concurrently.map(folders, onWorkers ? RESULTS_AT_ONCE : 1, folder -> {
+            Verdict verdict = verifyAmongOthers(folder, hadoop, workers);
+            console.tell(folder + ": " + verdict.sentence());
+            return verdict;
+        });
+        long exact =
+                verdicts.stream().filter(verdict -> verdict.exitCode() == 0).count();
+        Verdict worst = Collections.max(verdicts, Verdict.BY_SEVERITY);
+        console.tell("Verified %d of %d results.".formatted(exact, verdicts.size()));
+        console.printSummary(JsonSummary.withStatus(worst.status())
+                .withUptime()
+                .with("results", verdicts.stream().map(Verdict::json).toList()));
+        return worst.exitCode();
+    }
+
+    /** A result that cannot be checked does not stop the rest. */
+    private Verdict verifyAmongOthers(String folder, Configuration hadoop, Optional<DistributedDuckDb> workers) {
+        try {
+            return verify(folder, hadoop, workers, JoinProgress.NONE);
+        } catch (Exception failure) {
+            if (cancelled) {
+                throw JobFailures.of(failure);
+            }
+            return Verdict.of(folder, JobFailures.of(failure));
+        }
+    }
+
+    private Verdict verify(
+            String folder, Configuration hadoop, Optional<DistributedDuckDb> workers, JoinProgress progress)
             throws Exception {
-        try (DuckDb duckDb = new DuckDb(scratch);
-                ProgressDisplay progress = console.progress()) {
+        try (DuckDb duckDb = new DuckDb(scratch)) {
+            opened.add(duckDb);
+            if (cancelled) {
+                duckDb.cancel();
+            }
             if (memory.isPresent()) {
                 duckDb.limitMemory(memory.get());
             }
@@ -138,13 +179,15 @@ public final class VerifyCommand implements Callable<Integer> {
                     ResultAsParquet.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
             Verifier verifier = new Verifier(
                     duckDb, hadoop, parquet.manifest(), workers, references.map(FingerprintCache::new), progress);
-            return Interruption.guard(() -> verifier.verify(parquet.files(), restatements()), () -> {
-                duckDb.cancel();
-                stopWorkers.run();
-            });
+            return Verdict.of(folder, verifier.verify(parquet.files(), restatements()));
         } catch (SQLException failure) {
             throw explained(failure);
         }
+    }
+
+    private void cancel() {
+        cancelled = true;
+        opened.forEach(DuckDb::cancel);
     }
 
     private Restatements restatements() {

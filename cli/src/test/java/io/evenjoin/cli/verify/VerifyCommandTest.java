@@ -46,6 +46,17 @@ class VerifyCommandTest {
         PathUtils.copyDirectory(committed.out(), work.out());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--memory=1GB", "--on-workers"})
+    void judgesEachOfSeveralResults(String option) throws Exception {
+        rewrite("FROM result WHERE id IS DISTINCT FROM 999");
+        Run run = Run.of("verify", work.path("none"), work.out(), committed.out(), option, "--master=local[2]");
+
+        assertThat(run.json().findValuesAsText("status")).containsExactly("mismatch", "failed", "mismatch", "verified");
+        assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(run.err()).contains("Verified 1 of 3 results.");
+    }
+
     @Test
     void acceptsTheSameRowsInAnyOrder() throws Exception {
         assertThat(work.verify().succeeded().get("rows").asLong()).isEqualTo(ROWS);

@@ -91,7 +91,9 @@ public final class BroadcastPlanner {
         long largeRows = profile.rows().on(large);
         // A left row of an as-of join must meet all its partners in one unit.
         boolean mayDivide = large == Side.LEFT || !estimates.spec().band().asOf();
+        // Narrower joins may all keep the rows of one split.
         return mayDivide
+                        && !estimates.spec().hasUnplannedOutput()
                         && small.rows() <= MAX_SMALL_ROWS
                         && largeRows > estimates.spec().tuning().minTaskRows()
                 ? new BroadcastPlanner(estimates.spec(), scans, workers, large).plan(small, largeRows)

@@ -36,7 +36,7 @@ public record Forecaster(Planner planner, Profile profile) {
         double pairs = exactCounts.chosen().values().stream()
                 .mapToDouble(planner::pairs)
                 .sum();
-        TaskLimits limits = TaskLimits.of(spec.tuning(), routes.buckets(), rows, pairs);
+        TaskLimits limits = TaskLimits.of(spec, routes.buckets(), rows, pairs);
         List<HotKey> hotKeys = exactCounts.chosen().values().stream()
                 .filter(key -> limits.isHot((double) (key.leftRows() + key.rightRows()), planner.pairs(key)))
                 .map(key -> describe(key, exactCounts.labels().get(key.hash()), limits))

@@ -62,7 +62,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
         BandPlanner band = new BandPlanner(spec, profile);
         double pairs = profile.keys().stream().mapToDouble(band::pairs).sum();
         TaskLimits limits = TaskLimits.of(
-                spec.tuning(), buckets, profile.rows().left() + profile.rows().right(), pairs);
+                spec, buckets, profile.rows().left() + profile.rows().right(), pairs);
         List<KeyCount> hotKeys = new HotKeySelector(spec, band, limits, profile.unseenRows()).of(profile.keys());
         return routes(1, buckets, hotKeys, band.boundaries(hotKeys, limits), Set.of(), new long[0], limits);
     }
@@ -112,7 +112,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     /**
      * Returns the limits for these keys' tiles, raised if that keeps the job within 1.5 times the bytes of a plain hash
      * shuffle. Tiles four times as large replicate half as many bytes, but are harder to place evenly, so they grow no
-     * more than they must.
+     * more than they must. Each narrower join adds its own allowance, since it has no shuffle.
      */
     public TaskLimits limitsForReplication(TaskLimits limits, Collection<KeyCount> keys, double inputBytes) {
         return TILE_SIZES.stream()
@@ -120,7 +120,7 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                 .filter(grown -> keys.stream()
                                 .mapToDouble(key -> replicatedBytes(key, grown))
                                 .sum()
-                        <= MAX_REPLICATED * inputBytes)
+                        <= MAX_REPLICATED * inputBytes * (1 + spec.narrowerJoins()))
                 .findFirst()
                 .orElse(limits);
     }

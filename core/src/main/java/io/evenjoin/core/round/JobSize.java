@@ -56,7 +56,7 @@ final class JobSize {
         Volume read = new Volume(
                 (double) rows,
                 input.mapperInputs().stream().mapToDouble(MapperInput::bytes).sum());
-        return TaskLimits.of(spec.tuning(), input.routes().buckets(), rows, pairs())
-                .measured(spec.tuning(), read, read.times(2).plus(emitted).plus(expected));
+        return TaskLimits.of(spec, input.routes().buckets(), rows, pairs())
+                .measured(spec, read, read.times(2).plus(emitted).plus(expected));
     }
 }

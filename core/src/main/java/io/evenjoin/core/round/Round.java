@@ -195,7 +195,11 @@ final class Round {
 
     /** Runs a stage, and runs it again for the units that its tasks did not come to. Each task finishes at least one. */
     private void join(Stages stages, String stage, List<Task> units) {
-        for (List<Task> left = units; !left.isEmpty(); ) {
+        // The rows that one worker has read may be the very ones that all narrower joins keep, such as the latest.
+        List<Task> placed = planner.spec().hasUnplannedOutput()
+                ? units.stream().map(Task::anywhere).toList()
+                : units;
+        for (List<Task> left = placed; !left.isEmpty(); ) {
             List<Task> tasks = TaskPacker.pack(left, limits, planner.spec().tuning());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -101,7 +101,7 @@ public final class ResultSizeEstimator {
                         .mapToDouble(key -> spec.pairs(key.leftRows(), key.rightRows()))
                         .sum();
         TaskLimits limits =
-                TaskLimits.of(spec.tuning(), forecast.buckets(), forecast.leftRows() + forecast.rightRows(), visited);
+                TaskLimits.of(spec, forecast.buckets(), forecast.leftRows() + forecast.rightRows(), visited);
         Map<Measured, List<TileSample>> tileSamples = new LinkedHashMap<>();
         for (Measured key : keys) {
             TileSample.Factory factory = new TileSample.Factory(

@@ -98,6 +98,11 @@ public record JoinSpec(
                 JoinType.INNER, columnTypes, keys, new Band(bounds), filtered, tuning, packing, hash, dictionaries);
     }
 
+    /** Whether narrower joins may make one worker's load greater than another's. No count says where their output will be. */
+    public boolean hasUnplannedOutput() {
+        return narrowerJoins > 0 && tuning.workers() > 1;
+    }
+
     /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */
     public boolean isLazy() {
         return tuning.fixedOrder();

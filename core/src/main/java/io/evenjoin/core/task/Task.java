@@ -27,6 +27,11 @@ public record Task(List<WorkUnit> units, TaskCost cost) {
                         guess.rows(), guess.pairs(), guess.bytes(), unit.fetch().volume(), locations));
     }
 
+    /** Returns this task without its preferred locations. */
+    public Task anywhere() {
+        return new Task(units, new TaskCost(cost.rows(), cost.pairs(), cost.bytes(), cost.certain(), List.of()));
+    }
+
     /** Returns one task with the units of all these. */
     static Task ofAll(List<Task> tasks) {
         return new Task(

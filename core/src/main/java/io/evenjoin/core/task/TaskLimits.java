@@ -1,6 +1,7 @@
 package io.evenjoin.core.task;
 
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 
 /**
@@ -15,6 +16,9 @@ import io.evenjoin.core.spec.Tuning;
  */
 public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volume taskInput, Volume taskLoad) {
     private static final int TASKS_PER_CORE = 8;
+
+    /** Even if every narrower join keeps all of a unit, it is no more than this part of a worker's load. */
+    private static final int SHARED_TASKS_PER_WORKER = 4;
 
     /**
      * Hashing evens out this many equal keys for each core: the busiest of a thousand cores gets about 1.3 times the
@@ -34,8 +38,9 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
      * @param pairs the pairs of the keys known so far; the other keys are assumed to emit about as many rows as they
      *     read
      */
-    public static TaskLimits of(Tuning tuning, int buckets, long inputRows, double pairs) {
-        int tasks = tuning.cores() * TASKS_PER_CORE;
+    public static TaskLimits of(JoinSpec spec, int buckets, long inputRows, double pairs) {
+        Tuning tuning = spec.tuning();
+        int tasks = tasks(spec);
         return new TaskLimits(
                 Math.max(tuning.minTaskRows(), Math.min(inputRows / Math.max(tasks, buckets), MAX_TASK_ROWS)),
                 Math.max(tuning.minTaskRows(), (2.0 * inputRows + pairs) / tasks),
@@ -44,16 +49,20 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
                 Volume.UNLIMITED);
     }
 
+    private static int tasks(JoinSpec spec) {
+        int shared = spec.tuning().workers() * spec.narrowerJoins() * SHARED_TASKS_PER_WORKER;
+        return Math.max(spec.tuning().cores() * TASKS_PER_CORE, spec.hasUnplannedOutput() ? shared : 0);
+    }
+
     /** Adds the limits in bytes, once the mappers have counted the input. */
-    public TaskLimits measured(Tuning tuning, Volume input, Volume load) {
-        return new TaskLimits(taskRows, taskPairs, minTaskRows, partOf(input, tuning), partOf(load, tuning));
+    public TaskLimits measured(JoinSpec spec, Volume input, Volume load) {
+        return new TaskLimits(taskRows, taskPairs, minTaskRows, partOf(input, spec), partOf(load, spec));
     }
 
     /** Returns a task's part of a whole, which is at least {@link #minTaskRows} rows of its average width. */
-    private Volume partOf(Volume whole, Tuning tuning) {
+    private Volume partOf(Volume whole, JoinSpec spec) {
         double rowBytes = Math.max(Long.BYTES, whole.bytes() / Math.max(1, whole.rows()));
-        return whole.times(1.0 / (tuning.cores() * TASKS_PER_CORE))
-                .atLeast(new Volume(minTaskRows, minTaskRows * rowBytes));
+        return whole.times(1.0 / tasks(spec)).atLeast(new Volume(minTaskRows, minTaskRows * rowBytes));
     }
 
     public TaskLimits withPairsTimes(int factor) {

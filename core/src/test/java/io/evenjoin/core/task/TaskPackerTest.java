@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +79,7 @@ class TaskPackerTest {
     private List<Task> pack() {
         long rows = units.stream().mapToLong(unit -> unit.cost().rows()).sum();
         Tuning tuning = new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4, 4096, false, 2);
-        return TaskPacker.pack(units, TaskLimits.of(tuning, 1, rows, 0), tuning);
+        JoinSpec spec = new JoinSpec(JoinType.INNER, null, null, null, false, tuning, Packing.NONE, null);
+        return TaskPacker.pack(units, TaskLimits.of(spec, 1, rows, 0), tuning);
     }
 }
