@@ -92,6 +92,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Progress and metrics](progress.md): our tasks report Spark's own metrics, and progress is computed from them.
 - [Batches of jobs](night.md): a fair pool for each job, and how the finish is predicted.
 - [Sharing a join between jobs](shared-joins.md): one widest join, narrower ones taken from its pairs, and columns encoded once.
+- [SQL statements in a batch](statements-in-a-batch.md): their order from their names, and a checkpoint that an append writes inside its commit.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
 - [One source tree for Spark 3.5 to 4.3](spark-versions.md): thin shims, headers for Scala 2.12, and a check at start of all that we link against.
 

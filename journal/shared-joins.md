@@ -30,6 +30,28 @@ now a large tile goes through the join's own kernel for bands.
 **Where it does not pay.** A narrow window on a giant key is cheap by itself, and would wait for the whole product. So a group falls apart if its profile shows over 256 pairs for each row
 and the jobs need different pairs. That number is a guess between the customer's 30 and the 4,000 of `three-percent`. Jobs on other partitions of a table have other files, and so are never grouped.
 
+## The load of the narrower joins
+
+The plan knows only the widest join's rows. If 29 narrower joins all keep one tile, that tile is 30 times its planned load. `SharedLoadTest` does this in four ways, on five one-core workers.
+A cell has the load ratio in rows, then in bytes, from single runs.
+
+| all 29 keep | before | now |
+| --- | --- | --- |
+| one key that is worth one tile, by a filter | 2.52, 3.02 | 1.01, 1.02 |
+| one such key, by a window that no other key passes | 2.55, 3.02 | 1.05, 1.07 |
+| the first rows of a key that is hot in one table, which stay where they were read | 3.10, 3.38 | 1.08, 1.09 |
+| the first rows of the large side of a broadcast join | 2.06, 2.19 | within the bound |
+
+| option | |
+| --- | --- |
+| Evaluate the filters in the profile, and weigh the keys | Cannot see a window, and would make a promise rest on a sample. |
+| Count their output against the budgets of buckets and tiles | A budget follows the load that is certain, and this output is not. An ordinary night, where it is even and several times the rest, would defer most of its work. |
+| Drop a narrower join from the group when a task has too much of it | The task cannot know what the others have. |
+| **Cut the work finer, and place it without regard to where it was read** | Chosen, and the only one built. A unit is at most 1 / 4N of a worker's load for N narrower joins, so whatever they keep is either small or in many tasks. Such a join is not broadcast. |
+
+This evens the load as hashing does, very probably and not certainly. On one worker nothing changes, and neither do the sizes while a worker has half as many cores as there are narrower joins.
+What is left is a shuffle block that is too large by itself: the null keys of one scan task.
+
 ## Errors
 
 A shared join evaluates a job's expressions on rows that the job by itself would never look at, so an error there proves nothing. Rather than reproduce [Spark's rules](errors-in-conditions.md) a second

@@ -6,14 +6,16 @@ import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
+import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
-import io.evenjoin.spark.sql.JoinStatement;
+import io.evenjoin.spark.script.Script;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.LocalTime;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -60,6 +63,9 @@ public final class BatchCommand implements Callable<Integer> {
     private final ZonedDateTime start = ZonedDateTime.now(clock);
     private final Map<Integer, BatchJob> jobsByLine = new TreeMap<>();
 
+    /** Without {@code --checkpoint}, the record of the statements only has to outlast an application. */
+    private Path ownCheckpoint;
+
     @Spec
     private CommandSpec command;
 
@@ -79,6 +85,13 @@ public final class BatchCommand implements Callable<Integer> {
             paramLabel = "HH:MM",
             description = "Shows the expected finish against this local time.")
     private Optional<LocalTime> deadlineTime = Optional.empty();
+
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "DIR",
+            description =
+                    "Records there which statements are done, so that a second run skips them. Give each night a new folder.")
+    private Optional<String> checkpoint = Optional.empty();
 
     @Option(names = "--no-sharing", description = "Runs each job by itself, even if others join the same tables.")
     private boolean apart;
@@ -105,10 +118,15 @@ public final class BatchCommand implements Callable<Integer> {
         Console console = Console.of(command);
         Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, start));
         List<Line> lines = BatchFile.read(file).lines();
-        if (explain) {
-            return explain(lines, console);
+        ownCheckpoint = Files.createTempDirectory("evenjoin-batch");
+        try {
+            if (explain) {
+                return explain(lines, console);
+            }
+            runAll(lines, console, deadline);
+        } finally {
+            FileUtils.deleteQuietly(ownCheckpoint.toFile());
         }
-        runAll(lines, console, deadline);
         writeReport(console, deadline);
 
         jobsByLine.values().stream()
@@ -126,8 +144,8 @@ public final class BatchCommand implements Callable<Integer> {
     }
 
     private int explain(List<Line> lines, Console console) throws Exception {
-        try (Session session = newSession()) {
-            List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session, !apart));
+        try (Session session = newSession(lines)) {
+            List<BatchJob> jobs = session.prepare(() -> validate(lines, session));
             session.awaitWorkers(console::tell);
             List<BatchPlan.Group> groups = BatchPlan.of(jobs);
             groups.forEach(group -> console.out().println(group.describe()));
@@ -159,8 +177,18 @@ public final class BatchCommand implements Callable<Integer> {
         });
     }
 
-    private Session newSession() throws IOException {
-        return new Session(sparkOptions.settings().with(FAIR_SHARING).with(JoinStatement.Settings()));
+    private Session newSession(List<Line> lines) throws IOException {
+        SparkSettings settings = sparkOptions.settings().with(FAIR_SHARING).with(Script.Settings());
+        boolean hasStatements = lines.stream().anyMatch(line -> line.statement().isPresent());
+        return new Session(hasStatements ? settings.withExtension() : settings);
+    }
+
+    private List<BatchJob> validate(List<Line> lines, Session session) throws IOException {
+        Map<Integer, BatchJob> ended = new TreeMap<>(jobsByLine);
+        ended.values().removeIf(BatchJob::needsResubmitting);
+        String folder = checkpoint.orElse(ownCheckpoint.toUri().toString());
+        return new BatchValidator(session, new BatchValidator.Options(!apart, folder, checkpoint.isPresent()), ended)
+                .validate(lines);
     }
 
     /**
@@ -170,14 +198,12 @@ public final class BatchCommand implements Callable<Integer> {
     private void runAll(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
         boolean dropped = runOnce(lines, console, deadline);
         for (int attempt = 2; dropped && attempt <= RetryPolicy.APPLICATION_ATTEMPTS; attempt++) {
-            List<Line> rest = lines.stream()
-                    // A line without a job defines a view, which the new application needs too.
-                    .filter(line -> !jobsByLine.containsKey(line.number())
-                            || jobsByLine.get(line.number()).needsResubmitting())
-                    .toList();
-            console.tell("The cluster has dropped the batch. Submitting " + rest.size() + " of its jobs again.");
+            long rest = jobsByLine.values().stream()
+                    .filter(BatchJob::needsResubmitting)
+                    .count();
+            console.tell("The cluster has dropped the batch. Submitting " + rest + " of its jobs again.");
             try {
-                dropped = runOnce(rest, console, deadline);
+                dropped = runOnce(lines, console, deadline);
             } catch (Exception failure) {
                 // Some jobs may be committed by now, so report each line's outcome instead of one error.
                 console.tell(JobFailures.of(failure).problem());
@@ -193,11 +219,11 @@ public final class BatchCommand implements Callable<Integer> {
 
     /** Runs the lines in one application. Returns whether the cluster dropped it before all had finished. */
     private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
-        try (Session session = newSession()) {
+        try (Session session = newSession(lines)) {
             return Interruption.guard(
                     () -> {
                         console.tell("Checking " + lines.size() + " jobs");
-                        List<BatchJob> jobs = session.prepare(() -> BatchValidator.validate(lines, session, !apart));
+                        List<BatchJob> jobs = session.prepare(() -> validate(lines, session));
                         session.awaitWorkers(console::tell);
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
                         new BatchRunner(session, jobs, console, clock, deadline)

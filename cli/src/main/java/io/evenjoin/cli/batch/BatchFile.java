@@ -24,8 +24,8 @@ record BatchFile(List<Line> lines) {
     private static final Pattern QUOTED = Pattern.compile("'([^']*)'|\"([^\"]*)\"");
     private static final Pattern WORD = Pattern.compile("#.*|(?:" + QUOTED.pattern() + "|\\S)++");
 
-    private static final Pattern SQL_START =
-            Pattern.compile("(?i)\\s*(/\\*|(insert|create|with|select|from|set|use|drop|merge|alter)(\\s|$))");
+    private static final Pattern SQL_START = Pattern.compile(
+            "(?i)\\s*(/\\*|(insert|create|with|select|from|set|reset|use|drop|msck|merge|alter|update|delete|truncate)(\\s|$))");
     private static final Pattern SQL_TOKEN = Pattern.compile(
             "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|--.*|(?s:/\\*.*?\\*/)|(?m:;[ \\t]*(?:--.*)?$)");
 

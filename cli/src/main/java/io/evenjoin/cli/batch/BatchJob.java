@@ -11,13 +11,12 @@ import io.evenjoin.spark.sharing.JoinShape;
 import io.evenjoin.spark.sharing.SharedWrite;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
-import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 
 /** One job of a batch, and its state. One thread runs it, and any thread may read the state. */
 final class BatchJob {
@@ -27,13 +26,15 @@ final class BatchJob {
 
     record Running(String stage) implements State {}
 
-    record Done(JoinSummary summary) implements State {}
+    record Done(Work.Outcome outcome) implements State {}
 
     record Failed(EvenJoinException error) implements State {}
 
     private final int line;
-    private final JoinJob job;
-    private final boolean wasCommitted;
+    private final Work work;
+    private final boolean shares;
+    private List<BatchJob> awaited = List.of();
+    private boolean isPlanned;
     private volatile State state = new Waiting();
     private volatile double fractionDone;
 
@@ -48,20 +49,57 @@ final class BatchJob {
         }
     }
 
-    /** A job that is already committed is only confirmed, even if its line says {@code --overwrite}. */
-    BatchJob(int line, JoinJob job) {
-        Optional<JoinJob> confirmation = job.ifCommitted();
+    /** @param shares whether it may share a join */
+    BatchJob(int line, Work work, boolean shares) {
         this.line = line;
-        this.job = confirmation.orElse(job);
-        wasCommitted = confirmation.isPresent();
+        this.work = work;
+        this.shares = shares;
     }
 
-    /** Finds out whether the job could share a join. Call it before the batch starts, or never. */
-    void planSharing() {
-        if (wasCommitted) {
-            whyAlone = "it is already committed";
-            return;
+    /** The earlier jobs that change what it reads or writes, or read what it changes. */
+    List<BatchJob> awaited() {
+        return awaited;
+    }
+
+    void waitFor(List<BatchJob> earlier) {
+        awaited = earlier;
+    }
+
+    /** Whether it has yet to run, and its tables are as it will find them. */
+    boolean canBePlanned() {
+        return state instanceof Waiting && awaited.stream().allMatch(BatchJob::isCommitted);
+    }
+
+    /** Does nothing the second time. */
+    void plan() {
+        if (!isPlanned) {
+            work.plan();
+            work.join().filter(any -> shares && !wasCommitted()).ifPresent(this::planSharing);
+            isPlanned = true;
         }
+    }
+
+    /** Prepares the job in its turn, or fails it, as when a job that it has waited for has failed. */
+    BatchJob begin() {
+        try {
+            for (BatchJob earlier : awaited) {
+                earlier.error().filter(any -> !wasCommitted()).ifPresent(error -> {
+                    throw new EvenJoinException(
+                            error.code(),
+                            "It must come after line " + earlier.line() + ", which has failed.",
+                            "Run the batch again once that line can succeed.");
+                });
+            }
+            plan();
+            work.begin();
+            sharing = sharing.filter(any -> !wasCommitted());
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            failIfWaiting(JobFailures.of(failure));
+        }
+        return this;
+    }
+
+    private void planSharing(JoinJob job) {
         try {
             CommittedJoin write = job.write();
             PlannedJoin join = write.asRequested(job.source().planner().get());
@@ -80,7 +118,14 @@ final class BatchJob {
     }
 
     String whyAlone() {
-        return whyAlone;
+        if (wasCommitted()) {
+            return "it is already committed";
+        }
+        if (!isPlanned) {
+            return "it is planned once line " + awaited.get(awaited.size() - 1).line()
+                    + " is committed, and may share a join then";
+        }
+        return work.join().isPresent() ? whyAlone : work.whyNoJoin();
     }
 
     Optional<Attempt> attempt() {
@@ -88,22 +133,15 @@ final class BatchJob {
     }
 
     long inputBytes() {
-        return job.source().bytes();
-    }
-
-    /** The folders and tables that it reads. */
-    Stream<String> inputs() {
-        return Stream.concat(
-                Stream.of(request().left(), request().right()).filter(table -> !table.isEmpty()),
-                job.source().files().roots().stream().map(Object::toString));
+        return work.join().map(job -> job.source().bytes()).orElse(0L);
     }
 
     int line() {
         return line;
     }
 
-    WriteRequest request() {
-        return job.request();
+    Work work() {
+        return work;
     }
 
     State state() {
@@ -112,7 +150,11 @@ final class BatchJob {
 
     /** Whether the result was committed before this batch began. */
     boolean wasCommitted() {
-        return wasCommitted;
+        return work.wasCommitted();
+    }
+
+    private boolean isCommitted() {
+        return state instanceof Done || wasCommitted();
     }
 
     void start(BatchPlan.Group group, Instant now) {
@@ -124,7 +166,7 @@ final class BatchJob {
     void run(Optional<StagedJoin> staged, Clock clock) {
         AtomicReference<StagedJoin> files = new AtomicReference<>(staged.orElse(null));
         try {
-            end(new Done(job.runToTheEnd(this::advance, files)), clock);
+            end(new Done(work.run(this::advance, files)), clock);
         } catch (Exception | Error failure) {
             end(new Failed(JobFailures.of(failure)), clock);
         } finally {
@@ -161,7 +203,7 @@ final class BatchJob {
 
     Optional<Manifest> result() {
         return state instanceof Done done
-                ? Optional.of(done.summary().committed().manifest())
+                ? done.outcome().join().map(join -> join.committed().manifest())
                 : Optional.empty();
     }
 
@@ -176,22 +218,29 @@ final class BatchJob {
     }
 
     /** The job's work. A job that was already committed counts for none, and a failed one has none left. */
-    WorkEstimate work(int cores) {
-        WorkEstimate work = wasCommitted
+    WorkEstimate estimate(int cores) {
+        WorkEstimate estimate = wasCommitted() || work.isDefinition()
                 ? WorkEstimate.NONE
                 : WorkEstimate.ofJob(inputBytes(), cores, fractionDone)
                         .times(attempt()
                                 .map(last -> last.group().cost()
                                         / last.group().jobs().size())
                                 .orElse(1.0));
-        return state instanceof Failed ? new WorkEstimate(work.doneBytes(), 0) : work;
+        return state instanceof Failed ? new WorkEstimate(estimate.doneBytes(), 0) : estimate;
     }
 
     String describe() {
         State now = state;
         String prefix = "line " + line + ": ";
         if (now instanceof Done done) {
-            return prefix + done.summary().sentence();
+            return prefix
+                    + done.outcome()
+                            .join()
+                            .map(JoinSummary::sentence)
+                            .orElse((done.outcome().alreadyThere()
+                                            ? "Nothing to do: an earlier run made this change to "
+                                            : "Committed the change to ")
+                                    + work.out() + ".");
         }
         if (now instanceof Failed failed) {
             return prefix + "FAILED. " + failed.error().problem() + " "
@@ -203,16 +252,20 @@ final class BatchJob {
                                 .formatted(
                                         (int) (100 * fractionDone),
                                         running.stage(),
-                                        request().out(),
+                                        work.out(),
                                         attempt.others() > 0 ? " and " + attempt.others() + " more" : "")
                         : "waiting");
     }
 
     JsonSummary json() {
         JsonSummary summary = state instanceof Done done
-                ? done.summary().brief()
+                ? done.outcome()
+                        .join()
+                        .map(JoinSummary::brief)
+                        .orElseGet(() -> JsonSummary.withStatus("committed")
+                                .with("already_committed", done.outcome().alreadyThere()))
                 : error().map(JsonSummary::of).orElseGet(() -> JsonSummary.withStatus("not started"));
-        return summary.with("out", request().out())
+        return summary.with("out", work.out())
                 .with("line", line)
                 .with("shared_with", attempt().map(Attempt::others).orElse(0));
     }

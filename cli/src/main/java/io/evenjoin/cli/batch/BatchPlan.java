@@ -67,9 +67,7 @@ final class BatchPlan {
         List<Group> groups = new ArrayList<>(
                 regroup(jobs.stream().filter(job -> job.sharing().isPresent()).toList(), Groups::of));
         jobs.stream().filter(job -> job.sharing().isEmpty()).forEach(job -> groups.add(new Group(List.of(job))));
-        // Committed jobs are confirmed first, or they would show as waiting for most of the batch.
-        groups.sort(Comparator.comparing((Group group) -> !group.jobs().get(0).wasCommitted())
-                .thenComparingInt(group -> group.jobs().get(0).line()));
+        groups.sort(Comparator.comparingInt(group -> group.jobs().get(0).line()));
         return groups;
     }
 

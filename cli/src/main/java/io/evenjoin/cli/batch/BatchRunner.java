@@ -12,6 +12,8 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ import org.apache.spark.SparkContext;
  * Runs a batch's groups of jobs in order, a few at a time, and prints their status. Each group has its own pool in Spark's fair
  * scheduler, so small jobs overtake a large one. Tasks are not pre-empted: a free core goes to the job with the fewest
  * running tasks. A small job's stage therefore waits for one or two of the large job's tasks, and not for a whole
- * stage.
+ * stage. Statements that wait for earlier lines run in a later step, once all jobs of this one have ended.
  *
  * <pre>
  *   worker 1   GGGGGGGG s t GGGGGGGG s GGGGGGGG t s GGGGGGGG         G: a task of the large job
@@ -40,11 +42,41 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
     private static final int COMMITS_AT_ONCE = 8;
 
     /** @param onStatus is called whenever the status is printed for lack of other news */
-    void run(int groupsAtOnce, Runnable onStatus) throws InterruptedException {
+    void run(int groupsAtOnce, Runnable onStatus) throws InterruptedException, IOException {
         ZonedDateTime start = ZonedDateTime.now(clock);
         int cores = spark().isStopped() ? 0 : ExecutorState.cores(spark());
-        Supplier<String> status = () -> status(start, cores);
-        GroupQueue queue = new GroupQueue(spark().isStopped() ? List.of() : BatchPlan.of(jobs));
+        List<BatchJob> rest = new ArrayList<>(jobs);
+        rest.removeIf(job -> !(job.state() instanceof BatchJob.Waiting));
+        while (!rest.isEmpty() && !spark().isStopped()) {
+            List<BatchJob> step = nextStep(rest);
+            rest.removeAll(step);
+            run(BatchPlan.of(begun(step)), groupsAtOnce, () -> status(start, cores), onStatus);
+        }
+    }
+
+    /**
+     * The jobs that wait for no other. Those that take no time go first, so that they do not show as waiting all night, and the statements
+     * behind them can share a join with the rest.
+     */
+    private static List<BatchJob> nextStep(List<BatchJob> rest) {
+        List<BatchJob> ready = rest.stream()
+                .filter(job -> Collections.disjoint(job.awaited(), rest))
+                .toList();
+        List<BatchJob> quick = ready.stream()
+                .filter(job -> job.work().isDefinition() || job.wasCommitted())
+                .toList();
+        return quick.isEmpty() ? ready : quick;
+    }
+
+    private List<BatchJob> begun(List<BatchJob> step) throws IOException {
+        Concurrently.map(step, BatchValidator.LINES_AT_ONCE, BatchJob::begin);
+        step.stream().filter(job -> job.error().isPresent()).forEach(job -> console.tell(job.describe()));
+        return step.stream().filter(job -> job.error().isEmpty()).toList();
+    }
+
+    private void run(List<Group> groups, int groupsAtOnce, Supplier<String> status, Runnable onStatus)
+            throws InterruptedException {
+        GroupQueue queue = new GroupQueue(groups);
         ExecutorService threads = Executors.newFixedThreadPool(groupsAtOnce);
         for (int thread = 0; thread < groupsAtOnce; thread++) {
             boolean singlesFirst = thread == 1;
@@ -112,7 +144,7 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
     }
 
     private String status(ZonedDateTime start, int cores) {
-        WorkEstimate work = jobs.stream().map(job -> job.work(cores)).reduce(WorkEstimate.NONE, WorkEstimate::plus);
+        WorkEstimate work = jobs.stream().map(job -> job.estimate(cores)).reduce(WorkEstimate.NONE, WorkEstimate::plus);
         return "%d committed, %d failed, %d running, %d waiting%s"
                 .formatted(
                         count(BatchJob.Done.class),

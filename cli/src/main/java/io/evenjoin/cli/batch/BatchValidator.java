@@ -1,83 +1,117 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.join.JoinJob;
+import io.evenjoin.cli.batch.BatchFile.Line;
 import io.evenjoin.cli.session.Session;
-import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.script.Checkpoint;
+import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.script.Script;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IORunnable;
 
-/** Checks every line of a batch before any job starts, so that the user sees all mistakes at once. */
+/**
+ * Checks every line of a batch before any job starts, so that the user sees all mistakes at once. A statement that waits for an earlier
+ * line is only parsed.
+ */
 final class BatchValidator {
-    private static final int LINES_AT_ONCE = 8;
+    static final int LINES_AT_ONCE = 8;
 
     private final Session session;
+    private final Options options;
+    private final Map<Integer, BatchJob> jobs;
     private final Map<Integer, String> mistakes = new ConcurrentSkipListMap<>();
 
     /** A table is listed once, so that all jobs have the same version of it. */
     private final Map<String, InputTable> tables = new HashMap<>();
 
-    private BatchValidator(Session session) {
+    /** @param outlastsTheRun whether the user has named the checkpoint's folder */
+    record Options(boolean shares, String checkpoint, boolean outlastsTheRun) {}
+
+    /** @param ended the jobs of an earlier application that are not to run again, by line */
+    BatchValidator(Session session, Options options, Map<Integer, BatchJob> ended) {
         this.session = session;
+        this.options = options;
+        jobs = new ConcurrentSkipListMap<>(ended);
     }
 
-    static List<BatchJob> validate(List<BatchFile.Line> lines, Session session, boolean shares) throws IOException {
-        BatchValidator validator = new BatchValidator(session);
-        List<BatchJob> jobs = validator.check(lines, shares);
-        if (!validator.mistakes.isEmpty()) {
+    List<BatchJob> validate(List<Line> lines) throws IOException {
+        addStatements(
+                lines.stream().filter(line -> line.statement().isPresent()).toList());
+        eachAtOnce(
+                lines.stream()
+                        .filter(line -> line.statement().isEmpty() && !jobs.containsKey(line.number()))
+                        .toList(),
+                line -> noting(
+                        line.number(),
+                        () -> add(line, new JoinWork(line.options().prepare(session, this::table)))));
+        List<BatchJob> all = List.copyOf(jobs.values());
+        for (int later = 0; later < all.size(); later++) {
+            order(all.get(later), all.subList(0, later));
+        }
+        eachAtOnce(all.stream().filter(BatchJob::canBePlanned).toList(), job -> noting(job.line(), job::plan));
+        if (!mistakes.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
-                    "No job was started, because %d of %d cannot run."
-                            .formatted(validator.mistakes.size(), lines.size()),
-                    String.join("\n", validator.mistakes.values()));
+                    "No job was started, because %d of %d cannot run.".formatted(mistakes.size(), lines.size()),
+                    String.join("\n", mistakes.values()));
         }
-        return jobs;
+        return all;
     }
 
-    /** Statements are analysed in their order, since one may define a view for the next. */
-    private List<BatchJob> check(List<BatchFile.Line> lines, boolean shares) throws IOException {
-        Map<Integer, JoinJob> statements = new HashMap<>();
-        for (BatchFile.Line line : lines) {
-            if (line.statement().isPresent()) {
-                noting(line, any -> StatementJob.prepare(line.statement().get(), session))
-                        .ifPresent(job -> statements.put(line.number(), job));
-            }
+    private void addStatements(List<Line> lines) throws IOException {
+        if (lines.isEmpty()) {
+            return;
         }
-        List<BatchJob> jobs = new ArrayList<>();
-        Concurrently.map(
-                        lines,
-                        LINES_AT_ONCE,
-                        line -> noting(
-                                line,
-                                any -> (line.statement().isPresent()
-                                                ? Optional.ofNullable(statements.get(line.number()))
-                                                : Optional.of(line.options().prepare(session, this::table)))
-                                        .map(job -> checked(line, job, shares))))
-                .forEach(job -> job.ifPresent(jobs::add));
-        for (int later = 0; later < jobs.size(); later++) {
-            requireIndependent(jobs.get(later), jobs.subList(0, later));
+        Script script = new Script(session.spark(), new Checkpoint(session.hadoop(), options.checkpoint()));
+        for (Line line : lines) {
+            noting(
+                    line.number(),
+                    () -> script.add(line.statement().orElseThrow())
+                            .ifPresent(statement -> add(line, new StatementWork(statement, session))));
         }
-        return jobs;
+        script.restoreTables();
     }
 
-    private BatchJob checked(BatchFile.Line line, JoinJob job, boolean shares) {
-        job.checkOutput();
-        BatchJob checked = new BatchJob(line.number(), job);
-        if (shares) {
-            checked.planSharing();
+    private void add(Line line, Work work) {
+        jobs.putIfAbsent(line.number(), new BatchJob(line.number(), work, options.shares()));
+    }
+
+    /** The arguments of a join name tables that exist when the batch begins, so only a statement can wait for another line. */
+    private void order(BatchJob job, List<BatchJob> earlier) {
+        job.waitFor(earlier.stream()
+                .filter(other ->
+                        other.work().footprint().conflictsWith(job.work().footprint()))
+                .toList());
+        if (job.work() instanceof JoinWork && !job.awaited().isEmpty()) {
+            note(
+                    job.line(),
+                    "It and line " + job.awaited().get(0).line() + " share a folder that one of them writes.",
+                    "Give each its own --out. Write a job that needs another's result as a statement, or put it in a later batch.");
+        } else if (job.work() instanceof StatementWork && !options.outlastsTheRun() && !isRepeatable(job)) {
+            note(
+                    job.line(),
+                    "It appends, or changes what the batch reads, so a second run must know whether it is done.",
+                    "Give --checkpoint a new folder for each night, and the same one to a second run.");
         }
-        return checked;
+    }
+
+    private static boolean isRepeatable(BatchJob job) {
+        Footprint own = job.work().footprint();
+        return !own.appends()
+                && (job.work().isDefinition() || !own.changesInputOf(own))
+                && job.awaited().stream()
+                        .noneMatch(earlier -> !earlier.work().isDefinition()
+                                && own.changesInputOf(earlier.work().footprint()));
     }
 
     private synchronized InputTable table(String location) throws IOException {
@@ -87,40 +121,27 @@ final class BatchValidator {
         return tables.get(location);
     }
 
+    private static <T> void eachAtOnce(List<T> items, IOConsumer<T> check) throws IOException {
+        Concurrently.map(items, LINES_AT_ONCE, item -> {
+            check.accept(item);
+            return item;
+        });
+    }
+
     /** Notes a mistake of the user's, and throws any other error. */
-    private <T> Optional<T> noting(BatchFile.Line line, Concurrently.FileTask<BatchFile.Line, Optional<T>> check)
-            throws IOException {
+    private void noting(int line, IORunnable check) throws IOException {
         try {
-            return check.apply(line);
+            check.run();
         } catch (RuntimeException failure) {
             EvenJoinException error = JobFailures.of(failure);
             if (error.code().kind() != ErrorKind.USER) {
                 throw error;
             }
-            note(line.number(), error.problem(), error.remedy());
-            return Optional.empty();
+            note(line, error.problem(), error.remedy());
         }
     }
 
     private void note(int line, String problem, String remedy) {
-        mistakes.put(line, "Line " + line + ": " + problem + " " + remedy);
-    }
-
-    private void requireIndependent(BatchJob job, List<BatchJob> earlier) {
-        earlier.stream()
-                .filter(other -> writesInto(job, other) || writesInto(other, job))
-                .findFirst()
-                .ifPresent(
-                        other -> note(
-                                job.line(),
-                                "It and line " + other.line() + " share a folder that one of them writes.",
-                                "Jobs run in any order: give each its own --out, and put a job that needs another's result in a later batch."));
-    }
-
-    private static boolean writesInto(BatchJob writer, BatchJob other) {
-        String out = writer.request().out() + "/";
-        return Stream.concat(Stream.of(other.request().out()), other.inputs())
-                .map(location -> (IcebergCatalog.holds(location) ? location.replaceFirst("@.*", "") : location) + "/")
-                .anyMatch(folder -> folder.startsWith(out) || out.startsWith(folder));
+        mistakes.putIfAbsent(line, "Line " + line + ": " + problem + " " + remedy);
     }
 }

@@ -63,7 +63,11 @@ record NightPage(
                 jobs.stream().flatMap(job -> job.result().stream()).toList();
         long failed = jobs.stream().filter(job -> job.error().isPresent()).count();
         return Html.join(Stream.of(
-                figure(results.size() + " of " + jobs.size(), "jobs committed"),
+                figure(
+                        jobs.stream()
+                                        .filter(job -> job.state() instanceof BatchJob.Done)
+                                        .count() + " of " + jobs.size(),
+                        "jobs committed"),
                 figure(failed, "failed"),
                 figure(jobs.stream().filter(job -> groupOf(job).isPresent()).count(), "shared a join"),
                 figure(Units.bytes(results.stream().mapToDouble(Manifest::bytes).sum()), "of results"),
@@ -92,12 +96,6 @@ record NightPage(
     }
 
     private Html row(BatchJob job) {
-        String outcome = job.result()
-                .map(result -> job.wasCommitted()
-                        ? "already committed"
-                        : Units.count(result.rows()) + " rows, " + Units.bytes((double) result.bytes()))
-                .or(() -> job.error().map(error -> error.code().toString()))
-                .orElse(job.state() instanceof BatchJob.Running running ? running.stage() : "waiting");
         Html line = deadline.filter(this::isDrawn)
                 .map(time -> Html.of(
                         "<s style=\"left: %.2f%%\"></s>", percent(time.moment().toInstant())))
@@ -105,10 +103,24 @@ record NightPage(
         return Html.of(
                 "<span>%d</span><span class=\"out\" title=\"%s\">%2$s</span><div>%s%s</div><span>%s</span>",
                 job.line(),
-                job.request().out(),
+                job.work().out(),
                 job.attempt().map(attempt -> bar(job, attempt)).orElse(Html.of("")),
                 line,
-                outcome);
+                outcome(job));
+    }
+
+    private static String outcome(BatchJob job) {
+        if (job.state() instanceof BatchJob.Done done) {
+            return done.outcome().alreadyThere()
+                    ? "already committed"
+                    : job.result()
+                            .map(result ->
+                                    Units.count(result.rows()) + " rows, " + Units.bytes((double) result.bytes()))
+                            .orElse("committed");
+        }
+        return job.error()
+                .map(error -> error.code().toString())
+                .orElse(job.state() instanceof BatchJob.Running running ? running.stage() : "waiting");
     }
 
     private Html bar(BatchJob job, BatchJob.Attempt attempt) {

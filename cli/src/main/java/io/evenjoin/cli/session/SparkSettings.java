@@ -10,6 +10,8 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;
 import io.evenjoin.resilience.ResiliencePlugin;
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.compatibility.Compatibility;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.warmup.WarmUpPlugin;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -33,6 +36,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     static final String MASTER = "spark.master";
     static final String DEPLOY_MODE = "spark.submit.deployMode";
     static final String YARN = "yarn";
+    private static final String EXTENSIONS = "spark.sql.extensions";
     private static final String STANDALONE = "spark://";
     static final String HADOOP_PREFIX = "spark.hadoop.";
 
@@ -149,6 +153,15 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         Map<String, String> merged = new LinkedHashMap<>(values);
         merged.putAll(overrides);
         return new SparkSettings(merged, cluster);
+    }
+
+    /** Adds our extension of Spark SQL to any that the user has named. */
+    public SparkSettings withExtension() {
+        // The extension would make this check once Spark has started, and wait for it.
+        var unused = CompletableFuture.runAsync(Compatibility::ofDropInJar);
+        String others = values.getOrDefault(EXTENSIONS, "");
+        String ours = EvenJoinExtensions.class.getName();
+        return others.contains(ours) ? this : with(Map.of(EXTENSIONS, others.isEmpty() ? ours : others + "," + ours));
     }
 
     /** Leaves out our defaults for whatever the site's Hadoop files set. YARN cannot be found without those files. */

@@ -12,15 +12,12 @@ import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.spark.EvenJoinExtensions;
-import io.evenjoin.spark.compatibility.Compatibility;
 import io.evenjoin.spark.failure.JobFailures;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
@@ -70,10 +67,7 @@ public final class SqlCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Console console = Console.of(command);
-        // The extension would make this check once Spark has started, and wait for it.
-        var unused = CompletableFuture.runAsync(Compatibility::ofDropInJar);
-        Map<String, String> extension = Map.of("spark.sql.extensions", EvenJoinExtensions.class.getName());
-        try (Session session = new Session(sparkOptions.settings().with(extension))) {
+        try (Session session = new Session(sparkOptions.settings().withExtension())) {
             List<String> lines = Interruption.guard(() -> answer(session, console), session::stop);
             console.out().println(String.join(System.lineSeparator(), lines));
             console.printSummary(JsonSummary.withStatus("answered")

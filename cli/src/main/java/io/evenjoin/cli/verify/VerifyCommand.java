@@ -54,7 +54,8 @@ public final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "DIR",
             arity = "1..*",
-            description = "A committed result, or iceberg:NAME[@SNAPSHOT][/COLUMN=VALUE]. The workers check several at once.")
+            description =
+                    "A committed result, or iceberg:NAME[@SNAPSHOT][/COLUMN=VALUE]. The workers check several at once.")
     private List<String> folders;
 
     @Option(

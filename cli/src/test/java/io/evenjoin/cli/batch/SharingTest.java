@@ -150,27 +150,6 @@ class SharingTest {
                 .containsExactly("true", "true", "false", "false");
     }
 
-    @Test
-    void namesEveryStatementThatItCannotRun() throws Exception {
-        batch("""
-                CREATE TEMP VIEW l AS SELECT * FROM parquet.`DIR/left`;
-                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT count(*) n FROM l a JOIN l b USING (k);
-                INSERT OVERWRITE DIRECTORY 'DIR/2' USING csv SELECT a.v FROM l a JOIN l b USING (k);
-                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT nothing FROM l a JOIN l b USING (k);
-                INSERT OVERWRITE DIRECTORY 'DIR/left' USING parquet SELECT a.v FROM l a JOIN l b USING (k);
-                DROP VIEW l;
-                """)
-                .failed(
-                        2,
-                        "BAD_OPTION",
-                        "5 of 6",
-                        "Line 2: Its result is not the rows of a join",
-                        "Line 3: It does not say USING parquet",
-                        "`nothing`",
-                        "Line 5",
-                        "Line 6: It is neither");
-    }
-
     private List<List<String>> rows(String query) throws Exception {
         try (DuckDb duckDb = new DuckDb(work.folder())) {
             return duckDb.query("FROM (" + query.replace("DIR/", work.folder() + "/") + ") ORDER BY ALL");

@@ -21,6 +21,7 @@ import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.StagingSinks;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,10 +49,11 @@ public final class SharedWrite {
 
     /** @param join as the write's request asks for it */
     public record Job(CommittedJoin write, PlannedJoin join, JoinShape shape) {
-        /** Whether it only chooses columns, so that its column chunks can be copies of those of other jobs. */
+        /** Whether it only chooses columns, into files of our usual kind, so that its column chunks can be copies of those of other jobs. */
         public boolean isCopied() {
             return join.projection().steps().isEmpty()
-                    && !write.request().partitioning().exists();
+                    && !write.request().partitioning().exists()
+                    && write.request().files().equals(FileOptions.DEFAULT);
         }
     }
 

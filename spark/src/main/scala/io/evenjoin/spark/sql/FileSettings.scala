@@ -14,7 +14,7 @@ import scala.util.Try
  */
 private[spark] object FileSettings extends SQLConfHelper {
   private val Codec = "spark.sql.parquet.compression.codec"
-  private val Timestamps = "spark.sql.parquet.outputTimestampType"
+  val Timestamps = "spark.sql.parquet.outputTimestampType"
   private val MaxRecords = "spark.sql.files.maxRecordsPerFile"
 
   /** The options that [[of]] reads. */

@@ -35,7 +35,8 @@ import scala.jdk.OptionConverters._
  *   any of them, on an object store                 CommitterCommit: new files appear, then the old go
  * }}}
  */
-final class FolderTarget private (spark: SparkSession, command: ParquetCommand, override val fileOptions: FileOptions) extends WriteTarget {
+final class FolderTarget private (spark: SparkSession, command: ParquetCommand, override val fileOptions: FileOptions, once: Option[FolderTarget.Once])
+    extends WriteTarget {
   import FolderTarget._
 
   private val write = command.write
@@ -53,7 +54,9 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
       catch { case _: FileNotFoundException => None }
     def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
-    def creates = entries.isEmpty && catalog.isEmpty && !(isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode))
+    // Other statements of a batch may write into the same missing folder at once.
+    def isAmongOthers = once.nonEmpty && (write.mode == SaveMode.Append || command.overwritesDynamically)
+    def creates = entries.isEmpty && catalog.isEmpty && !isAmongOthers && !(isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode))
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
@@ -95,13 +98,16 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
     if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
   }
 
-  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!effect.isInPlace && !isOnObjectStore) announce(manifest.files)
+  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps) announce(manifest.files)
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
 
   private def hasInterruptedRun: Boolean =
     if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun else inPlace.hasInterruptedRun
+
+  /** Whether a crash can interrupt its commit. */
+  def hasManySteps: Boolean = isOnObjectStore || effect.isInPlace
 
   private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
 
@@ -128,6 +134,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   /** An overwrite that does not read its own folder can simply be done again. */
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
+    else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES))
     else Some(StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
 
   /** Does what Spark's command does last. A commit of many steps does it before its last, so that a crash here still counts as an interruption. */
@@ -136,6 +143,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
     write.fileIndex.foreach(_.refresh())
     spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
     write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
+    once.foreach(_.record())
   }
 
   /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */
@@ -154,6 +162,15 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
 }
 
 object FolderTarget extends SQLConfHelper {
+
+  /**
+   * From a caller that knows a rerun when it makes one, whatever has become of the inputs.
+   *
+   * @param id is equal for the runs of which only one may take effect
+   * @param record is called once the files are in place, before the commit counts as complete
+   */
+  final case class Once(id: () => String, record: () => Unit)
+
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 
   /**
@@ -203,14 +220,14 @@ object FolderTarget extends SQLConfHelper {
         isInPlace = true)
 
   /** The write's target, or why our files would differ from Spark's. */
-  def of(write: InsertIntoHadoopFsRelationCommand): Either[String, FolderTarget] = {
+  def of(write: InsertIntoHadoopFsRelationCommand, once: Option[Once] = None): Either[String, FolderTarget] = {
     val command = new ParquetCommand(write)
-    command.fileOptions.map(new FolderTarget(SparkSession.active, command, _))
+    command.fileOptions.map(new FolderTarget(SparkSession.active, command, _, once))
   }
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT).hasInterruptedRun
+    try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).hasInterruptedRun
     catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
 
   private[sql] def choiceOnRerun: RerunPolicy.Choice = {

@@ -1,104 +1,112 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.core.batch.Both
-import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, OnClause, PlannedJoin}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.write.{InputFiles, WriteRequest}
+import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.InPlaceOutput.Reads
-import java.util.{Optional, UUID}
+import io.evenjoin.storage.commit.{Manifest, Output}
+import io.evenjoin.storage.parquet.FileOptions
+import java.util.UUID
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.analysis.PersistedView
-import org.apache.spark.sql.catalyst.expressions.{Expression, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, InsertIntoDir, Join, LogicalPlan, Project, UnresolvedWith}
+import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression, SubqueryExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, InsertIntoDir, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import org.apache.spark.sql.execution.command.CreateViewCommand
-import org.apache.spark.sql.execution.datasources.CreateTempViewUsing
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution}
 import scala.jdk.CollectionConverters._
 
 /**
- * `INSERT OVERWRITE DIRECTORY ... USING parquet` of a join, for a caller that runs and commits it as it does any other job. Spark has
- * analysed and optimized the query, so the current time is fixed and filters are pushed down.
- *
- * @param names those of the query's columns, as the statement spells them
+ * A statement that writes the rows of a join, for a caller that runs and commits it as it does any other job. Spark has analysed and
+ * optimized the query, so the current time is fixed and filters are pushed down.
  */
-final class JoinStatement private (execution: QueryExecution, val folder: String, query: LogicalPlan, join: Join, names: Seq[String]) {
-  private val spark = execution.sparkSession
+final class JoinStatement private (execution: QueryExecution, val target: WriteTarget, query: LogicalPlan, join: Join) {
+  val spark: SparkSession = execution.sparkSession
 
   def inputs: InputFiles = new InputFiles(query, join)
 
-  def inputBytes: Long = ScannedFiles.indexes(query).map(_.sizeInBytes).sum
+  lazy val inputBytes: Long = bytesOf(query)
 
-  /** The folder of the first table of each side, for the manifest. */
-  def tables: Both[String] =
-    new Both(join.left, join.right).map[String](ScannedFiles.indexes(_).flatMap(_.rootPaths).headOption.fold("")(_.toString))
+  def output: Output = spark.withActive(target.output(spark))
 
-  /** The options of its request. They are equal in two runs only if those give the same rows. */
-  val options: java.util.Map[String, String] = Map(
-    WriteRequest.SQL -> s"${join.joinType.sql} JOIN",
-    "statement" -> Some(StatementDigest.of(spark, query, names, ignored = _ => false)).filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text)).asJava
+  /** Whether its commit calls [[FolderTarget.Once.record]]. */
+  def isMarkedInCommit: Boolean = Some(target).collect { case folder: FolderTarget => folder.hasManySteps }.contains(true)
 
-  def planned: PlannedJoin = {
-    val columns = query.output.zip(names).map { case (column, name) => column.withName(name) }
-    spark.withActive(PlannedJoin.of(DataTypeUtils.fromAttributes(columns), ForcedJoin.of(execution, query)))
+  /** Its options are equal in two runs only if those give the same rows. Others change a table too, so its manifest proves nothing. */
+  val request: WriteRequest = {
+    val digest = Some(target).collect { case _: JoinStatement.Directory => StatementDigest.of(spark, query, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false) }
+    val options = Map(WriteRequest.SQL -> s"${join.joinType.sql} JOIN", "statement" -> digest.filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text))
+    def firstTable(side: LogicalPlan) = ScannedFiles.indexes(side).flatMap(_.rootPaths).headOption.fold("")(_.toString)
+    new WriteRequest(output.toString, target.overwrites, firstTable(join.left), firstTable(join.right), options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
+  }
+
+  def planned: PlannedJoin = spark.withActive {
+    val written = if (target.columns.map(_.exprId) == query.output.map(_.exprId)) query else Project(target.columns, query)
+    PlannedJoin.of(DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute)), ForcedJoin.of(execution, written))
+  }
+
+  private def bytesOf(plan: LogicalPlan): Long = plan match {
+    case Filter(condition, table: LogicalRelation) => ScannedFiles.bytesOf(table, Some(condition)).getOrElse(0L)
+    case table: LogicalRelation => ScannedFiles.bytesOf(table, None).getOrElse(0L)
+    case _ => plan.children.map(bytesOf).sum
   }
 }
 
+/** Each method gives the reason instead, if Spark must run the statement. The statement's session must be the active one. */
 object JoinStatement {
-  /** Settings under which the optimizer leaves a join's sides as they are written, without subqueries of its own. */
-  val Settings: java.util.Map[String, String] =
-    Map("spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false", "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava
 
-  /** Plans a statement. One that creates a temporary view is run instead, and gives nothing. */
-  def of(spark: SparkSession, text: String): Optional[JoinStatement] = spark.withActive {
-    spark.sessionState.sqlParser.parsePlan(text) match {
-      case view: CreateViewCommand if view.viewType != PersistedView => define(spark, text)
-      case _: CreateTempViewUsing => define(spark, text)
-      case write: InsertIntoDir => Optional.of(of(spark, write, write.child))
-      case tables: UnresolvedWith if tables.child.isInstanceOf[InsertIntoDir] =>
-        val write = tables.child.asInstanceOf[InsertIntoDir]
-        Optional.of(of(spark, write, tables.withNewChildren(Seq(write.child))))
-      case _ => throw refusal("It is neither INSERT OVERWRITE DIRECTORY nor CREATE TEMPORARY VIEW.")
-    }
+  /** Plans a write to a table or its folder. */
+  def of(write: QueryExecution, once: Option[FolderTarget.Once]): Either[String, JoinStatement] = write.optimizedPlan match {
+    case command: InsertIntoHadoopFsRelationCommand => FolderTarget.of(command, once).flatMap(of(write, _))
+    case _ => Left("Spark does not write its table as plain Parquet")
   }
 
-  private def define(spark: SparkSession, text: String): Optional[JoinStatement] = {
-    spark.sql(text)
-    Optional.empty()
-  }
-
-  private def of(spark: SparkSession, write: InsertIntoDir, parsed: LogicalPlan): JoinStatement = {
-    if (!write.provider.exists(_.equalsIgnoreCase("parquet")) || write.isLocal || write.storage.properties.keys.exists(!_.equalsIgnoreCase("path")))
-      throw refusal("It does not say USING parquet, or has options.")
-    val execution = spark.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
-    execution.assertAnalyzed()
+  /** Plans `INSERT OVERWRITE DIRECTORY`, which may have a WITH clause. */
+  def toDirectory(spark: SparkSession, parsed: LogicalPlan): Either[String, JoinStatement] = {
+    val write = parsed.collectFirst { case write: InsertIntoDir => write }.get
+    val execution = spark.sessionState.executePlan(if (parsed eq write) write.child else parsed.withNewChildren(Seq(write.child)), CommandExecutionMode.SKIP)
     val names = execution.analyzed.output.map(_.name)
-    names.find(name => names.count(name.equalsIgnoreCase) > 1).foreach(name => throw refusal(s"It has two columns called $name."))
-    execution.analyzed.output.find(column => !new ParquetFileFormat().supportDataType(column.dataType)).foreach { column =>
-      throw refusal(s"Its column ${column.name} has the type ${column.dataType.sql}, which Parquet lacks.")
+    if (!write.provider.exists(_.equalsIgnoreCase("parquet")) || write.isLocal || write.storage.properties.keys.exists(!_.equalsIgnoreCase("path")))
+      Left("it does not say USING parquet, or has options")
+    else if (names.exists(name => names.count(name.equalsIgnoreCase) > 1)) Left("its columns' names are not distinct")
+    else if (!execution.analyzed.output.forall(column => new ParquetFileFormat().supportDataType(column.dataType))) Left("Parquet lacks one of its types")
+    else FileSettings.of(Map.empty, execution.analyzed.output.map(_.dataType), forHive = false).flatMap { files =>
+      of(execution, new Directory(new Path(write.storage.locationUri.get), execution.optimizedPlan, names, files))
     }
-    val query = ScannedFiles.withVersions(execution.optimizedPlan)
-    new JoinStatement(execution, new Path(write.storage.locationUri.get).toString, query, joinOf(query), names)
   }
 
-  private def joinOf(plan: LogicalPlan): Join = plan match {
-    case _ if plan.expressions.exists(SubqueryExpression.hasSubquery) => throw refusal("It has a subquery in or over its join.")
+  private def of(execution: QueryExecution, target: WriteTarget): Either[String, JoinStatement] = {
+    val query = ScannedFiles.withVersions(target.query)
+    joinOf(query).flatMap(join => WritePolicy.unlessRefused(new JoinStatement(execution, target, query, join)))
+  }
+
+  private def joinOf(plan: LogicalPlan): Either[String, Join] = plan match {
+    case _ if plan.expressions.exists(SubqueryExpression.hasSubquery) => Left("it has a subquery in or over its join")
     case _: Project | _: Filter => joinOf(plan.children.head)
-    case join: Join if JoinTypes.of(join.joinType).nonEmpty && join.condition.exists(hasKeys(join, _)) => join
-    case _: Join => throw refusal("Its join has no equality between the sides.")
-    case other => throw refusal(s"Its result is not the rows of a join, but those of ${other.nodeName}.")
+    case join: Join if JoinTypes.of(join.joinType).nonEmpty && join.condition.exists(hasKeys(join, _)) => Right(join)
+    case _: Join => Left("its join has no equality between the sides")
+    case other => Left(s"its result is not the rows of a join, but those of ${other.nodeName}")
   }
 
   private def hasKeys(join: Join, condition: Expression): Boolean =
     new OnClause(condition, new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))).hasKeys
 
-  private def refusal(problem: String) = new EvenJoinException(
-    ErrorCode.BAD_QUERY,
-    problem,
-    "A batch takes INSERT OVERWRITE DIRECTORY 'DIR' USING parquet SELECT ... JOIN ...; run any other statement in Spark, with the jar.")
+  /** @param names those of the query's columns, as the statement spells them */
+  private final class Directory(folder: Path, val query: LogicalPlan, names: Seq[String], val fileOptions: FileOptions) extends WriteTarget {
+    override def columns: Seq[NamedExpression] = query.output.zip(names).map { case (column, name) => column.withName(name) }
+
+    override def partitioning: Partitioning = Partitioning.NONE
+
+    override def output(spark: SparkSession): Output = Output.folder(spark.sessionState.newHadoopConf(), folder.toString)
+
+    override def overwrites: Boolean = true
+
+    override def description: String = folder.toString
+
+    override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = ()
+  }
 }

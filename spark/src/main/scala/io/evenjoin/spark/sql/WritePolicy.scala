@@ -30,7 +30,7 @@ object WritePolicy {
     case _ => None
   }
 
-  private def unlessRefused[T](check: => T): Either[String, T] =
+  private[sql] def unlessRefused[T](check: => T): Either[String, T] =
     try Right(check)
     catch {
       case refusal: EvenJoinException if refusal.code.kind == USER => Left(refusal.problem.stripSuffix("."))

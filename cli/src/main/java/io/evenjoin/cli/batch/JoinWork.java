@@ -1,0 +1,75 @@
+package io.evenjoin.cli.batch;
+
+import io.evenjoin.cli.join.JoinJob;
+import io.evenjoin.cli.join.JoinSummary;
+import io.evenjoin.cli.table.IcebergCatalog;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.write.StagedJoin;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** A join and its commit. One that is already committed is only confirmed, even if its line says {@code --overwrite}. */
+final class JoinWork implements Work {
+    private final JoinJob job;
+    private final Footprint footprint;
+    private volatile Optional<JoinJob> confirmation = Optional.empty();
+
+    JoinWork(JoinJob job) {
+        this.job = job;
+        Stream<String> inputs = Stream.concat(
+                Stream.of(job.request().left(), job.request().right()),
+                job.source().files().roots().stream().map(Object::toString));
+        footprint = new Footprint(inputs.map(JoinWork::withoutSnapshot).toList(), withoutSnapshot(out()));
+    }
+
+    @Override
+    public String out() {
+        return job.request().out();
+    }
+
+    @Override
+    public Footprint footprint() {
+        return footprint;
+    }
+
+    @Override
+    public boolean isDefinition() {
+        return false;
+    }
+
+    @Override
+    public boolean wasCommitted() {
+        return confirmation.isPresent();
+    }
+
+    @Override
+    public Optional<JoinJob> join() {
+        return Optional.of(job);
+    }
+
+    @Override
+    public String whyNoJoin() {
+        return "";
+    }
+
+    @Override
+    public void plan() {
+        job.checkOutput();
+        confirmation = job.ifCommitted();
+    }
+
+    @Override
+    public void begin() {}
+
+    @Override
+    public Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) throws Exception {
+        JoinSummary summary = confirmation.orElse(job).runToTheEnd(progress, staged);
+        return new Outcome(Optional.of(summary), summary.committed().alreadyThere());
+    }
+
+    private static String withoutSnapshot(String location) {
+        return IcebergCatalog.holds(location) ? location.replaceFirst("@.*", "") : location;
+    }
+}

@@ -1,0 +1,64 @@
+package io.evenjoin.spark.script;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.commons.lang3.math.NumberUtils;
+
+/**
+ * What a job reads and writes, as far as its text says. Two jobs keep their order if one writes what the other reads or writes. But
+ * appends to one table may run at once, and so may writes to different partitions of it.
+ *
+ * @param reads folders, each with all that is in it, and names of tables
+ * @param partition the values in its PARTITION clause, by column
+ */
+public record Footprint(List<String> reads, List<String> writes, Map<String, String> partition, boolean appends) {
+    /** Stands for a table that the text does not name. */
+    static final String ANYTHING = "*";
+
+    public Footprint(List<String> reads, String out) {
+        this(reads, List.of(out), Map.of(), false);
+    }
+
+    public boolean conflictsWith(Footprint other) {
+        return changesInputOf(other)
+                || other.changesInputOf(this)
+                || (overlap(writes, other.writes) && !commutesWith(other));
+    }
+
+    public boolean changesInputOf(Footprint other) {
+        return overlap(writes, other.reads);
+    }
+
+    private boolean commutesWith(Footprint other) {
+        return writes.equals(other.writes)
+                && ((appends && other.appends)
+                        || partition.keySet().stream()
+                                .filter(other.partition::containsKey)
+                                .anyMatch(column -> differ(partition.get(column), other.partition.get(column))));
+    }
+
+    /** The column's type is not known yet, so 1 may be 1.0, and 2027-1-5 may be 2027-01-05 or its midnight. */
+    private static boolean differ(String one, String other) {
+        if (NumberUtils.isParsable(one) && NumberUtils.isParsable(other)) {
+            return new BigDecimal(one).compareTo(new BigDecimal(other)) != 0;
+        }
+        return !plain(one).equals(plain(other));
+    }
+
+    private static String plain(String value) {
+        return value.strip()
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("(?<!\\d)0+(?=\\d)", "")
+                .replaceFirst("([ t:.]0)+$", "");
+    }
+
+    private static boolean overlap(List<String> some, List<String> others) {
+        return some.stream().anyMatch(one -> others.stream().anyMatch(other -> isIn(one, other) || isIn(other, one)));
+    }
+
+    private static boolean isIn(String place, String folder) {
+        return folder.equals(ANYTHING) || (place + "/").startsWith(folder.endsWith("/") ? folder : folder + "/");
+    }
+}

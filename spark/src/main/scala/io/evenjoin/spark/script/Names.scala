@@ -1,0 +1,96 @@
+package io.evenjoin.spark.script
+
+import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
+import java.util.Locale
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.TableIdentifier
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import scala.collection.mutable
+
+/**
+ * Finds what the names in a script stand for, without analysing it: temporary views, folders, and tables that the catalog has or that
+ * an earlier statement will make. Where it cannot be sure, it names too much, which only costs parallelism.
+ *
+ * @param spark has had the script's settings so far
+ */
+private final class Names(spark: ClassicSession) {
+  import Names._
+
+  private val views = mutable.Buffer.empty[View]
+  private val created = mutable.Map.empty[TableIdentifier, Path]
+
+  private def catalog = spark.sessionState.catalog
+
+  /** @param position that of its statement among the script's definitions */
+  def addView(name: String, position: Int, query: Option[LogicalPlan], path: Option[String]): Unit =
+    views += View(name.toLowerCase(Locale.ROOT), position, catalog.getCurrentDatabase, query, path)
+
+  def addTable(table: TableIdentifier, location: Option[String]): Path = {
+    lazy val usual = new Path(catalog.defaultTablePath(table))
+    created(table) = location.map(new Path(_)).fold(usual)(path => if (path.isUriPathAbsolute) path else new Path(usual.getParent, path))
+    qualified(created(table))
+  }
+
+  /** None for a name in another catalog, or of a temporary view. */
+  def table(name: Seq[String], database: String = catalog.getCurrentDatabase): Option[TableIdentifier] = lowerCase(name) match {
+    case Seq(table) => Some(TableIdentifier(table, Some(database))).filterNot(_ => views.exists(_.name == table))
+    case Seq(other, table) => Some(TableIdentifier(table, Some(other)))
+    case Seq("spark_catalog", other, table) => Some(TableIdentifier(table, Some(other)))
+    case _ => None
+  }
+
+  /** A statement may not make the table that it names, if one exists. So both their folders count. */
+  def folders(table: TableIdentifier): Seq[Path] =
+    (created.get(table) ++ stored(table).flatMap(_.storage.locationUri).map(new Path(_))).map(qualified).toSeq.distinct
+
+  def places(table: TableIdentifier): Seq[String] = s"table:${table.unquotedString}" +: folders(table).map(_.toString)
+
+  def qualified(path: Path): Path = path.getFileSystem(spark.sessionState.newHadoopConf()).makeQualified(path)
+
+  def usedBy(query: LogicalPlan): Used = usedBy(query, catalog.getCurrentDatabase, Int.MaxValue, Set.empty)
+
+  /** A view needs the views that its names meant when it was defined, and reads those that they mean now. */
+  private def usedBy(query: LogicalPlan, database: String, position: Int, within: Set[Any]): Used = sum(namesIn(query).distinct.map { name =>
+    val candidates = views.filter(view => lowerCase(name) == Seq(view.name)).toSeq
+    val meant = (candidates.filter(_.position < position).lastOption ++ candidates.lastOption).toSeq.distinct.filterNot(within)
+    sum(ofTable(name, database, within) +: meant.map { view =>
+      sum(Used(view.path.map(folderOf).toSeq, Set(view.position)) +: view.query.map(usedBy(_, view.database, view.position, within + view)).toSeq)
+    })
+  })
+
+  private def ofTable(name: Seq[String], database: String, within: Set[Any]): Used = name match {
+    case Seq(format, path) if !catalog.databaseExists(format) => Used(Seq(folderOf(path)), Set.empty)
+    case Seq(alone) => ofTable(Seq(database, alone), database, within)
+    case _ =>
+      table(name).fold(Used(Seq(Footprint.ANYTHING), Set.empty)) { found =>
+        val ofView = for (view <- stored(found) if !within(found); text <- view.viewText)
+          yield usedBy(spark.sessionState.sqlParser.parsePlan(text), view.viewCatalogAndNamespace.lastOption.getOrElse(view.database), 0, within + found)
+        sum(Used(places(found), Set.empty) +: ofView.toSeq)
+      }
+  }
+
+  private def stored(table: TableIdentifier) =
+    Some(table).filter(name => name.table.matches("\\w+") && catalog.tableExists(name)).map(catalog.getTableMetadata)
+
+  private def folderOf(pattern: String): String = qualified(new Path(pattern)).toString.replaceFirst("/[^/]*[*?\\[{].*", "")
+}
+
+private object Names {
+
+  /** @param views the positions of their definitions */
+  final case class Used(places: Seq[String], views: Set[Int])
+
+  private final case class View(name: String, position: Int, database: String, query: Option[LogicalPlan], path: Option[String])
+
+  private def sum(all: Seq[Used]) = Used(all.flatMap(_.places).distinct, all.flatMap(_.views).toSet)
+
+  private def lowerCase(name: Seq[String]) = name.map(_.toLowerCase(Locale.ROOT))
+
+  /** With those in subqueries and WITH clauses. A name that is computed has no parts. */
+  private def namesIn(plan: LogicalPlan): Seq[Seq[String]] = plan match {
+    case relation: UnresolvedRelation => Seq(relation.multipartIdentifier)
+    case _ if plan.nodeName.matches(".*(Identifier|TimeTravel|Changes).*") => Seq(Nil)
+    case _ => (plan.children ++ plan.subqueries ++ plan.innerChildren.collect { case inner: LogicalPlan => inner }).distinct.flatMap(namesIn)
+  }
+}

@@ -1,0 +1,146 @@
+package io.evenjoin.spark.script
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.failure.JobFailures
+import io.evenjoin.spark.script.Statement._
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import java.util.{Locale, Optional}
+import org.apache.commons.codec.digest.DigestUtils
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.{AnalysisException, SparkSession}
+import org.apache.spark.sql.catalyst.analysis.{LocalTempView, UnresolvedIdentifier, UnresolvedRelation, UnresolvedTable}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.execution.command.CreateViewCommand
+import org.apache.spark.sql.execution.datasources.CreateTempViewUsing
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+/**
+ * Reads the statements of a batch in their order. Those that write become jobs, which may run at once. So each runs in a session of its
+ * own, which first repeats the settings before it, and the temporary views that it uses.
+ */
+final class Script(base: SparkSession, private[script] val checkpoint: Checkpoint) {
+  private[script] val forgetsTables = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
+
+  private val spark = newSession(Nil)
+  private val names = new Names(spark)
+  private val definitions = mutable.Buffer.empty[String]
+  private val settings = mutable.Set.empty[Int]
+  private val statements = mutable.Buffer.empty[Statement]
+
+  /** Empty for a statement that only serves later ones. */
+  def add(text: String): Optional[Statement] = Script.explainingMistakes(spark.withActive {
+    val found = spark.sessionState.sqlParser.parsePlan(text) match {
+      case view: CreateViewCommand if view.viewType == LocalTempView => addView(text, view.name.table, Some(view.plan), None)
+      case view: CreateTempViewUsing if !view.global => addView(text, view.tableIdent.table, None, Script.pathIn(view.options.toSeq))
+      case setting if setting.nodeName.matches("(Set|Reset|SetNamespace)Command|SetCatalogAndNamespace") => addSetting(text)
+      case query: UnresolvedWith => Some(statement(text, query.child, query))
+      case other => Some(statement(text, other, other))
+    }
+    val job = found.filterNot(isDeclaration)
+    found.filter(isDeclaration).foreach(_ => spark.sql(text))
+    statements ++= job
+    job.toJava
+  })
+
+  /** Call it after the last statement. If the catalog has forgotten the tables of an earlier run, it gets them back. */
+  def restoreTables(): Unit = if (forgetsTables) {
+    val latest = statements.filter(each => (each.kind.createsTable || each.kind == Drop) && each.isDone).map(each => each.table.get -> each.key).toMap
+    for ((table, key) <- latest) NewTable.restore(spark, table, checkpoint.definition(key).toScala)
+  }
+
+  /** A catalog that forgets its tables knows no partitions of an earlier run, so they are found by their folders. */
+  private[script] def newSession(preamble: Seq[String]): ClassicSession = {
+    val session = base.newSession()
+    if (forgetsTables) session.conf.set("spark.sql.hive.manageFilesourcePartitions", "false")
+    preamble.foreach(session.sql(_))
+    session
+  }
+
+  /** A setting that the script has changed, and that may change a join's rows. Tasks that several jobs share could not follow it. */
+  private[script] def ownSetting(session: SparkSession): Option[String] = session.conf.getAll.collectFirst {
+    case (key, value) if key.startsWith("spark.") && !key.matches(Script.HarmlessSettings) && !base.conf.getAll.get(key).contains(value) => key
+  }
+
+  /** Naming a folder in a catalog that lasts only for this run changes nothing, so it is done at once, and the statements that use it can be checked. */
+  private def isDeclaration(statement: Statement): Boolean =
+    forgetsTables && statement.kind == Create && statement.footprint.reads.size > 0 && !statements.exists(_.footprint.conflictsWith(statement.footprint))
+
+  private def addView(text: String, name: String, query: Option[LogicalPlan], path: Option[String]): Option[Statement] = {
+    names.addView(name, definitions.size, query, path)
+    definitions += text
+    None
+  }
+
+  private def addSetting(text: String): Option[Statement] = {
+    spark.sql(text)
+    settings += definitions.size
+    definitions += text
+    None
+  }
+
+  /** @param whole the command with its WITH clause */
+  private def statement(text: String, command: LogicalPlan, whole: LogicalPlan): Statement = {
+    def make(kind: Kind, name: Option[LogicalPlan], folder: Option[Path], used: Names.Used, partition: Map[String, String] = Map.empty, appends: Boolean = false) = {
+      val table = name.map(tableOf)
+      val preamble = (settings ++ used.views).toSeq.sorted.map(definitions)
+      val footprint = new Footprint(used.places.asJava, table.fold(folder.toSeq.map(_.toString))(names.places).asJava, partition.asJava, appends)
+      val key = DigestUtils.sha256Hex(text.trim).take(16) + "-" + (1 + statements.count(_.text.trim == text.trim))
+      new Statement(this, text, key, preamble, kind, table, folder.orElse(table.flatMap(names.folders(_).headOption)), footprint)
+    }
+    val nothing = Names.Used(Nil, Set.empty)
+    command match {
+      case write: InsertIntoDir if write.storage.locationUri.nonEmpty =>
+        make(Insert, None, write.storage.locationUri.map(uri => names.qualified(new Path(uri))), names.usedBy(whole))
+      case write: InsertIntoStatement =>
+        val partition = write.partitionSpec.collect { case (column, Some(value)) if value != null => column.toLowerCase(Locale.ROOT) -> value }
+        make(Insert, Some(write.table), None, names.usedBy(whole), partition, appends = !write.overwrite)
+      case create: CreateTableAsSelect =>
+        make(CreateAs, Some(create.name), Some(names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec))), names.usedBy(create.query))
+      case create: CreateTable =>
+        val location = Script.locationOf(create.tableSpec)
+        val folder = names.addTable(tableOf(create.name), location)
+        make(Create, Some(create.name), Some(folder), nothing.copy(places = location.map(_ => folder.toString).toSeq))
+      case drop: DropTable => make(Drop, Some(drop.child), None, nothing)
+      case repair: RepairTable => make(Repair, Some(repair.child), None, nothing)
+      case _ => throw Script.refusal("It is of a kind that a batch does not run.")
+    }
+  }
+
+  private def tableOf(name: LogicalPlan) = Some(name).collect {
+    case relation: UnresolvedRelation => relation.multipartIdentifier
+    case identifier: UnresolvedIdentifier => identifier.nameParts
+    case table: UnresolvedTable => table.multipartIdentifier
+  }.flatMap(names.table(_)).getOrElse(throw Script.refusal("Its target is not a table of the session's catalog, by its plain name."))
+}
+
+object Script {
+
+  /** Those of a batch that has statements. The optimizer must leave a join's sides as they are written, without subqueries of its own. */
+  val Settings: java.util.Map[String, String] = Map(
+    "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
+    "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava
+
+  private val HarmlessSettings =
+    "spark\\.sql\\.(hive\\..*|shuffle\\.partitions|sources\\.partitionOverwriteMode|adaptive\\..*|parquet\\.(outputTimestampType|compression\\.codec))"
+
+  private[script] def explainingMistakes[T](work: => T): T =
+    try work
+    catch {
+      case mistake: AnalysisException =>
+        throw new EvenJoinException(ErrorCode.BAD_QUERY, JobFailures.gist(mistake), "Correct the statement.", mistake)
+    }
+
+  private def locationOf(table: TableSpecBase): Option[String] = table.location.orElse(table match {
+    case parsed: UnresolvedTableSpec => pathIn(parsed.optionExpression.options.collect { case (key, value) if value != null && value.foldable => key -> value.eval().toString })
+    case _ => None
+  })
+
+  private def pathIn(options: Seq[(String, String)]): Option[String] = options.collectFirst { case (key, value) if key.equalsIgnoreCase("path") => value }
+
+  private def refusal(problem: String) = new EvenJoinException(
+    ErrorCode.BAD_QUERY,
+    problem,
+    "A batch takes INSERT, CREATE TABLE, DROP TABLE, MSCK REPAIR TABLE, CREATE TEMPORARY VIEW, SET and USE. Run any other statement in Spark, with the jar.")
+}

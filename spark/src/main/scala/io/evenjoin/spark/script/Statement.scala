@@ -1,0 +1,52 @@
+package io.evenjoin.spark.script
+
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.TableIdentifier
+
+/**
+ * A statement of a [[Script]] that changes a table or a folder. It is only parsed, since what it reads may not exist yet.
+ *
+ * @param key names it in the checkpoint, whatever is done to the other statements of the file
+ * @param preamble the settings and the temporary views that it needs, as statements
+ * @param table the one that it makes, changes or drops
+ * @param folder where that table's files are, or the directory that it writes
+ */
+final class Statement private[script] (
+    private[script] val script: Script,
+    private[script] val text: String,
+    private[script] val key: String,
+    private[script] val preamble: Seq[String],
+    private[script] val kind: Statement.Kind,
+    private[script] val table: Option[TableIdentifier],
+    private[script] val folder: Option[Path],
+    val footprint: Footprint) {
+
+  /** Such as "sales.joined/day=5", or the directory. */
+  val target: String = table.fold(folder.mkString) { name =>
+    name.copy(database = name.database.filter(_ != "default")).unquotedString +
+      footprint.partition.entrySet.toArray.map("/" + _).mkString
+  }
+
+  /** Whether it only changes the catalog, and so takes no time. */
+  def isDefinition: Boolean = !kind.hasQuery
+
+  /** Whether an earlier run with the same checkpoint has committed it. */
+  def isDone: Boolean = script.checkpoint.isDone(key)
+
+  /** Analyses it in a session of its own, on the tables as they are now. It changes nothing. */
+  def plan(): StatementRun = new StatementRun(this)
+}
+
+private[script] object Statement {
+  sealed abstract class Kind(val hasQuery: Boolean, val createsTable: Boolean = false)
+
+  case object Insert extends Kind(hasQuery = true)
+
+  case object CreateAs extends Kind(hasQuery = true, createsTable = true)
+
+  case object Create extends Kind(hasQuery = false, createsTable = true)
+
+  case object Drop extends Kind(hasQuery = false)
+
+  case object Repair extends Kind(hasQuery = false)
+}
