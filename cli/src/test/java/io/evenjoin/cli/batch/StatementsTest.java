@@ -49,6 +49,7 @@ class StatementsTest {
         JsonNode first = batch(jobs).succeeded();
 
         assertThat(all(first, "shared_with")).isEqualTo("5 0 5 5 5 5 0 5");
+        assertThat(all(first, "out")).endsWith("log t/day=5 t/day=6 log log made made");
         assertRows("SELECT v, w, day FROM 'DIR/t/*/*.parquet'", """
                 SELECT v, w, 5 FROM l LEFT JOIN r USING (k) UNION ALL SELECT v + 1, w, 6 FROM l JOIN r ON l.k = r.k AND v > w""");
         String log =

@@ -2,6 +2,7 @@ package io.evenjoin.spark.script
 
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
+import scala.jdk.CollectionConverters._
 
 /**
  * A statement of a [[Script]] that changes a table or a folder. It is only parsed, since what it reads may not exist yet.
@@ -24,7 +25,7 @@ final class Statement private[script] (
   /** Such as "sales.joined/day=5", or the directory. */
   val target: String = table.fold(folder.mkString) { name =>
     name.copy(database = name.database.filter(_ != "default")).unquotedString +
-      footprint.partition.entrySet.toArray.map("/" + _).mkString
+      footprint.partition.asScala.map { case (column, value) => s"/$column=$value" }.mkString
   }
 
   /** Whether it only changes the catalog, and so takes no time. */
