@@ -1,7 +1,7 @@
 """Twenty analysts use one Spark Connect server at once: by themselves, beside a giant join, and while a giant is cancelled.
 
-harness/connect runs it. The tables are those of `evenjoin generate analysts`. Each result's rows are counted, and compared with
-the count that Spark's own join gives.
+harness/connect runs it. The small joins are of the workload `analysts`. Each result's rows are counted, and compared with the count that
+Spark's own join gives. The giant tests every pair of `three-percent`, so it can run for hours, and writes little.
 """
 
 import argparse
@@ -18,8 +18,7 @@ for name in ("small", "giant", "out"):
     options.add_argument(name)
 options.add_argument("--url", default="sc://127.0.0.1:15002")
 options.add_argument("--clients", type=int, default=20)
-options.add_argument("--rounds", type=int, default=3)
-options.add_argument("--head-start", type=float, nargs="+", default=[1, 3, 5], help="the giant's, in seconds, in each round")
+options.add_argument("--head-starts", type=float, nargs="+", default=[1, 3, 5], help="the giant's, in seconds, in each round")
 options = options.parse_args()
 
 
@@ -35,15 +34,20 @@ def join(spark, tables, analyst):
     return left.join(right.drop(other), key, ["left", "full"][analyst // 2 % 2])
 
 
-def write(spark, tables, analyst, name):
+def write(analyst):
     start = time.monotonic()
-    join(spark, tables, analyst).write.mode("overwrite").parquet(f"{options.out}/{name}")
+    join(analysts[analyst], options.small, analyst).write.mode("overwrite").parquet(f"{options.out}/{analyst}")
     return time.monotonic() - start
+
+
+def write_giant():
+    owner.sql(f"""SELECT click_id, impression_id FROM parquet.`{options.giant}/left` l JOIN parquet.`{options.giant}/right` r
+        ON l.device_id = r.device_id AND xxhash64(click_id, impression_id) % 100000 = 0""").write.parquet(f"{options.out}/giant")
 
 
 def small_joins():
     """Returns the slowest one's seconds."""
-    return max(threads.map(lambda analyst: write(analysts[analyst], options.small, analyst, analyst), range(options.clients)))
+    return max(threads.map(write, range(options.clients)))
 
 
 def check():
@@ -57,30 +61,22 @@ reference.conf.set("spark.evenjoin.mode", "never")
 expected = [join(reference, options.small, analyst).count() for analyst in range(4)]
 small_joins(), small_joins()  # The server becomes warm.
 
-alone, beside, overlapped = [], [], []
-for head_start in (options.head_start * options.rounds)[: options.rounds]:
+alone, beside, after = [], [], []
+for head_start in options.head_starts:
     alone.append(small_joins())
-    giant = threads.submit(write, owner, options.giant, 2, "giant")
+    giant = threads.submit(write_giant)
     time.sleep(head_start)
     beside.append(small_joins())
-    overlapped.append(not giant.done())
-    giant_seconds = giant.result()
+    assert not giant.done(), f"The giant did not outlast the small joins: {giant.exception()}"
     check()
-    print(f"The slowest took {alone[-1]:.1f} s, and {beside[-1]:.1f} s beside a giant of {giant_seconds:.1f} s", flush=True)
+    threads.submit(lambda: (time.sleep(0.5), owner.interruptAll()))
+    after.append(small_joins())
+    check()
+    assert "OPERATION_CANCELED" in str(giant.exception()), "The giant was not cancelled"
+    assert not os.path.exists(f"{options.out}/giant"), "The cancelled giant has left a result"
+    print(f"The slowest took {alone[-1]:.1f} s, {beside[-1]:.1f} s beside a giant, and {after[-1]:.1f} s as it was cancelled", flush=True)
 
-giant = threads.submit(write, owner, options.giant, 2, "cancelled")
-time.sleep(options.head_start[0])
-threads.submit(lambda: (time.sleep(0.5), owner.interruptAll()))
-small_joins()
-check()
-assert "OPERATION_CANCELED" in str(giant.exception()), "The giant was not cancelled"
-try:
-    reference.read.parquet(f"{options.out}/cancelled").count()
-    raise AssertionError("The cancelled giant has left a result")
-except Exception as missing:
-    assert "PATH_NOT_FOUND" in str(missing), missing
-
-ratio = statistics.median(beside) / statistics.median(alone)
-print(json.dumps({"alone": alone, "beside_a_giant": beside, "giant_outlasted_them": overlapped, "ratio": round(ratio, 2)}), flush=True)
+ratios = [round(slow / statistics.median(alone), 2) for slow in (max(beside), max(after))]
+print(json.dumps({"alone": alone, "beside_a_giant": beside, "as_it_is_cancelled": after, "worst_ratios": ratios}), flush=True)
 # PySpark may hang at its exit when it has many sessions.
 os._exit(0)

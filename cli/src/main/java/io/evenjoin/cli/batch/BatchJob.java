@@ -85,7 +85,7 @@ final class BatchJob {
             for (BatchJob earlier : awaited) {
                 earlier.error().filter(any -> !wasCommitted()).ifPresent(error -> {
                     throw new EvenJoinException(
-                            error.code(),
+                            error.code() == ErrorCode.COMMIT_UNKNOWN ? ErrorCode.JOB_FAILED : error.code(),
                             "It must come after line " + earlier.line() + ", which has failed.",
                             "Run the batch again once that line can succeed.");
                 });

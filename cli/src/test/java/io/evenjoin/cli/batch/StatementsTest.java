@@ -55,7 +55,8 @@ class StatementsTest {
         String log =
                 "SELECT v, 'w' || w FROM l JOIN r USING (k) UNION ALL SELECT v, 'none' FROM l ANTI JOIN (FROM r WHERE w < 30) USING (k)";
         assertRows("FROM 'DIR/warehouse/log/*.parquet'", log);
-        assertRows("SELECT DISTINCT compression FROM parquet_metadata('DIR/warehouse/log/*.parquet')", "SELECT 'SNAPPY'");
+        assertRows(
+                "SELECT DISTINCT compression FROM parquet_metadata('DIR/warehouse/log/*.parquet')", "SELECT 'SNAPPY'");
 
         JsonNode second = batch(
                         jobs + "INSERT OVERWRITE DIRECTORY 'DIR/copy' USING parquet SELECT part, v, twice FROM made")

@@ -200,7 +200,7 @@ final class Round {
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
         for (List<Task> left = placed; !left.isEmpty(); ) {
-            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec().tuning());
+            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {

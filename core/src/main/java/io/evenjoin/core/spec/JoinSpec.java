@@ -103,6 +103,11 @@ public record JoinSpec(
         return narrowerJoins > 0 && tuning.workers() > 1;
     }
 
+    /** How many pairs take about as long as {@link Tuning#maxTaskRows} rows. Testing a pair takes longer than writing it in a tile. */
+    public double maxTaskPairs() {
+        return (double) tuning.maxTaskRows() * (conditional() ? 16 : 256);
+    }
+
     /** Whether a consumer pulls the rows once the plan is final; see {@code LazyStages}. */
     public boolean isLazy() {
         return tuning.fixedOrder();

@@ -15,6 +15,7 @@ import java.io.Serializable;
  * @param fixedOrder whether every run must put each row in the same task and position. The plan then ignores where mappers ran, and
  *     a task's order depends neither on the arrival of its blocks nor on the memory that happens to be free.
  * @param workers how many disks the shuffle's blocks lie on. If that is unknown, each core counts as one.
+ * @param maxTaskRows about the most rows that a task should read, or their worth in pairs, so that other users get its core soon
  */
 public record Tuning(
         int cores,
@@ -25,7 +26,8 @@ public record Tuning(
         int sampleStride,
         int maxBuckets,
         boolean fixedOrder,
-        int workers)
+        int workers,
+        long maxTaskRows)
         implements Serializable {
     public Tuning {
         if (cores < 1
@@ -35,6 +37,7 @@ public record Tuning(
                 || maxFanOut < 2
                 || sampleStride < 1
                 || workers < 1
+                || maxTaskRows < 1
                 || maxBuckets < 1) {
             throw new IllegalArgumentException("sizes must be positive, and the fan-out at least 2");
         }
@@ -51,7 +54,8 @@ public record Tuning(
                 sampleStride,
                 usualMaxBuckets(cores),
                 false,
-                cores);
+                cores,
+                Long.MAX_VALUE);
     }
 
     /**
@@ -86,7 +90,8 @@ public record Tuning(
                 sampleStride,
                 maxBuckets,
                 fixedOrder,
-                workers);
+                workers,
+                maxTaskRows);
     }
 
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */

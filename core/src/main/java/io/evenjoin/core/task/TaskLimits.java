@@ -17,6 +17,9 @@ import io.evenjoin.core.spec.Tuning;
 public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volume taskInput, Volume taskLoad) {
     private static final int TASKS_PER_CORE = 8;
 
+    /** However short the tasks should be, the driver must hold them all. */
+    private static final int MAX_TASKS_PER_CORE = 1024;
+
     /** Even if every narrower join keeps all of a unit, it is no more than this part of a worker's load. */
     private static final int SHARED_TASKS_PER_WORKER = 4;
 
@@ -41,9 +44,11 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
     public static TaskLimits of(JoinSpec spec, int buckets, long inputRows, double pairs) {
         Tuning tuning = spec.tuning();
         int tasks = tasks(spec);
+        long maxRows = Math.min(MAX_TASK_ROWS, tuning.maxTaskRows());
+        double maxPairs = Math.max(spec.maxTaskPairs(), pairs / tuning.cores() / MAX_TASKS_PER_CORE);
         return new TaskLimits(
-                Math.max(tuning.minTaskRows(), Math.min(inputRows / Math.max(tasks, buckets), MAX_TASK_ROWS)),
-                Math.max(tuning.minTaskRows(), (2.0 * inputRows + pairs) / tasks),
+                Math.max(tuning.minTaskRows(), Math.min(inputRows / Math.max(tasks, buckets), maxRows)),
+                Math.max(tuning.minTaskRows(), Math.min((2.0 * inputRows + pairs) / tasks, maxPairs)),
                 tuning.minTaskRows(),
                 Volume.UNLIMITED,
                 Volume.UNLIMITED);

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,9 +82,15 @@ public final class TaskPacker {
      *
      * @param units each as a task of its own
      */
-    public static List<Task> pack(List<Task> units, TaskLimits limits, Tuning tuning) {
-        TaskPacker packer = new TaskPacker(units, tuning);
-        return packer.pack(units, packer.count(units, limits));
+    public static List<Task> pack(List<Task> units, TaskLimits limits, JoinSpec spec) {
+        TaskPacker packer = new TaskPacker(units, spec.tuning());
+        return packer.pack(units, Math.max(packer.count(units, limits), fewestThatAreShort(units, spec)));
+    }
+
+    private static int fewestThatAreShort(List<Task> units, JoinSpec spec) {
+        TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
+        double tasks = (double) all.rows() / (double) spec.tuning().maxTaskRows() + all.pairs() / spec.maxTaskPairs();
+        return (int) Math.min(units.size(), tasks);
     }
 
     private int count(List<Task> units, TaskLimits limits) {

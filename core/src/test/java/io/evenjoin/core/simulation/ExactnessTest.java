@@ -83,7 +83,8 @@ class ExactnessTest {
                     2,
                     64,
                     false,
-                    speeds.length);
+                    speeds.length,
+                    Long.MAX_VALUE);
             return check(new Job(type, drawn.condition(), drawn.nullsEqual(), tuning, drawn.tables()), speeds, random)
                     .routedTwice();
         });
@@ -175,7 +176,8 @@ class ExactnessTest {
                 pick(random, 1, 2, 16),
                 Tuning.usualMaxBuckets(cores),
                 lazy,
-                cores);
+                cores,
+                Long.MAX_VALUE);
         int collisions = pick(random, 1, 1, 2, 8);
         Both<Skew> skews = Skew.pair(random);
         Both<Table> tables = Both.of(side -> Table.of(

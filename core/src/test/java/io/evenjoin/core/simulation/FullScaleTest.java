@@ -64,7 +64,8 @@ class FullScaleTest {
         double[] speeds = IntStream.range(0, 32)
                 .mapToDouble(machine -> machine < fast ? 2 : 1)
                 .toArray();
-        Tuning tuning = new Tuning(128, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(128), false, 32);
+        Tuning tuning =
+                new Tuning(128, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(128), false, 32, Long.MAX_VALUE);
         JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
         TableCounts tables = TableCounts.of("nightly", new Both<>(800_000_000L, 240_000_000L));
 

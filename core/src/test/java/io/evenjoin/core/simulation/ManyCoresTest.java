@@ -42,7 +42,8 @@ class ManyCoresTest implements Stages {
     void aCoresBlocksGrowWithTheMachinesAndNotWithTheCores(int machines, int coresEach) {
         this.machines = machines;
         cores = machines * coresEach;
-        Tuning tuning = new Tuning(cores, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(cores), false, machines);
+        Tuning tuning = new Tuning(
+                cores, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(cores), false, machines, Long.MAX_VALUE);
         JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
         Planner planner = new Planner(spec, Both.of(side -> (double) CountingMapper.ROW_BYTES));
 

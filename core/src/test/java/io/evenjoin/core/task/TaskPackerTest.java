@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.RowStats;
+import io.evenjoin.core.spec.Band;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
@@ -17,6 +18,18 @@ class TaskPackerTest {
     private static final int CORES = 8;
 
     private final List<Task> units = new ArrayList<>();
+    private long maxTaskRows = Long.MAX_VALUE;
+
+    @Test
+    void tasksAreAsShortAsTheUserAsks() {
+        maxTaskRows = 1_000_000;
+        add(400, 100_000, 0, List.of());
+        add(200, 0, 128_000_000, List.of());
+
+        assertThat(pack())
+                .hasSize(140)
+                .allMatch(task -> task.cost().rows() + task.cost().pairs() / 256 <= 1.5 * 1_000_000);
+    }
 
     @Test
     void eachCoreGetsALargeAndASmallTaskOfTheSameMixture() {
@@ -78,8 +91,9 @@ class TaskPackerTest {
 
     private List<Task> pack() {
         long rows = units.stream().mapToLong(unit -> unit.cost().rows()).sum();
-        Tuning tuning = new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4, 4096, false, 2);
-        JoinSpec spec = new JoinSpec(JoinType.INNER, null, null, null, false, tuning, Packing.NONE, null);
-        return TaskPacker.pack(units, TaskLimits.of(spec, 1, rows, 0), tuning);
+        Tuning tuning = new Tuning(CORES, 1 << 30, 4096, 4096, 64, 4, 4096, false, 2, maxTaskRows);
+        JoinSpec spec =
+                new JoinSpec(JoinType.INNER, null, null, new Band(List.of()), false, tuning, Packing.NONE, null);
+        return TaskPacker.pack(units, TaskLimits.of(spec, 1, rows, 0), spec);
     }
 }

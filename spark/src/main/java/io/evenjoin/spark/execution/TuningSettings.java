@@ -42,7 +42,10 @@ public final class TuningSettings {
                         ? Tuning.usualMaxBuckets(plannedCores)
                         : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf),
                 fixedOrder,
-                workers == 0 || !keepsShuffleOnWorkers(spark) ? plannedCores : workers);
+                workers == 0 || !keepsShuffleOnWorkers(spark) ? plannedCores : workers,
+                Setting.MAX_TASK_ROWS.number(conf) == 0
+                        ? Long.MAX_VALUE
+                        : within(1, Long.MAX_VALUE, Setting.MAX_TASK_ROWS, conf));
     }
 
     /** Any other shuffle manager may belong to a remote shuffle service. */

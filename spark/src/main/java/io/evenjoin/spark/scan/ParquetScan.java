@@ -297,7 +297,8 @@ public final class ParquetScan {
         // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
         int fewestPerCore =
                 largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
-        long perCore = Math.max(fewestPerCore, 1 + rows / tuning.cores() / MAX_TASK_ROWS);
+        long perCore =
+                Math.max(fewestPerCore, 1 + rows / tuning.cores() / Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()));
         return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
     }
 

@@ -32,7 +32,7 @@ public final class Checkpoint {
 
     /** The state that the first run of the statement found, if there was one. */
     Optional<String> begun(String key) throws IOException {
-        return beginning(key).map(name -> name.split("-")[0]);
+        return beginning(key).map(name -> name.split("-", 2)[0]);
     }
 
     /** Equal for all runs of a statement that has begun here, and for no other. */

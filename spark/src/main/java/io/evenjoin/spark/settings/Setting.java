@@ -41,6 +41,10 @@ public enum Setting {
             "Whether the extension runs on a vendor's build of Spark, if that has all that we link against. Read when Spark starts."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a frame of the shuffle or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
+    MAX_TASK_ROWS(
+            "maxTaskRows",
+            "0",
+            "About the most rows for one task, so that other users of the application get its core soon; 0 is no limit. It makes more and smaller files."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
             "maxBuckets",

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.script
 
-import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.sql.FileSettings
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.TableIdentifier

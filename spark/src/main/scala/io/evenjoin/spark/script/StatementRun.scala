@@ -2,6 +2,7 @@ package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.script.Statement._
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.sql.{FolderTarget, JoinStatement}
 import io.evenjoin.storage.commit.Manifest
 import io.evenjoin.storage.table.TableFiles
@@ -28,7 +29,7 @@ final class StatementRun private[script] (statement: Statement) {
   import statement.{footprint, key, kind}
 
   private val checkpoint = statement.script.checkpoint
-  private val spark = Script.explainingMistakes(statement.script.newSession(statement.preamble))
+  private val spark: ClassicSession = Script.explainingMistakes(statement.script.newSession(statement.preamble))
   private val parsed = spark.withActive(spark.sessionState.sqlParser.parsePlan(statement.text))
   private lazy val execution = spark.sessionState.executePlan(parsed, CommandExecutionMode.SKIP)
   private lazy val newTable = NewTable.of(spark, execution.analyzed).filter(_ => kind == CreateAs)
@@ -40,7 +41,7 @@ final class StatementRun private[script] (statement: Statement) {
       if (!kind.hasQuery) Left("it only changes the catalog")
       else if (statement.table.isEmpty) JoinStatement.toDirectory(spark, parsed)
       else if (kind == Insert) JoinStatement.of(execution, Some(FolderTarget.Once(() => checkpoint.identity(key), () => markDone())))
-      else if (checkpoint.begun(key).toScala.getOrElse(state) != Absent) Left("its table or its folder exists")
+      else if (!foundNothing && state != Absent) Left("its table or its folder exists")
       else newTable.toRight("it is not plain Parquet").flatMap(_.write).flatMap(JoinStatement.of(_, None))
     }
   })
@@ -50,7 +51,7 @@ final class StatementRun private[script] (statement: Statement) {
     val resumes = checkpoint.begun(key).isPresent
     if (!resumes) checkpoint.begin(key, state)
     val isMade = resumes && hasHappened
-    if (resumes && !isMade && !(kind == CreateAs && join.isRight) && checkpoint.begun(key).get != state) throw unknownOutcome
+    if (resumes && !isMade && !mayRunAgain) throw unknownOutcome
     val completed = if (isMade) None else join.toOption.flatMap(_.target.finishInterrupted())
     completed.foreach(earlier => finish(earlier.manifest))
     if (isMade) declareAndMarkDone()
@@ -78,15 +79,21 @@ final class StatementRun private[script] (statement: Statement) {
 
   private def tableExists = statement.table.exists(spark.sessionState.catalog.tableExists)
 
+  private def foundNothing = checkpoint.begun(key).toScala.contains(Absent)
+
+  private def mayRunAgain: Boolean =
+    !kind.hasQuery || (kind == CreateAs && (join.isRight || state == Absent)) || checkpoint.begun(key).get == state
+
   /** Hive's own CREATE TABLE AS makes the table before its rows. */
   private def hasHappened: Boolean =
     if (kind == Drop) !tableExists
-    else (kind == Create || (kind == CreateAs && join.isRight)) && tableExists
+    else (kind == Create || (kind == CreateAs && join.isRight)) && foundNothing && tableExists
 
   /** What tells whether the statement has changed its target. */
   private def state: String = {
     val isRepeatable = !kind.hasQuery || (kind == Insert && !footprint.appends && !footprint.changesInputOf(footprint))
-    if (isRepeatable || (kind == Insert && join.exists(_.isMarkedInCommit))) "any"
+    if (kind == Create && !tableExists) Absent
+    else if (isRepeatable || (kind == Insert && join.exists(_.isMarkedInCommit))) "any"
     else {
       val found = statement.folder.toSeq.flatMap(visibleFiles).sorted ++ Seq("table").filter(_ => kind == CreateAs && tableExists)
       if (found.isEmpty) Absent else DigestUtils.sha256Hex(found.mkString("\n"))

@@ -160,6 +160,19 @@ class JoinPropertyTest {
     }
 
     @Test
+    void shortTasksGiveTheTrueResult() {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query query = new Query(JoinType.FULL, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
+        Map<Setting, Integer> sizes = Map.of(Setting.CORES, 2, Setting.MIN_TASK_ROWS, 16, Setting.MAX_TASK_ROWS, 50);
+
+        JoinReport report = Trial.of(spark, tables, query, sizes).withProfile(truth -> truth, JoinProgress.NONE);
+
+        assertThat(report.stages())
+                .filteredOn(stage -> stage.name().startsWith("join"))
+                .anyMatch(stage -> stage.tasks() > 16);
+    }
+
+    @Test
     void aPartialAggregateGivesTheTrueResult() {
         int cases = CASES / 2;
         AtomicInteger aggregated = new AtomicInteger();
