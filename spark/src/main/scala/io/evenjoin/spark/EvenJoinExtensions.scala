@@ -5,7 +5,7 @@ import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
-import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits}
+import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits, TagReusedPartitioning}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
@@ -50,6 +50,7 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(_ => TagRandomSplits)
     extensions.injectPreCBORule(_ => CopySubquery)
     extensions.injectPreCBORule(_ => TagLimitedPlans)
+    extensions.injectPreCBORule(_ => TagReusedPartitioning)
     extensions.injectPreCBORule(_ => FindAsOfJoins)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => KeepRerunOurs)

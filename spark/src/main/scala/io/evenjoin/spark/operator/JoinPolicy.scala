@@ -49,10 +49,11 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   private val MinCoresForRepeatedTries = 16
 
-  /** For a join whose rows go to Spark's operators. Only its heavy keys matter, since each pair must be made anyway. */
+  /** For a join whose rows go to Spark's operators. */
   def underSparksOperators(join: Join): Decision = decidedByUser(join).getOrElse {
     if (TagLimitedPlans.isTagged(join)) Left("a limit above it may need only its first rows")
-    else evidence(join)(heavyKey(join, _)).toRight(broadcast(join).getOrElse("nothing shows a skewed key or a large product"))
+    else evidence(join)(found => heavyKey(join, found).map(Right(_)).orElse(productOnEveryCore(join, found)))
+      .getOrElse(Left(broadcast(join).getOrElse("nothing shows a skewed key or a large product")))
   }
 
   /** For a join that would feed our write, whatever kind of write that is. */
@@ -136,7 +137,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   /** What `finding` makes of the best evidence that there is now. */
-  private def evidence(join: Join)(finding: Evidence => Option[String]): Option[String] = {
+  private def evidence[A](join: Join)(finding: Evidence => Option[A]): Option[A] = {
     // Under adaptive execution, the shuffle will show a key that is hot in one side alone at no cost.
     def sampled = TableSamples.evidence(join, conf.adaptiveExecutionEnabled || broadcast(join).nonEmpty, _.couldReach(minPairs))
     (if (alreadyExchanged(join).isEmpty) sampled else ShuffleSizes.evidence(join)).flatMap(finding)
@@ -150,6 +151,12 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   private def largeProduct(join: Join, evidence: Evidence): Option[String] =
     evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))
+
+  /** Spark spreads a product of many keys well too. We make and test its pairs faster, but that must repay our stages. */
+  private def productOnEveryCore(join: Join, evidence: Evidence): Option[Decision] =
+    largeProduct(join, evidence).filter(_ => evidence.pairs / cores(join) > minPairs).map { product =>
+      Either.cond(!TagReusedPartitioning.isTagged(join), product, "an operator above it needs its rows partitioned by the key")
+    }
 
   /** A join must not change hands between two evaluations because executors have come or gone. */
   private def cores(join: Join): Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse {

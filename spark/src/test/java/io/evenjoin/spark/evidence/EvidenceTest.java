@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.operator.JoinPolicy;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
@@ -177,6 +179,51 @@ class EvidenceTest {
 
         assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(3000L * 100 * 100);
         assertThat(report.queryExecution().simpleString()).contains("EvenJoinAggregate", "pairs from 600,000 rows");
+    }
+
+    /** The join has 30 million pairs, of 3,000 keys. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1 | pairs from 600,000 rows | SELECT * FROM pairs
+            2 | nothing shows           | SELECT * FROM pairs
+            1 | pairs from 600,000 rows | SELECT x, bit_xor(y) FROM pairs GROUP BY x
+            1 | partitioned by the key  | SELECT k, x, bit_xor(y) FROM pairs GROUP BY k, x
+            1 | partitioned by the key  | SELECT *, rank() OVER (PARTITION BY k ORDER BY x) FROM pairs
+            1 | partitioned by the key  | SELECT * FROM pairs DISTRIBUTE BY k
+            1 | partitioned by the key  | SELECT * FROM pairs JOIN t ON k = id
+            1 | partitioned by the key  | SELECT * FROM pairs WHERE EXISTS (SELECT * FROM t WHERE k = id AND x < few + y)
+            1 | partitioned by the key  | SELECT k, bit_xor(y) FROM pairs JOIN range(9) ON x = id GROUP BY k
+            1 | pairs from 600,000 rows | SELECT * FROM pairs JOIN t ON k = id AND x = few
+            1 | pairs from 600,000 rows | SELECT * FROM pairs JOIN range(9) ON k = id
+            """)
+    void aProductOfManyKeysIsOursIfEachCoreHasMuchOfItAndNoShuffleIsAdded(int cores, String reason, String query) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 1000);
+        spark.conf().set(Setting.CORES.key(), cores);
+        spark.sql("CREATE TEMP VIEW pairs AS SELECT b.many k, a.id x, b.id y FROM t a JOIN t b USING (many)");
+        Join product = (Join) spark.sql(query)
+                .queryExecution()
+                .optimizedPlan()
+                .find(plan -> plan instanceof Join join
+                        && join.condition().get().sql().matches(".*many.*many.*"))
+                .get();
+        SparkSession.setActiveSession(spark);
+
+        assertThat(JoinPolicy.underSparksOperators(product).toString())
+                .startsWith(reason.contains("pairs") ? "Right" : "Left")
+                .contains(reason);
+    }
+
+    @Test
+    void aProductOfManyKeysUnderAnInequalityGivesSparksRows() {
+        String query =
+                "SELECT count(*), bit_xor(xxhash64(a.id, b.id)) FROM t a LEFT JOIN t b ON a.many = b.many AND a.id < b.few";
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set(Setting.CORES.key(), 1);
+        Dataset<Row> report = spark.sql(query);
+
+        assertThat(report.collectAsList()).isEqualTo(stock.sql(query).collectAsList());
+        assertThat(report.queryExecution().simpleString())
+                .containsSubsequence("Final Plan", "EvenJoin LEFT", "pairs from 600,000 rows", "Initial Plan");
     }
 
     @Test
