@@ -65,6 +65,11 @@ public final class QueriesCommand implements Callable<Integer> {
             description = "A folder that keeps the tables for later runs. They are generated if it is missing.")
     private Optional<Path> data = Optional.empty();
 
+    @Option(
+            names = "--warm-up-data",
+            description = "Smaller tables for the first round, which an earlier run has kept with --data.")
+    private Optional<Path> warmUpData = Optional.empty();
+
     @Option(names = "--worst", description = "How many of the worst queries run again, five times each.")
     private int worst = 3;
 
@@ -85,8 +90,7 @@ public final class QueriesCommand implements Callable<Integer> {
         private final Map<String, Set<List<String>>> answers = new LinkedHashMap<>();
         private final Set<String> onOurOperator = new TreeSet<>();
 
-        Contestant(String name, Optional<Path> checkout, Path tables, Peers peers)
-                throws IOException, InterruptedException {
+        Contestant(String name, Optional<Path> checkout, Peers peers) throws IOException, InterruptedException {
             spark = new WarmSession(
                     Commands.session(options, scratch, peers, checkout, master(peers)),
                     scratch.root().resolve(name + ".log"));
@@ -94,9 +98,15 @@ public final class QueriesCommand implements Callable<Integer> {
             if (spark.ask(HINTED_JOIN).rows().toString().contains("EvenJoin ") != checkout.isPresent()) {
                 throw new IllegalStateException("The " + name + " application did not load the jar of " + checkout);
             }
+        }
+
+        /** Forgets the answers that other tables gave. */
+        void use(Path tables) throws IOException {
+            answers.clear();
+            onOurOperator.clear();
             try (Stream<Path> folders = Files.list(tables)) {
                 for (Path table : folders.filter(Files::isDirectory).toList()) {
-                    spark.run("CREATE TEMP VIEW %s USING parquet OPTIONS (path '%s')"
+                    spark.run("CREATE OR REPLACE TEMP VIEW %s USING parquet OPTIONS (path '%s')"
                             .formatted(table.getFileName(), table));
                 }
             }
@@ -149,20 +159,32 @@ public final class QueriesCommand implements Callable<Integer> {
             if (statements.isEmpty()) {
                 return 0;
             }
-            try (Contestant control = new Contestant("control", baseline, tables, peers);
-                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), tables, peers);
-                    Contestant same = twin ? new Contestant("twin", baseline, tables, peers) : null) {
-                time(twin ? List.of(control, ours, same) : List.of(control, ours));
+            try (Contestant control = new Contestant("control", baseline, peers);
+                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), peers);
+                    Contestant same = twin ? new Contestant("twin", baseline, peers) : null) {
+                List<Contestant> contestants = twin ? List.of(control, ours, same) : List.of(control, ours);
+                time(contestants, tables);
+                compareRows(control, ours);
+                timeWorstAgain(contestants);
                 return compareRows(control, ours);
             }
         }
     }
 
     /** @param contestants the control first */
-    private void time(List<Contestant> contestants) throws IOException, SQLException {
+    private void time(List<Contestant> contestants, Path tables) throws IOException, SQLException {
         int rounds = 1 + options.repeats;
         List<String> queries = List.copyOf(statements.keySet());
-        takeTurns(queries, rounds, contestants);
+        for (Contestant contestant : contestants) {
+            contestant.use(warmUpData.map(Path::toAbsolutePath).orElse(tables));
+        }
+        takeTurns(queries, 0, 1, contestants);
+        if (warmUpData.isPresent()) {
+            for (Contestant contestant : contestants) {
+                contestant.use(tables);
+            }
+        }
+        takeTurns(queries, 1, rounds, contestants);
         for (String query : queries) {
             print(query, contestants, each -> each.median(query, 1, rounds));
         }
@@ -173,16 +195,20 @@ public final class QueriesCommand implements Callable<Integer> {
             int each = round;
             print(round == 0 ? "all, cold" : "all", contestants, contestant -> contestant.total(each));
         }
+    }
+
+    private void timeWorstAgain(List<Contestant> contestants) throws IOException, SQLException {
+        int rounds = 1 + options.repeats;
         List<String> again = contestants.stream()
                 .skip(1)
-                .flatMap(contestant -> queries.stream()
+                .flatMap(contestant -> statements.keySet().stream()
                         .sorted(Comparator.comparing(query ->
                                 contestants.get(0).median(query, 1, rounds) / contestant.median(query, 1, rounds)))
                         .limit(worst))
                 .distinct()
                 .toList();
-        takeTurns(again, 5, contestants);
         for (String query : again) {
+            takeTurns(List.of(query), rounds, rounds + 5, contestants);
             print(query + ", again", contestants, each -> each.median(query, rounds, rounds + 5));
         }
     }
@@ -209,9 +235,9 @@ public final class QueriesCommand implements Callable<Integer> {
         return different.isEmpty() ? 0 : 1;
     }
 
-    private static void takeTurns(List<String> queries, int rounds, List<Contestant> contestants)
+    private static void takeTurns(List<String> queries, int fromRound, int toRound, List<Contestant> contestants)
             throws IOException, SQLException {
-        for (int round = 0; round < rounds; round++) {
+        for (int round = fromRound; round < toRound; round++) {
             for (int query = 0; query < queries.size(); query++) {
                 for (int turn = 0; turn < contestants.size(); turn++) {
                     contestants.get((round + query + turn) % contestants.size()).run(queries.get(query));
