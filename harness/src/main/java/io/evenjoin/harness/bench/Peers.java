@@ -63,8 +63,12 @@ final class Peers {
 
     /** A folder with {@code tpcds} and {@code tpch}: the queries as Spark's own tests have them. */
     Path tpcQueries() throws IOException, InterruptedException {
-        shell.require(List.of("mvn", "-B", "-q", "-f", PROJECT + "/pom.xml", "dependency:unpack@tpc-queries"));
-        return PROJECT.resolve("target/spark/queries");
+        Path queries = PROJECT.resolve("target/spark/queries");
+        // Unpacking again would take the files away from a benchmark that runs beside this one.
+        if (!Files.exists(queries)) {
+            shell.require(List.of("mvn", "-B", "-q", "-f", PROJECT + "/pom.xml", "dependency:unpack@tpc-queries"));
+        }
+        return queries;
     }
 
     /** The folder that holds those packages. */
