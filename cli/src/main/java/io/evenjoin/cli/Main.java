@@ -39,22 +39,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Version.class,
         sortOptions = false,
-        usageHelpAutoWidth = true,
-        subcommands = {
-            DemoCommand.class,
-            JoinCommand.class,
-            ExplainCommand.class,
-            SqlCommand.class,
-            VerifyCommand.class,
-            ReportCommand.class,
-            GenerateCommand.class,
-            BatchCommand.class,
-            ClusterCommand.class,
-            NodeCommand.class,
-            CompletionCommand.class,
-            CommandLine.HelpCommand.class,
-            ArchiveClassesCommand.class
-        })
+        usageHelpAutoWidth = true)
 public final class Main {
     private Main() {}
 
@@ -72,7 +57,7 @@ public final class Main {
         Console console = new Console(out, err);
         try {
             UsageErrors.requireDecoded(List.of(args));
-            return new CommandLine(new Main())
+            return parserFor(args)
                     .setOut(out)
                     .setErr(err)
                     .setCaseInsensitiveEnumValuesAllowed(true)
@@ -84,6 +69,31 @@ public final class Main {
         } catch (EvenJoinException | VirtualMachineError | LinkageError failure) {
             return console.fail(JobFailures.of(failure));
         }
+    }
+
+    /** Reading the options of every command would hold up a join by a tenth of a second. */
+    private static CommandLine parserFor(String... args) {
+        CommandLine parser = new CommandLine(new Main());
+        boolean isJoin = args.length > 0 && args[0].equals("join");
+        (isJoin ? List.of(JoinCommand.class) : commands()).forEach(parser::addSubcommand);
+        return parser;
+    }
+
+    private static List<Class<?>> commands() {
+        return List.of(
+                DemoCommand.class,
+                JoinCommand.class,
+                ExplainCommand.class,
+                SqlCommand.class,
+                VerifyCommand.class,
+                ReportCommand.class,
+                GenerateCommand.class,
+                BatchCommand.class,
+                ClusterCommand.class,
+                NodeCommand.class,
+                CompletionCommand.class,
+                CommandLine.HelpCommand.class,
+                ArchiveClassesCommand.class);
     }
 
     /** Runs the command here, or in YARN's cluster mode has {@link YarnDriver} run it. */

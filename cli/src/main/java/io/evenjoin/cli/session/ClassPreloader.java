@@ -1,15 +1,21 @@
 package io.evenjoin.cli.session;
 
+import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.shim.FirstUses;
 import io.evenjoin.spark.warmup.WarmUp;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.spark.SparkConf;
@@ -27,6 +33,7 @@ import scala.Tuple2;
  *   main     the options --- list files, read footers ------------------+-- analyse, plan --+-- the job
  *   core     Spark's settings --+-- SparkContext --+-- a tiny shuffle   |                   |
  *   SQL                         +-- SQL's settings, functions, rules ---+                   |
+ *   linking  load the classes that the others are about to use                              |
  *   engine                join synthetic tables, so that the JVM compiles the engine -------+
  * </pre>
  *
@@ -36,6 +43,8 @@ import scala.Tuple2;
 public final class ClassPreloader {
     /** Optional preloading needs this many cores. With fewer, it would slow the start itself. */
     private static final int MIN_CORES = 4;
+
+    private static final int LINKING_THREADS = 4;
 
     private static final AtomicBoolean ENABLED = new AtomicBoolean();
 
@@ -54,6 +63,34 @@ public final class ClassPreloader {
             return ManagementFactory.getPlatformMBeanServer();
         });
         preload(FirstUses::labelRdd);
+        // Spark's settings and SQL's functions begin with these, which need nothing of either.
+        preload(() -> Class.forName("org.apache.spark.config.ConfigRegistry$DefaultInstanceHolder"));
+        preload(() -> Class.forName("com.ibm.icu.text.Collator")
+                .getMethod("getAvailableULocales")
+                .invoke(null));
+        if (Runtime.getRuntime().availableProcessors() >= MIN_CORES + LINKING_THREADS) {
+            preload(ClassPreloader::linkArchivedClasses);
+        }
+    }
+
+    /** Loads and links the libraries' classes, in the order of their first use. That runs no static initialiser. */
+    private static Object linkArchivedClasses() throws IOException {
+        Queue<String> names = new ConcurrentLinkedQueue<>(new ClassArchive(Installation.current()).classNames());
+        for (int thread = 0; thread < LINKING_THREADS; thread++) {
+            startThread(() ->
+                    Stream.generate(names::poll).takeWhile(Objects::nonNull).forEach(ClassPreloader::link));
+        }
+        return names;
+    }
+
+    private static void link(String name) {
+        try {
+            // The JVM links a class before it lists its fields.
+            var unused = Class.forName(name, false, ClassPreloader.class.getClassLoader())
+                    .getFields();
+        } catch (ClassNotFoundException | LinkageError absent) {
+            // A list that is out of date costs only time.
+        }
     }
 
     static void warmUpEngine() {

@@ -28,8 +28,23 @@ import org.apache.hadoop.fs.FileUtil;
  * again after each build.
  */
 public record ClassArchive(Installation installation) {
+    /** The archive is mapped at its own address. At a random one, every page of it would be copied and rewritten. */
     public List<String> options() {
-        return Files.exists(file()) ? List.of("-XX:SharedArchiveFile=" + file(), "-Xlog:cds=off") : List.of();
+        return Files.exists(file())
+                ? List.of(
+                        "-XX:SharedArchiveFile=" + file(),
+                        "-Xlog:cds=off",
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:ArchiveRelocationMode=0")
+                : List.of();
+    }
+
+    /** The archived classes, in the order in which a join first uses them. */
+    public List<String> classNames() throws IOException {
+        return Files.readAllLines(list()).stream()
+                .filter(line -> !line.startsWith("@"))
+                .map(line -> line.replace('/', '.'))
+                .toList();
     }
 
     /**

@@ -13,6 +13,7 @@ import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
 import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.storage.store.Concurrently
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
@@ -58,7 +59,11 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   def operands: Operands = errorCheck.operands
 
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
-  def openInputs(): Unit = opened.set(newInputs().map[PlanInput](_.open()))
+  def openInputs(): Unit = {
+    val both = newInputs()
+    Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
+    opened.set(both)
+  }
 
   /** A run into sinks of ours. */
   def newRun(packing: Packing, progress: JoinProgress): JoinRun = newRun(packing, progress, feedsSpark = false)

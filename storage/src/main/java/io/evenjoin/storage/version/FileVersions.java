@@ -33,14 +33,15 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
     /** Up to this many files of a folder are looked up one by one, because the folder may hold many others. */
     private static final int FEW_FILES = 2;
 
-    /** Local files need one call each anyway, so they are spread over this many groups, whatever their folders. */
-    private static final int LOCAL_GROUPS = 64;
+    /** Local files need one call each anyway, so they are grouped whatever their folders. Fewer would not repay a thread. */
+    private static final int LOCAL_FILES_PER_GROUP = 16;
 
     /** Takes the files' current versions. Lists each folder once, and many folders in parallel. */
     public static FileVersions of(Collection<Path> files, Configuration hadoop) {
+        int localGroups = 1 + files.size() / LOCAL_FILES_PER_GROUP;
         Map<Object, List<Path>> groups = files.stream()
-                .collect(groupingBy(
-                        file -> LocalVersions.isLocal(file) ? file.hashCode() % LOCAL_GROUPS : file.getParent()));
+                .collect(groupingBy(file ->
+                        LocalVersions.isLocal(file) ? Math.floorMod(file.hashCode(), localGroups) : file.getParent()));
         Map<Path, FileVersion> versions = new HashMap<>();
         try {
             Concurrently.map(List.copyOf(groups.values()), group -> ofGroup(group, hadoop))
