@@ -77,6 +77,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Sides that are computed again](repeatable-sides.md): unordered input is sorted, and a rerun is compared in every byte; a query that is evaluated twice keeps its order.
 - [Surviving faults](surviving-faults.md): the failure detector, timeouts, hung disks, and the error for too few machines.
 - [Broken links and slow machines](broken-links.md): shuffle blocks are fetched through a proxy where a link is broken.
+- [A broken link to a data node](data-node-links.md): a probe, and not a time-out, ends the wait of a read or a write.
 - [Quick recovery as a plugin](resilience-plugin.md): it excludes executors inside Spark's scheduler; a damaged block is a failed fetch.
 - [Failovers and restarts](late-bugs.md): a frozen name node, a false lack of space, a stray executor and a deposed master.
 

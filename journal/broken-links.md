@@ -7,6 +7,7 @@ priority over running tasks.
 **Since 0.1.** The proxies are in [an optional plugin](resilience-plugin.md), and work through Spark's own block fetcher.
 The lower priority of tasks, and opening connections ahead of time, gained nothing when measured on 80 workers, and are gone. [Spark's
 speculation under a load cap](load-cap.md) has replaced the speculative attempts of our own that are described below.
+HDFS [no longer waits for a time-out](data-node-links.md).
 
 ## The problem
 

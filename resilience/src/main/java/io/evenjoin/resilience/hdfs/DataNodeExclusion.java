@@ -1,5 +1,6 @@
 package io.evenjoin.resilience.hdfs;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -42,7 +43,7 @@ public final class DataNodeExclusion implements InvocationHandler {
     /** Only a superuser may list the data nodes, so we learn the avoided ones from the pipelines that we reject. */
     private final Set<DatanodeInfo> rejected = ConcurrentHashMap.newKeySet();
 
-    /** @param offers is told of each new pipeline, with its file's id */
+    /** @param offers is told of each new pipeline, with its file's id, and may find that its first node does not answer */
     DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> offers) {
         this.nameNode = nameNode;
         this.offers = offers;
@@ -62,9 +63,11 @@ public final class DataNodeExclusion implements InvocationHandler {
         return switch (method.getName()) {
             case "getBlockLocations" -> avoidedLast((LocatedBlocks) call(method, arguments));
             case "addBlock" -> {
-                LocatedBlock block = (LocatedBlock)
-                        (avoidedAddresses.isEmpty() ? call(method, arguments) : addBlock(method, arguments));
-                offers.accept((Long) arguments[FILE_ID], block.getLocations());
+                LocatedBlock block = offerBlock(method, arguments);
+                if (BrokenLinks.hasJustFailed(block.getLocations()[0])) {
+                    abandon(block, arguments);
+                    block = offerBlock(method, arguments);
+                }
                 yield block;
             }
             default -> call(method, arguments);
@@ -74,12 +77,24 @@ public final class DataNodeExclusion implements InvocationHandler {
     private static LocatedBlocks avoidedLast(LocatedBlocks blocks) {
         for (LocatedBlock block : blocks == null ? List.<LocatedBlock>of() : blocks.getLocatedBlocks()) {
             // In an erasure-coded block, a location's position says which part it holds.
-            if (!block.isStriped() && !avoidedAddresses.isEmpty()) {
+            if (!block.isStriped() && Stream.of(block.getLocations()).anyMatch(DataNodeExclusion::isAvoided)) {
                 Arrays.sort(block.getLocations(), Comparator.comparing(DataNodeExclusion::isAvoided));
                 block.updateCachedStorageInfo();
             }
         }
         return blocks;
+    }
+
+    private LocatedBlock offerBlock(Method addBlock, Object[] arguments) throws Throwable {
+        boolean avoidsNone = avoidedAddresses.isEmpty() && BrokenLinks.areNone();
+        LocatedBlock block = (LocatedBlock) (avoidsNone ? call(addBlock, arguments) : addBlock(addBlock, arguments));
+        offers.accept((Long) arguments[FILE_ID], block.getLocations());
+        return block;
+    }
+
+    private void abandon(LocatedBlock block, Object[] arguments) throws IOException {
+        nameNode.abandonBlock(
+                block.getBlock(), (Long) arguments[FILE_ID], (String) arguments[FILE], (String) arguments[CLIENT]);
     }
 
     private Object addBlock(Method addBlock, Object[] arguments) throws Throwable {
@@ -94,8 +109,7 @@ public final class DataNodeExclusion implements InvocationHandler {
                 if (avoided.isEmpty() && pipeline.size() >= FEWEST_COPIES) {
                     return block;
                 }
-                nameNode.abandonBlock(block.getBlock(), (Long) arguments[FILE_ID], (String) arguments[FILE], (String)
-                        arguments[CLIENT]);
+                abandon(block, arguments);
                 rejected.addAll(avoided);
                 learned = offered.addAll(avoided);
             }
@@ -123,6 +137,6 @@ public final class DataNodeExclusion implements InvocationHandler {
     }
 
     static boolean isAvoided(DatanodeInfo node) {
-        return avoidedAddresses.contains(node.getIpAddr());
+        return avoidedAddresses.contains(node.getIpAddr()) || BrokenLinks.isBroken(node);
     }
 }

@@ -1,9 +1,15 @@
 package io.evenjoin.resilience.hdfs;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -12,6 +18,7 @@ import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.net.NetUtils;
 
 /**
  * The write pipelines of one HDFS client. HDFS finds a silent data node in a pipeline only by a time-out, to which it adds 5 s for each
@@ -24,50 +31,125 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
  * The client has no method for this, so its private fields are used.
  */
 final class OpenPipelines {
-    /** A shorter pipeline would be left with one copy, and is better off waiting. */
+    /** A shorter pipeline would be left with one copy, and its task would have to run again. So it first waits a little for the node. */
     private static final int MIN_NODES = 3;
+
+    private static final Duration WAIT_IF_SHORTER = Duration.ofMillis(2500);
 
     private final DFSClient client;
 
-    /** By file id. A stream itself knows its pipeline only once all its nodes have answered. */
-    private final Map<Long, DatanodeInfo[]> offered = new ConcurrentHashMap<>();
+    /** By file id. */
+    private final Map<Long, Pipeline> pipelines = new ConcurrentHashMap<>();
+
+    /** That of one HDFS block. */
+    private static final class Pipeline {
+        /** A stream itself knows its nodes only once all have answered. */
+        final DatanodeInfo[] offered;
+
+        /** The last packet that was acknowledged, if a later one was not; and since when. */
+        Object waitingAfter;
+
+        long sinceNanos;
+
+        Pipeline(DatanodeInfo[] offered) {
+            this.offered = offered;
+        }
+
+        boolean hasWaited(Object after, Duration time) {
+            return after != null && after.equals(waitingAfter) && System.nanoTime() - sinceNanos >= time.toNanos();
+        }
+    }
+
+    /** @param streamer the client's thread that sends a file's packets */
+    private record OpenFile(Object streamer, Socket connection, Pipeline pipeline) {
+        DatanodeInfo[] nodes() throws ReflectiveOperationException {
+            return field("nodes") instanceof DatanodeInfo[] established ? established : pipeline.offered;
+        }
+
+        /** Null if the file waits for nothing. */
+        Object waitingAfter() throws ReflectiveOperationException {
+            return field("nodes") == null || !((List<?>) field("ackQueue")).isEmpty() ? field("lastAckedSeqno") : null;
+        }
+
+        Object field(String name) throws ReflectiveOperationException {
+            return FieldUtils.readField(streamer, name, true);
+        }
+    }
 
     OpenPipelines(DFSClient client) {
         this.client = client;
     }
 
-    void offered(long fileId, DatanodeInfo[] pipeline) {
-        offered.put(fileId, pipeline);
+    /** Probes a first node on another machine, since nothing can end the client's wait for a connection to it. */
+    void offered(long fileId, DatanodeInfo[] nodes) {
+        pipelines.put(fileId, new Pipeline(nodes));
+        if (!NetUtils.isLocalAddress(new InetSocketAddress(nodes[0].getIpAddr(), 0).getAddress())) {
+            BrokenLinks.probe(nodes[0]);
+        }
+    }
+
+    /** Returns the nodes of the pipelines that have waited for the same answer since the last call. */
+    synchronized Set<DatanodeInfo> stalledNodes() throws ReflectiveOperationException {
+        Set<DatanodeInfo> nodes = new HashSet<>();
+        for (OpenFile file : openFiles()) {
+            Object after = file.waitingAfter();
+            if (file.pipeline.hasWaited(after, Duration.ZERO)) {
+                Collections.addAll(nodes, file.nodes());
+            } else {
+                file.pipeline.waitingAfter = after;
+                file.pipeline.sinceNanos = System.nanoTime();
+            }
+        }
+        return nodes;
     }
 
     /** Takes a failed data node out of each pipeline that has exactly one. */
-    void remove(Predicate<DatanodeInfo> failed) throws ReflectiveOperationException, IOException {
-        Map<?, ?> beingWritten = (Map<?, ?>) FieldUtils.readField(client, "filesBeingWritten", true);
-        List<DFSOutputStream> files;
-        synchronized (beingWritten) {
-            files = beingWritten.values().stream()
-                    .map(DFSOutputStream.class::cast)
-                    .toList();
-            offered.keySet()
-                    .retainAll(files.stream().map(DFSOutputStream::getFileId).toList());
-        }
-        for (DFSOutputStream file : files) {
-            Object streamer = FieldUtils.readField(file, "streamer", true);
-            // An erasure-coded file has several streamers, and no pipelines.
-            if (file.getClass() == DFSOutputStream.class
-                    && FieldUtils.readField(streamer, "s", true) instanceof Socket connection) {
-                DatanodeInfo[] established = (DatanodeInfo[]) FieldUtils.readField(streamer, "nodes", true);
-                DatanodeInfo[] nodes =
-                        established != null ? established : offered.getOrDefault(file.getFileId(), new DatanodeInfo[0]);
-                int[] bad = IntStream.range(0, nodes.length)
-                        .filter(node -> failed.test(nodes[node]))
-                        .toArray();
-                if (bad.length == 1 && nodes.length >= MIN_NODES) {
-                    MethodUtils.invokeMethod(
-                            FieldUtils.readField(streamer, "errorState", true), true, "setBadNodeIndex", bad[0]);
-                    connection.close();
-                }
+    synchronized void remove(Predicate<DatanodeInfo> failed) throws ReflectiveOperationException {
+        for (OpenFile file : openFiles()) {
+            DatanodeInfo[] nodes = file.nodes();
+            int[] bad = IntStream.range(0, nodes.length)
+                    .filter(node -> failed.test(nodes[node]))
+                    .toArray();
+            boolean mayShrink = nodes.length >= MIN_NODES
+                    || (nodes.length > 1 && file.pipeline.hasWaited(file.waitingAfter(), WAIT_IF_SHORTER));
+            if (bad.length == 1 && mayShrink) {
+                MethodUtils.invokeMethod(file.field("errorState"), true, "setBadNodeIndex", bad[0]);
+                close(file.connection);
             }
         }
+    }
+
+    /** Closing alone would not wake a thread that waits to read. */
+    private static void close(Socket connection) {
+        try (connection) {
+            connection.shutdownInput();
+        } catch (IOException alreadyClosed) {
+            // The client has given it up by itself.
+        }
+    }
+
+    private List<OpenFile> openFiles() throws ReflectiveOperationException {
+        Map<?, ?> beingWritten = (Map<?, ?>) FieldUtils.readField(client, "filesBeingWritten", true);
+        List<DFSOutputStream> streams;
+        synchronized (beingWritten) {
+            streams = beingWritten.values().stream()
+                    .map(DFSOutputStream.class::cast)
+                    .toList();
+            pipelines
+                    .keySet()
+                    .retainAll(streams.stream().map(DFSOutputStream::getFileId).toList());
+        }
+        List<OpenFile> files = new ArrayList<>();
+        for (DFSOutputStream stream : streams) {
+            Object streamer = FieldUtils.readField(stream, "streamer", true);
+            // An erasure-coded file has several streamers, and no pipelines.
+            if (stream.getClass() == DFSOutputStream.class
+                    && FieldUtils.readField(streamer, "s", true) instanceof Socket connection) {
+                Pipeline pipeline =
+                        pipelines.computeIfAbsent(stream.getFileId(), any -> new Pipeline(new DatanodeInfo[0]));
+                files.add(new OpenFile(streamer, connection, pipeline));
+            }
+        }
+        return files;
     }
 }

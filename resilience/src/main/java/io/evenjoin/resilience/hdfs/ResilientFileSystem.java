@@ -1,5 +1,6 @@
 package io.evenjoin.resilience.hdfs;
 
+import io.evenjoin.storage.store.DaemonThreads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -8,7 +9,10 @@ import java.net.URI;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -17,23 +21,44 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 
-/** HDFS with {@link DataNodeExclusion}, {@link OpenPipelines} and {@link ActiveNameNodeProvider}. Name it in {@code fs.hdfs.impl}. */
+/** HDFS with {@link DataNodeExclusion}, {@link ProbingClient}, {@link OpenPipelines} and {@link ActiveNameNodeProvider}. Name it in {@code fs.hdfs.impl}. */
 public final class ResilientFileSystem extends DistributedFileSystem {
     private static final Map<ResilientFileSystem, OpenPipelines> OPEN = new ConcurrentHashMap<>();
 
-    /** Keeps this process's reads and writes away from these IP addresses, the writes that have begun too. Call it every second or so. */
-    public static void avoid(Set<String> addresses) throws IOException {
-        DataNodeExclusion.avoid(addresses);
-        for (ResilientFileSystem hdfs : OPEN.keySet()) {
-            hdfs.leave(DataNodeExclusion::isAvoided);
-        }
+    static {
+        var unused = Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-pipelines"))
+                .scheduleWithFixedDelay(
+                        () -> OPEN.keySet().forEach(ResilientFileSystem::probeStalled), 1, 1, TimeUnit.SECONDS);
     }
 
-    void leave(Predicate<DatanodeInfo> failed) throws IOException {
+    /** Keeps this process's reads and writes away from these IP addresses, the writes that have begun too. Call it every second or so. */
+    public static void avoid(Set<String> addresses) {
+        DataNodeExclusion.avoid(addresses);
+        OPEN.keySet().forEach(hdfs -> hdfs.leave(DataNodeExclusion::isAvoided));
+    }
+
+    void leave(Predicate<DatanodeInfo> failed) {
+        withPipelines(pipelines -> pipelines.remove(failed));
+    }
+
+    /** This finds a break in a pipeline's first link between machines. The failure detector must find the others. */
+    private void probeStalled() {
+        withPipelines(pipelines -> {
+            if (!pipelines.stalledNodes().stream().allMatch(BrokenLinks::probe)) {
+                pipelines.remove(DataNodeExclusion::isAvoided);
+            }
+        });
+    }
+
+    private interface PipelineAction {
+        void run(OpenPipelines pipelines) throws ReflectiveOperationException;
+    }
+
+    private void withPipelines(PipelineAction action) {
         try {
             OpenPipelines pipelines = OPEN.get(this);
             if (pipelines != null) {
-                pipelines.remove(failed);
+                action.run(pipelines);
             }
         } catch (ReflectiveOperationException | IllegalArgumentException anotherHadoop) {
             LOG.warn("Open files will wait for unreachable data nodes", anotherHadoop);
@@ -50,8 +75,16 @@ public final class ResilientFileSystem extends DistributedFileSystem {
     /** The client has no hook for its calls to the name node, so its stub is replaced with a dynamic proxy. */
     @Override
     public void initialize(URI uri, Configuration conf) throws IOException {
-        super.initialize(uri, adaptedToStandbys(uri, conf));
+        Configuration adapted = adaptedToStandbys(uri, conf);
+        boolean probes = ProbingClient.suits(conf);
+        // A client that is about to be replaced need not look for the active name node.
+        super.initialize(uri, probes ? conf : adapted);
         try {
+            if (probes) {
+                DFSClient plain = getClient();
+                FieldUtils.writeField(this, "dfs", new ProbingClient(uri, adapted, statistics), true);
+                plain.close();
+            }
             OpenPipelines pipelines = new OpenPipelines(getClient());
             Field nameNode = DFSClient.class.getDeclaredField("namenode");
             nameNode.setAccessible(true);
@@ -62,7 +95,7 @@ public final class ResilientFileSystem extends DistributedFileSystem {
                             new Class<?>[] {ClientProtocol.class, Closeable.class},
                             new DataNodeExclusion(getClient().getNamenode(), pipelines::offered)));
             OPEN.put(this, pipelines);
-        } catch (ReflectiveOperationException anotherHadoop) {
+        } catch (ReflectiveOperationException | IllegalArgumentException anotherHadoop) {
             LOG.warn("Reads and writes will not go around unreachable data nodes", anotherHadoop);
         }
     }

@@ -1,0 +1,72 @@
+package io.evenjoin.resilience.hdfs;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
+
+/**
+ * The data nodes that this process has just failed to reach. The failure detector probes only a few peers a second, so on a large cluster it
+ * may never find one broken link. A kernel accepts a connection however busy its machine is, so a probe tells a broken link from a slow node.
+ */
+final class BrokenLinks {
+    /** TCP sends a lost first packet again after a second. */
+    static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1500);
+
+    /** A data node logs an error for an empty connection to its data port, so its control port gets a short chance first. */
+    private static final Duration CONTROL_PORT_TIMEOUT = Duration.ofMillis(200);
+
+    private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
+    private static final Duration A_MOMENT = Duration.ofMillis(200);
+
+    /** When each last failed, by address and port. */
+    private static final Map<String, Long> FAILED_NANOS = new ConcurrentHashMap<>();
+
+    private BrokenLinks() {}
+
+    /** Returns whether a data node answers, and remembers that. */
+    static boolean probe(DatanodeID node, InetSocketAddress dataPort) {
+        boolean answers = accepts(new InetSocketAddress(dataPort.getAddress(), node.getIpcPort()), CONTROL_PORT_TIMEOUT)
+                || accepts(dataPort, CONNECT_TIMEOUT);
+        record(node, answers);
+        return answers;
+    }
+
+    static boolean probe(DatanodeID node) {
+        return probe(node, new InetSocketAddress(node.getIpAddr(), node.getXferPort()));
+    }
+
+    static void record(DatanodeID node, boolean answered) {
+        FAILED_NANOS.compute(node.getXferAddr(), (any, before) -> answered ? null : System.nanoTime());
+    }
+
+    static boolean areNone() {
+        FAILED_NANOS.values().removeIf(failedNanos -> System.nanoTime() - failedNanos > AVOIDED_FOR.toNanos());
+        return FAILED_NANOS.isEmpty();
+    }
+
+    static boolean isBroken(DatanodeID node) {
+        return failedWithin(AVOIDED_FOR, node);
+    }
+
+    static boolean hasJustFailed(DatanodeID node) {
+        return failedWithin(A_MOMENT, node);
+    }
+
+    private static boolean failedWithin(Duration time, DatanodeID node) {
+        Long failedNanos = FAILED_NANOS.get(node.getXferAddr());
+        return failedNanos != null && System.nanoTime() - failedNanos < time.toNanos();
+    }
+
+    private static boolean accepts(InetSocketAddress address, Duration timeout) {
+        try (Socket socket = new Socket()) {
+            socket.connect(address, (int) timeout.toMillis());
+            return true;
+        } catch (IOException unanswered) {
+            return false;
+        }
+    }
+}
