@@ -69,4 +69,3 @@ So we left alone two ideas that looked good on paper: reading local blocks witho
 ## What is left
 
 - The run itself. At that size the profile will probably miss about 80 of the bots' keys, and take a second round for them.
-- A file has at most 268 million rows, so the 3.3 trillion rows of the full size will be about 17,000 files, twice as many as one for each 128 MB.

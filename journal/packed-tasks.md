@@ -1,6 +1,6 @@
 # Two tasks a core, each a list of units
 
-**Decision.** A stage's buckets, tiles and padding are packed into two tasks a core, or one for each 256 MB of input, all of the same mixture. A task fetches its next unit
+**Decision.** A stage's buckets, tiles and padding are packed into two tasks a core, or one for each 384 MB of input, all of the same mixture. A task fetches its next unit
 while it joins one, and writes one file. When another machine is lost, it ends with the units that it has finished.
 
 All figures are of [`uniform`](../workloads/README.md) 40 on 32 virtual machines of four cores, with HDFS and encryption, and single runs unless a range is given.
@@ -43,16 +43,29 @@ Fetching ahead needs no thread of ours. Spark's client receives in the backgroun
 A bucket that is a little larger than the rest may hide much output. Launched strictly by size, all such buckets went to one fast worker (a ratio of 1.34 in a simulation, for 1.17), so later tasks of
 about one size are mixed.
 
+## Few files
+
+The goal is at most two files a core, or one for each 128 MB. Two limits broke it on large jobs. A task had 256 MB of input, which the benchmark's tables make into a file of about 85 MB; it now has 384.
+And a file ended at 268 million rows, so that readers got even parts. Since all tasks have the same mixture, a reader who splits by bytes gets those anyway, and the limit is now just under 2^31.
+
+| files of `nightly`, simulated (`FullScaleTest`) | goal | now |
+| --- | --- | --- |
+| scale 40 on 32 x 4 cores | 256 | 256 |
+| 200 on 40 x 2 | 853 | 720 |
+| 2,000 on 400 x 2 | 8,531 | 6,400, where we had expected 17,000 |
+
+A folder also has `_SUCCESS` and `_manifest.json`, which must be the two beyond 256 in the table above: eight cores give 16 data files and 18 entries.
+The number of tasks follows the input, so a join that keeps few of its rows still writes smaller files. So does a result with more than 2^31 rows in 128 MB.
+
 ## A lost machine
 
 Every bucket needs every mapper, so one loss fails a fetch in every running task, and long tasks would lose half a stage on all machines. A task that has finished some
 units therefore succeeds with those, and the driver packs the rest anew. With one machine frozen halfway through the join stage, 118 tasks ended like that, and the job took 39.3 s for 31.2.
 
 A task whose HDFS pipeline has the lost machine would still wait for 15 to 25 s, since HDFS adds 5 s for each node to its time-out. No setting changes that. The plugin
-now names the failed node to the client's own recovery and closes the connection, through private fields. It never leaves a pipeline fewer than two nodes.
+now names the failed node to the client's own recovery and closes the connection, through private fields. [A broken link to a data node](data-node-links.md) is found in the same way.
 
 ## What is left
 
 - Until the plugin has found a frozen machine, which takes about 8 s, tasks wait for its blocks. Other units do not go on meanwhile, since all need it.
-- A read from HDFS over a broken link still waits for 10 s, or for a speculative attempt. The profile does not wait: it goes on with nine tenths of its tasks.
 - On 200 machines of one core, tasks wait for blocks for half of the join stage, and so does the floor, which joins nothing. We have not found why.

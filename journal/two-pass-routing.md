@@ -32,12 +32,12 @@ Only the last was built.
 
 `ManyCoresTest` runs the driver's side for 40 billion x 12 billion cold rows. The driver handles one count for each block, so its work falls in the same way.
 
-| | a core's blocks in one pass | in two | and local ones |
-| --- | --- | --- | --- |
-| 400 machines of 32 cores | 51,200 | 800 | 128 |
-| 1,000 machines of 16 cores | 64,000 | 2,000 | 64 |
+| | a core's blocks in one pass | in two | and local ones | a core's requests | the driver holds |
+| --- | --- | --- | --- | --- | --- |
+| 400 machines of 32 cores | 51,200 | 800 | 128 | 800 | 90 MB |
+| 1,000 machines of 16 cores | 64,000 | 2,000 | 64 | 2,000 | 78 MB |
 
-A task's request for a bucket goes to each machine once, over connections that its executor shares.
+A task's request for a bucket goes to each machine once, over connections that its executor shares: one to each machine. The driver's memory is our own counts, and not Spark's map statuses.
 
 ## What is left
 

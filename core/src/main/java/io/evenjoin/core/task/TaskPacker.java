@@ -36,8 +36,8 @@ public final class TaskPacker {
     /** Tasks whose rows go to Spark's operators write no file, and what those operators will cost is unknown. They are small and equal. */
     private static final int PARTITIONS_PER_CORE = 8;
 
-    /** A large stage has a task for this much input. Its file is then large enough, and a longer task would be dear to lose. */
-    private static final double TASK_INPUT_BYTES = 256 << 20;
+    /** A large stage has a task for this much input. Its file then has about 128 MB, and a longer task would be dear to lose. */
+    private static final double TASK_INPUT_BYTES = 384 << 20;
 
     /** A small stage has a task for this many shuffle blocks, which take time however few rows they have. */
     private static final double TASK_BLOCKS = 1024;

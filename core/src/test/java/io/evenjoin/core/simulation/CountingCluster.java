@@ -53,6 +53,9 @@ final class CountingCluster implements Stages {
     private ShuffleCounts counts;
     private long refetchedBytes;
 
+    /** A task writes one file for each 2^31 rows or part of that. Its files of over 512 MB are left out. */
+    long files;
+
     CountingCluster(JoinSpec spec, TableCounts tables) {
         this(spec, tables, new Random(1).doubles(spec.tuning().cores(), 0.5, 1).toArray(), Scheduler.Cap.LOWEST);
     }
@@ -153,6 +156,7 @@ final class CountingCluster implements Stages {
                     task.units().stream()
                             .map(tile -> tile instanceof WorkUnit.Bucket bucket ? outcome(bucket) : outcome(tile))
                             .toList());
+            files += (long) Math.ceil(task.cost().pairs() / Integer.MAX_VALUE);
             return task.cost().load();
         });
         return List.of(finished);

@@ -8,6 +8,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.math.BigInteger;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -64,17 +65,28 @@ class FullScaleTest {
         double[] speeds = IntStream.range(0, 32)
                 .mapToDouble(machine -> machine < fast ? 2 : 1)
                 .toArray();
-        Tuning tuning =
-                new Tuning(128, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(128), false, 32, Long.MAX_VALUE);
-        JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
-        TableCounts tables = TableCounts.of("nightly", new Both<>(800_000_000L, 240_000_000L));
 
-        double ratio = new CountingCluster(spec, tables, speeds, Scheduler.Cap.BY_IDLE_CORES)
-                .run()
-                .loadRatio();
+        double ratio =
+                nightly(new Both<>(800_000_000L, 240_000_000L), speeds, 4).loadRatio();
 
         System.out.printf("%d fast machines of 32: load ratio %.2f%n", fast, ratio);
         assertThat(ratio).isLessThanOrEqualTo(1.42);
+    }
+
+    /** The result of this workload has about 21 bytes for each row of the input. */
+    @ParameterizedTest
+    @CsvSource({"0.02, 32, 4", "0.1, 40, 2", "1, 400, 2"})
+    void writesTwoFilesForEachCoreOrOneForEach128Megabytes(double size, int machines, int coresEach) {
+        Both<Long> rows = PRODUCTION.map(all -> (long) (size * all));
+        int cores = machines * coresEach;
+        double[] speeds = new Random(1).doubles(machines, 0.5, 1).toArray();
+
+        CountingCluster cluster = nightly(rows, speeds, coresEach);
+
+        System.out.printf(
+                "%s on %d cores: %d files, load ratio %.2f%n", size, cores, cluster.files, cluster.loadRatio());
+        assertThat(cluster.files)
+                .isLessThanOrEqualTo(Math.max(2L * cores, 21 * (rows.left() + rows.right()) / 128_000_000));
     }
 
     @Test
@@ -99,6 +111,14 @@ class FullScaleTest {
                         leftRows + rightRows, BigInteger.valueOf(leftRows).multiply(BigInteger.valueOf(rightRows))));
         assertThat(cluster.sentRatio()).isLessThanOrEqualTo(1);
         assertThat(cluster.loadRatio()).isLessThanOrEqualTo(1.25);
+    }
+
+    private static CountingCluster nightly(Both<Long> rows, double[] speeds, int coresEach) {
+        int cores = speeds.length * coresEach;
+        Tuning tuning =
+                new Tuning(cores, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(cores), false, speeds.length, Long.MAX_VALUE);
+        JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
+        return new CountingCluster(spec, TableCounts.of("nightly", rows), speeds, Scheduler.Cap.BY_IDLE_CORES).run();
     }
 
     private static void assertCheapAndEven(CountingCluster cluster) {

@@ -16,12 +16,14 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.Task;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,15 +33,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ManyCoresTest implements Stages {
     private static final Both<Long> ROWS = new Both<>(40_000_000_000L, 12_000_000_000L);
 
+    /** Counts for each mapper and bucket would take over a megabyte for each core. */
+    private static final long DRIVER_BYTES_EACH = 16 << 10;
+
     private int machines;
     private int cores;
     private ShuffleCounts ranges;
     private long localBlocks;
     private long blocks;
 
+    /** The workers that have a block of each bucket. Spark sends each of them one request, over a connection that an executor shares. */
+    private BitSet[] holdersByBucket;
+
     @ParameterizedTest
     @CsvSource({"400, 32", "1000, 16"})
-    void aCoresBlocksGrowWithTheMachinesAndNotWithTheCores(int machines, int coresEach) {
+    void aCoresBlocksAndRequestsGrowWithTheMachinesAndTheDriversMemoryWithTheirSum(int machines, int coresEach) {
         this.machines = machines;
         cores = machines * coresEach;
         Tuning tuning = new Tuning(
@@ -47,19 +55,34 @@ class ManyCoresTest implements Stages {
         JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
         Planner planner = new Planner(spec, Both.of(side -> (double) CountingMapper.ROW_BYTES));
 
+        long heapBefore = liveHeapBytes();
         ShuffleCounts counts = TwoPassRouting.routeInput(
                 planner, new Profile(ROWS, new Both<>(0L, 0L), List.of()), this, new RowAccounting(spec));
 
+        long requests =
+                Stream.of(holdersByBucket).mapToLong(BitSet::cardinality).sum();
+        holdersByBucket = null;
+        long heldBytes = liveHeapBytes() - heapBefore;
+
         System.out.printf(
-                "%d x %d cores: a core has %d blocks and %d local ones, where one pass has %d%n",
+                "%d x %d cores: a core has %d blocks and %d local ones, where one pass has %d; %d requests; the driver holds %d MB%n",
                 machines,
                 coresEach,
                 blocks / cores,
                 localBlocks / cores,
-                2 * counts.routes().buckets());
+                2 * counts.routes().buckets(),
+                requests / cores,
+                heldBytes >> 20);
         assertThat(blocks / cores).isLessThanOrEqualTo(3L * machines);
         assertThat(localBlocks / cores).isLessThanOrEqualTo(4L * coresEach);
         assertThat(counts.mapperInputs()).hasSizeLessThanOrEqualTo(3 * cores);
+        assertThat(requests / cores).isBetween((long) machines, 3L * machines);
+        assertThat(heldBytes).isLessThan(DRIVER_BYTES_EACH * (cores + machines));
+    }
+
+    private static long liveHeapBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
     /** Each core scans a part of each side. */
@@ -91,6 +114,7 @@ class ManyCoresTest implements Stages {
                         .computeIfAbsent(ranges.routes().coldPartition(hash), any -> new TreeSet<>())
                         .add(routes.coldPartition(hash)));
         ShuffleCounts counts = new ShuffleCounts(routes, sources.size());
+        holdersByBucket = Stream.generate(BitSet::new).limit(routes.buckets()).toArray(BitSet[]::new);
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
             String worker = source.cost().locations().get(0);
@@ -102,6 +126,8 @@ class ManyCoresTest implements Stages {
             CountingMapper mapper = new CountingMapper(index, false);
             buckets.forEach(bucket -> mapper.put(Side.LEFT, bucket, rows.left() / buckets.size()));
             blocks += buckets.size();
+            int machine = Integer.parseInt(worker.substring("worker".length()));
+            buckets.forEach(bucket -> holdersByBucket[bucket].set(machine));
             counts.add(worker, mapper.report(rows));
         }
         return counts;

@@ -65,7 +65,7 @@ class TaskPackerTest {
 
     @Test
     void aLargeStageHasMoreTasks() {
-        add(20 * CORES, 1 << 20, 1 << 20, List.of());
+        add(30 * CORES, 1 << 20, 1 << 20, List.of());
 
         assertThat(pack()).hasSize(5 * CORES);
     }

@@ -22,7 +22,7 @@ record WriterLimits(
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
     private static final int GROUPS_PER_ATTEMPT = 4;
-    private static final int GROUPS_PER_FILE = 4;
+    private static final int GROUPS_PER_FILE = 31;
     private static final int MIN_GROUP_BYTES = MIB;
 
     /**
@@ -78,6 +78,7 @@ record WriterLimits(
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
     }
 
+    /** A file of products has few bytes, so it may have many rows; but fewer than 2^31, which some readers count in an integer. */
     long fileRows() {
         return (long) GROUPS_PER_FILE * maxGroupRows;
     }

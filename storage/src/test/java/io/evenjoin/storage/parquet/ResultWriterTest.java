@@ -41,7 +41,7 @@ class ResultWriterTest {
         ReadBack result = write(sample);
 
         assertThat(result.files().stream().mapToLong(DataFile::rows).sum()).isEqualTo(3_000_000_000L);
-        assertThat(result.files()).hasSizeLessThan(20).allMatch(file -> file.rows() <= 1 << 28);
+        assertThat(result.files()).hasSize(2).allMatch(file -> file.rows() <= Integer.MAX_VALUE);
         assertThat(result.rowGroups()).allMatch(group -> group.getRowCount() <= 1 << 26);
         assertThat(result.bytes()).isLessThan(32L * MIB);
     }
