@@ -9,6 +9,7 @@ import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
@@ -26,12 +27,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.util.TaskCompletionListener;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +140,47 @@ class SharedClusterTest {
         assertThat(calls.list().length).as("pairs joined").isLessThan(ROWS + ROWS / 8);
     }
 
+    /** The first task waits until the others have ended, so nothing else is left when its executor dies. */
+    @Test
+    void theTaskOfALostExecutorIsSpreadOverTheOthers() {
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 1024);
+        File ended = folder.resolve("ended").toFile();
+        File died = folder.resolve("died").toFile();
+        assertThat(ended.mkdir()).isTrue();
+
+        JoinReport report = join("out", any -> {
+            TaskContext task = TaskContext.get();
+            File own = new File(ended, "" + task.partitionId());
+            if (task.partitionId() == 0 && died.createNewFile()) {
+                while (ended.list().length < task.numPartitions() - 1) {
+                    Thread.sleep(50);
+                }
+                Runtime.getRuntime().halt(1);
+            }
+            task.addTaskCompletionListener((TaskCompletionListener) done -> own.mkdir());
+            return true;
+        });
+
+        assertThat(report.stages()).map(StageSpan::name).endsWith("join 1", "join 1");
+        assertThat(report.stages().get(report.stages().size() - 1).tasks()).isGreaterThan(1);
+    }
+
+    /** Its tasks leave their groups in Spark's cache. One that was skipped would be computed when they are read, and count twice. */
+    @Test
+    void anAggregateOverAJoinCountsEachPairOnceAfterALoss() {
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 1024);
+        File lost = folder.resolve("lost").toFile();
+        spark.sparkContext().hadoopConfiguration().set("fs.losing.impl", LosesMapOutputOnce.class.getName());
+        spark.sparkContext().hadoopConfiguration().set(LosesMapOutputOnce.MARKER, lost.toString());
+        Dataset<Row> ids = spark.read().parquet("losing://" + tables.resolve("ids"));
+        Dataset<Row> pairs =
+                ids.toDF("a").join(ids.toDF("b"), col("a").equalTo(col("b"))).selectExpr("count(*)");
+
+        assertThat(pairs.collectAsList().get(0).getLong(0)).isEqualTo(ROWS);
+        assertThat(pairs.queryExecution().executedPlan().toString()).contains("EvenJoinAggregate");
+        assertThat(lost).exists();
+    }
+
     @Test
     void bothPassesOfARoutingRunAgainWhenAnExecutorDies() {
         spark.conf().set(Setting.CORES.key(), 4 * WORKERS);
@@ -183,6 +227,35 @@ class SharedClusterTest {
                 while (!task.isInterrupted()) {
                     LockSupport.parkNanos(50_000_000);
                 }
+            }
+            return super.open(file, bufferSize);
+        }
+    }
+
+    /** The first task that opens a file on an executor which has shuffle files deletes those. */
+    public static final class LosesMapOutputOnce extends RawLocalFileSystem {
+        static final String MARKER = "losing.marker";
+
+        @Override
+        public URI getUri() {
+            return URI.create("losing:///");
+        }
+
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferSize) throws IOException {
+            List<File> shuffled =
+                    Expressions.list(SparkEnv.get()
+                                    .blockManager()
+                                    .diskBlockManager()
+                                    .getAllFiles())
+                            .stream()
+                            .filter(each -> each.getName().matches("shuffle_.*\\.data"))
+                            .toList();
+            boolean isMapper = StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getClassName().endsWith("ShuffleMapTask")));
+            if (isMapper && !shuffled.isEmpty() && new File(getConf().get(MARKER)).createNewFile()) {
+                shuffled.forEach(File::delete);
             }
             return super.open(file, bufferSize);
         }

@@ -104,6 +104,10 @@ public final class StagePlacement {
         return Optional.empty();
     }
 
+    public synchronized boolean isRunning(int task) {
+        return admittedByTask.getOrDefault(task, List.of()).stream().anyMatch(TaskAttempt::isRunning);
+    }
+
     private boolean admits(TaskAttempt attempt) {
         LoadCap.Load load = loadOf(workerOf(attempt.executor()), attempt.task());
         TaskCost task = costs.get(attempt.task());

@@ -193,7 +193,7 @@ final class Round {
         }
     }
 
-    /** Runs a stage, and runs it again for the units that its tasks did not come to. Each task finishes at least one. */
+    /** Runs a stage, and runs it again for the units that its tasks did not come to. */
     private void join(Stages stages, String stage, List<Task> units) {
         // The rows that one worker has read may be the very ones that all narrower joins keep, such as the latest.
         List<Task> placed = planner.spec().hasUnplannedOutput()

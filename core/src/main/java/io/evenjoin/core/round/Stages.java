@@ -25,7 +25,10 @@ public interface Stages {
     }
 
     /** The winning attempt of a task, with an outcome for each of its units, or for the first few if blocks were lost. */
-    record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {}
+    record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {
+        /** A task that was left for the caller to pack anew. No stage whose tasks each have one unit does that. */
+        public static final Finished NOTHING = new Finished("", List.of());
+    }
 
     /** Scans both tables and routes their rows into the first round's shuffle. */
     ShuffleCounts routeInput(Routes routes);

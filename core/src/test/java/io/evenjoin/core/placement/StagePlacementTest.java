@@ -188,6 +188,11 @@ class StagePlacementTest {
         }
 
         @Override
+        public boolean followsLoss() {
+            return false;
+        }
+
+        @Override
         public boolean isSpeculative() {
             return speculative;
         }

@@ -31,6 +31,11 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
                 .attempts(tasks, work);
     }
 
+    @Override
+    public boolean mayPackAnew() {
+        return true;
+    }
+
     /** Puts the projection in front of each sink, within the sink's memory. */
     public static <R> SinkFactory<Projected<R>> before(
             SinkFactory<R> sinks, ProjectionPlan projection, int firstTask, int batchRows) {

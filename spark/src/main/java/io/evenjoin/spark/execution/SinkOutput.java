@@ -29,6 +29,11 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
                 (tiles, context) -> List.of(attempt(work, tiles, context)).iterator());
     }
 
+    @Override
+    public boolean mayPackAnew() {
+        return true;
+    }
+
     private Attempt<R> attempt(TaskWork work, Iterator<WorkUnit> tiles, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());

@@ -14,6 +14,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -28,6 +29,9 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final Setup<R> setup;
     private final List<R> taskResults = new ArrayList<>();
     private long shuffledBytes;
+
+    /** Whether the last stage finished any unit. If not, the next runs to its end, so that Spark's limit on failures applies. */
+    private boolean advanced = true;
 
     record Setup<R>(TaskOutput<R> taskOutput, DoubleConsumer expectedPairs, Supplier<List<HotKey>> hotKeys) {}
 
@@ -59,13 +63,21 @@ final class SparkStages<R extends Serializable> implements Stages {
         }
         MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
                 .attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
-        List<Attempt<R>> winners = runner.collectEvenly(
-                stage, attempts, tasks.stream().map(Task::cost).toList());
-        for (int task = 0; task < tasks.size(); task++) {
-            taskResults.add(winners.get(task).result());
-            shuffledBytes += winners.get(task).fetchedBytes();
-        }
-        return winners.stream().map(Attempt::finished).toList();
+        // After a loss, the tasks that are left would run whole on a few cores, while the other tasks' unfinished units
+        // waited.
+        boolean packsAnew = advanced
+                && setup.taskOutput().mayPackAnew()
+                && tasks.stream().anyMatch(task -> task.units().size() > 1);
+        List<Optional<Attempt<R>>> winners = runner.collectEvenly(
+                stage, attempts, tasks.stream().map(Task::cost).toList(), packsAnew);
+        winners.stream().flatMap(Optional::stream).forEach(winner -> {
+            taskResults.add(winner.result());
+            shuffledBytes += winner.fetchedBytes();
+        });
+        advanced = winners.stream().anyMatch(Optional::isPresent);
+        return winners.stream()
+                .map(winner -> winner.map(Attempt::finished).orElse(Finished.NOTHING))
+                .toList();
     }
 
     RoutedTables tables() {

@@ -15,6 +15,11 @@ interface TaskOutput<R> {
     /** An RDD that joins the tiles of each task, and has one {@link Attempt} in each partition. */
     MappedRdd<?, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work);
 
+    /** Whether a task may be skipped, and its units given to others. That is wrong if Spark would compute its partition later. */
+    default boolean mayPackAnew() {
+        return false;
+    }
+
     /** What a successful task attempt reports to the driver. */
     record Attempt<R>(Finished finished, R result, long fetchedBytes) implements Serializable {
         static <R> Attempt<R> ended(List<TileOutcome> outcomes, R result, TaskContext context) {

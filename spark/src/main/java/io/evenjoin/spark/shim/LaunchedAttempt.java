@@ -15,8 +15,10 @@ import scala.Option;
 public final class LaunchedAttempt implements TaskAttempt {
     private final int partition;
     private final TaskInfo info;
+    private final int stageAttempt;
 
-    private LaunchedAttempt(int partition, TaskInfo info) {
+    private LaunchedAttempt(int partition, TaskInfo info, int stageAttempt) {
+        this.stageAttempt = stageAttempt;
         this.partition = partition;
         this.info = info;
     }
@@ -31,15 +33,18 @@ public final class LaunchedAttempt implements TaskAttempt {
         }
         return RunningAttempts.stagesWith(spark, property)
                 .flatMap(stage -> newest(stage, partition))
-                .max(Comparator.comparingLong(TaskInfo::taskId))
-                .map(info -> new LaunchedAttempt(partition, info));
+                .max(Comparator.comparingLong(attempt -> attempt.info.taskId()))
+                .map(TaskAttempt.class::cast);
     }
 
-    private static Stream<TaskInfo> newest(TaskSetManager stage, int partition) {
+    private static Stream<LaunchedAttempt> newest(TaskSetManager stage, int partition) {
         Option<Object> index = stage.partitionToIndex().get(partition);
         return index.isEmpty() || stage.taskAttempts()[(Integer) index.get()].isEmpty()
                 ? Stream.empty()
-                : Stream.of(stage.taskAttempts()[(Integer) index.get()].head());
+                : Stream.of(new LaunchedAttempt(
+                        partition,
+                        stage.taskAttempts()[(Integer) index.get()].head(),
+                        stage.taskSet().stageAttemptId()));
     }
 
     @Override
@@ -55,6 +60,11 @@ public final class LaunchedAttempt implements TaskAttempt {
     @Override
     public Worker executor() {
         return new Worker(info.executorId(), info.host());
+    }
+
+    @Override
+    public boolean followsLoss() {
+        return stageAttempt > 0;
     }
 
     @Override

@@ -85,7 +85,7 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
         @Override
         public OutputSink<R> open(String attemptName, long memoryBytes) {
             OutputSink<R> sink = sinks.open(attemptName, memoryBytes);
-            int task = TaskContext.getPartitionId();
+            RowsByTask.Task task = new RowsByTask.Task(TaskContext.get().stageId(), TaskContext.getPartitionId());
             return new OutputSink<>() {
                 private long rows;
 

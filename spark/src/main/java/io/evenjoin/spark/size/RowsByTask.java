@@ -1,18 +1,28 @@
 package io.evenjoin.spark.size;
 
+import java.io.Serializable;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.util.AccumulatorV2;
 
-/** The most rows that any attempt of each task has made. Reruns and repeated reports never make the total too high. */
+/**
+ * The most rows that any attempt of each task has made. Reruns and repeated reports never make the total too high.
+ * Stages are not added up, because one may make the rows of another's lost attempts again.
+ */
 final class RowsByTask extends AccumulatorV2<RowsByTask.Count, RowsByTask> {
     private static final long serialVersionUID = 1;
 
-    private final ConcurrentHashMap<Integer, Long> rows = new ConcurrentHashMap<>();
+    private final ConcurrentHashMap<Task, Long> rows = new ConcurrentHashMap<>();
 
-    record Count(int task, long rows) {}
+    record Task(int stage, int partition) implements Serializable {}
+
+    record Count(Task task, long rows) {}
 
     long total() {
-        return rows.values().stream().reduce(0L, Math::addExact);
+        Map<Integer, Long> byStage = new HashMap<>();
+        rows.forEach((task, made) -> byStage.merge(task.stage(), made, Math::addExact));
+        return byStage.values().stream().reduce(0L, Math::max);
     }
 
     @Override

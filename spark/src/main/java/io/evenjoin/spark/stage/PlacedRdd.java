@@ -1,10 +1,13 @@
 package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.StagePlacement;
+import io.evenjoin.core.placement.TaskAttempt;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.LaunchedAttempt;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.spark.Partition;
@@ -13,6 +16,7 @@ import org.apache.spark.TaskKilledException;
 import org.apache.spark.rdd.RDD;
 import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * The last RDD of a stage whose load must be even. It has its parent's rows.
@@ -35,21 +39,28 @@ final class PlacedRdd<T> extends RDD<T> {
     private final TaskClock clock;
     private final transient StagePlacement placement;
     private transient volatile List<List<String>> hosts;
+    private transient volatile boolean skipsAfterLoss;
 
     /** A partition on the driver. */
     private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
         private Object writeReplace() {
-            return new Placed(
-                    index,
-                    parent,
-                    LaunchedAttempt.of(rdd.context(), rdd.jobProperty(), index)
-                            .flatMap(rdd.placement::decline)
-                            .orElse(null));
+            Optional<TaskAttempt> attempt = LaunchedAttempt.of(rdd.context(), rdd.jobProperty(), index);
+            boolean skipped = rdd.skipsAfterLoss
+                    && attempt.filter(TaskAttempt::followsLoss).isPresent()
+                    && !rdd.placement.isRunning(index);
+            return skipped
+                    ? new Skipped(index)
+                    : new Placed(
+                            index,
+                            parent,
+                            attempt.flatMap(rdd.placement::decline).orElse(null));
         }
     }
 
     /** @param declineAfter null if the attempt is admitted */
     private record Placed(int index, Partition parent, Duration declineAfter) implements Partition {}
+
+    private record Skipped(int index) implements Partition {}
 
     PlacedRdd(RDD<T> parent, StagePlacement placement, TaskClock clock) {
         super(parent, MappedRdd.anyTag());
@@ -59,6 +70,11 @@ final class PlacedRdd<T> extends RDD<T> {
 
     StagePlacement placement() {
         return placement;
+    }
+
+    /** Once Spark has made lost shuffle blocks again, a task that is not still running ends at once, with no rows. */
+    void skipAfterLoss() {
+        skipsAfterLoss = true;
     }
 
     /** The local property that marks the jobs whose tasks may be declined. */
@@ -87,7 +103,9 @@ final class PlacedRdd<T> extends RDD<T> {
 
     @Override
     public Iterator<T> compute(Partition partition, TaskContext context) {
-        Placed task = (Placed) partition;
+        if (!(partition instanceof Placed task)) {
+            return CollectionConverters.asScala(Collections.emptyIterator());
+        }
         if (task.declineAfter() != null) {
             LockSupport.parkNanos(task.declineAfter().toNanos());
             throw new TaskKilledException("left for another executor, to keep the join's load even");

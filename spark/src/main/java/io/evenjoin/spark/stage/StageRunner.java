@@ -74,7 +74,7 @@ public final class StageRunner {
 
     /** Runs a result stage that is no part of the load, and returns the one value of each partition. */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, tasks, costs, false, costs.size()).values();
+        return collect(name, place(tasks, costs), costs, false, costs.size()).values();
     }
 
     /**
@@ -82,12 +82,23 @@ public final class StageRunner {
      * Returns the values by partition.
      */
     public <T> Map<Integer, T> collectAtLeast(int enough, String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, tasks, costs, false, enough).byPartition();
+        return collect(name, place(tasks, costs), costs, false, enough).byPartition();
     }
 
-    /** Like {@link #collect}, under the load cap. */
-    public <T> List<T> collectEvenly(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, tasks, costs, true, costs.size()).values();
+    /**
+     * Like {@link #collect}, under the load cap.
+     *
+     * @param skipsAfterLoss whether the stage ends as soon as lost shuffle blocks have been made again. A task that had not run by then has no value.
+     */
+    public <T> List<Optional<T>> collectEvenly(
+            String name, RDD<T> tasks, List<TaskCost> costs, boolean skipsAfterLoss) {
+        PlacedRdd<T> placed = place(tasks, costs);
+        if (skipsAfterLoss) {
+            placed.skipAfterLoss();
+        }
+        return collect(name, placed, costs, true, costs.size()).values().stream()
+                .map(Optional::ofNullable)
+                .toList();
     }
 
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
@@ -97,11 +108,13 @@ public final class StageRunner {
         S shuffle = dependency.apply(placed);
         new Stage(placed, true, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
                 .run(name, costs);
+        // A mapper runs again when its host is lost, and should then read one of its other replicas.
+        placed.prefer(Locality.hostsWithInput(costs));
         return shuffle;
     }
 
-    private <T> TaskResults<T> collect(String name, RDD<T> tasks, List<TaskCost> costs, boolean even, int enough) {
-        PlacedRdd<T> placed = place(tasks, costs);
+    private <T> TaskResults<T> collect(
+            String name, PlacedRdd<T> placed, List<TaskCost> costs, boolean even, int enough) {
         TaskResults<T> results = new TaskResults<>(placed);
         new Stage(placed, even, enough, results::submitUnfinished, results::finished).run(name, costs);
         return results;

@@ -45,6 +45,7 @@ public final class TaskResults<T> {
         return results.size();
     }
 
+    /** The value of a partition that had none is null. */
     Map<Integer, T> byPartition() {
         Map<Integer, T> values = new HashMap<>();
         results.forEach((task, value) -> values.put(task, value.deserialize()));
@@ -62,7 +63,7 @@ public final class TaskResults<T> {
 
         @Override
         public JavaSerialized<T> apply(Iterator<T> values) {
-            return new JavaSerialized<>(values.next());
+            return new JavaSerialized<>(values.hasNext() ? values.next() : null);
         }
     }
 }

@@ -73,7 +73,9 @@ public final class Timeline implements AutoCloseable {
         boolean spread = stage.startsWith("spread");
         running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
         // The tiles of a "spread" stage were counted in the stage before, which did not join them.
-        doneAfter = spread ? shown : doneAfter;
+        // Nor did a stage of the same name join these units.
+        boolean again = !spans.isEmpty() && spans.get(spans.size() - 1).name().equals(stage);
+        doneAfter = spread || again ? shown : doneAfter;
         doneBefore = doneAfter;
         shown = doneBefore;
         pairsBegun += costs.stream().mapToDouble(TaskCost::pairs).sum();
