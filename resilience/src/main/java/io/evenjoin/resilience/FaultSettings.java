@@ -10,23 +10,26 @@ import java.util.Map;
  * command line does so on any cluster. With the defaults, one frozen worker holds a job up for ten minutes.
  */
 public final class FaultSettings {
-    public static final Map<String, String> OF_CLUSTER = Map.of(
-            "spark.plugins", ResiliencePlugin.class.getName(),
+    public static final Map<String, String> OF_CLUSTER = Map.ofEntries(
+            entry("spark.plugins", ResiliencePlugin.class.getName()),
             // The failure detector acts first. These only clean up after it, and so can be generous.
-            "spark.executor.heartbeatInterval", "5s",
-            "spark.network.timeout", "30s",
-            "spark.network.timeoutInterval", "5s",
-            "spark.shuffle.io.connectionCreationTimeout", "5s",
-            "spark.shuffle.io.retryWait", "1s",
+            entry("spark.executor.heartbeatInterval", "5s"),
+            entry("spark.network.timeout", "30s"),
+            entry("spark.network.timeoutInterval", "5s"),
+            entry("spark.shuffle.io.connectionCreationTimeout", "5s"),
+            entry("spark.shuffle.io.retryWait", "1s"),
             // A task fetches a broadcast from a random executor that has it, even an excluded one, before it tries the
             // next.
-            "spark.shuffle.io.maxRetries", "1",
+            entry("spark.shuffle.io.maxRetries", "1"),
             // Each request to a new peer takes a thread, and each reader would ask hundreds of peers at once.
-            "spark.reducer.maxReqsInFlight", "64",
+            entry("spark.reducer.maxReqsInFlight", "64"),
             // Spark would first ask each executor on the same machine for its folders, and wait for a frozen one.
-            "spark.shuffle.readHostLocalDisk", "false",
+            entry("spark.shuffle.readHostLocalDisk", "false"),
+            // When an executor's connection breaks, Spark waits 5 s for the master to say why. Of a lost machine it
+            // cannot.
+            entry("spark.standalone.executorRemoveDelayOnDisconnection", "300ms"),
             // Each machine of a minority that fails in turn may cost a stage one attempt.
-            "spark.stage.maxConsecutiveAttempts", "100");
+            entry("spark.stage.maxConsecutiveAttempts", "100"));
 
     public static final Map<String, String> OF_HDFS_CLIENT = Map.ofEntries(
             hadoop("fs.hdfs.impl", ResilientFileSystem.class.getName()),
