@@ -22,7 +22,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [Each executor counts its own load](counted-load.md): a rule of placement that waits for no listener.
 - [A load cap that rises with the idle cores](rising-cap.md): the present rule, and why fast machines took 1.65 times the average.
-- [Two tasks a core](packed-tasks.md): where a cluster's time goes, few files, and what a lost machine costs.
+- [Two tasks a core](packed-tasks.md): where a cluster's time goes, few files, and tasks that keep their finished units.
+- [What a lost machine costs](lost-machine.md): noticing it cost far more than running its mappers again.
 - [Routing in two passes](two-pass-routing.md): on thousands of cores, a bucket gets one block from each machine.
 - [The load cap](load-cap.md): Spark schedules as usual, and a task declines to run on an executor that it would overload.
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
