@@ -115,8 +115,17 @@ class FullScaleTest {
 
     private static CountingCluster nightly(Both<Long> rows, double[] speeds, int coresEach) {
         int cores = speeds.length * coresEach;
-        Tuning tuning =
-                new Tuning(cores, 1L << 30, 4096, 4096, 64, 4, Tuning.usualMaxBuckets(cores), false, speeds.length, Long.MAX_VALUE);
+        Tuning tuning = new Tuning(
+                cores,
+                1L << 30,
+                4096,
+                4096,
+                64,
+                4,
+                Tuning.usualMaxBuckets(cores),
+                false,
+                speeds.length,
+                Long.MAX_VALUE);
         JoinSpec spec = new Job(JoinType.FULL, Condition.NONE, false, tuning, null).spec();
         return new CountingCluster(spec, TableCounts.of("nightly", rows), speeds, Scheduler.Cap.BY_IDLE_CORES).run();
     }
