@@ -106,6 +106,23 @@
               <outputDirectory>${project.build.directory}/delta</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>iceberg</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.iceberg</groupId>
+                  <artifactId>${iceberg.runtime}</artifactId>
+                  <version>${iceberg.version}</version>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/iceberg</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -48,7 +48,8 @@ final class SqlCommand implements Callable<Integer> {
     @Option(
             names = "--sinks",
             split = ",",
-            description = "By default, all but DELTA_TABLE, APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
+            description =
+                    "By default, all but those of Delta and Iceberg, and APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
     private List<Sink> sinks = Sink.usual();
 
     @Option(

@@ -31,7 +31,8 @@ final class RerunChecks {
     }
 
     private static boolean isAllowed(StatementUnderFaults tested, Read read) {
-        if (tested.execution().request().sink() != Sink.REPLACE_TABLE) {
+        Sink sink = tested.execution().request().sink();
+        if (sink != Sink.REPLACE_TABLE && !sink.isIceberg()) {
             return read.observation() == Observation.ROWS;
         }
         return read.observation() == Observation.NOTHING

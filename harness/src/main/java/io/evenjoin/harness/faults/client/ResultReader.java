@@ -81,7 +81,8 @@ public record ResultReader(Store store, String out, Recorder recorder, Duration 
         try {
             for (String file : files) {
                 try (InputStream bytes = store.open(out, file)) {
-                    Path local = Path.of(copy + "/" + file);
+                    // Iceberg gives whole paths, and its files hold their partition columns themselves.
+                    Path local = Path.of(copy + "/" + (file.contains("/data/") ? file.replace('=', '-') : file));
                     Files.createDirectories(local.getParent());
                     Files.copy(bytes, local);
                 }

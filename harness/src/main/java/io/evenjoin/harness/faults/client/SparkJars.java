@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * The jars of a stock Spark, and ours that were built for its line.
  *
- * @param harness has the program that Spark runs. Delta's jars are beside it.
+ * @param harness has the program that Spark runs. The jars of Delta and Iceberg are beside it.
  */
 public record SparkJars(List<Path> spark, Path dropIn, Path harness) {
     /** The Spark that the command line has in its folder. */

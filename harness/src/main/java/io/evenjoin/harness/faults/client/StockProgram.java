@@ -59,6 +59,7 @@ public final class StockProgram {
             }
             case WRITE -> rows.write().parquet(out);
             case DELTA_TABLE -> rows.write().format("delta").partitionBy("slot").save(out);
+            case ICEBERG_TABLE, ICEBERG_APPEND -> writeToIceberg(rows, request);
             case OVERWRITES -> rows.write().mode("overwrite").parquet(out);
             case PARTITIONED_OVERWRITES ->
                 rows.write().mode("overwrite").partitionBy("day").parquet(out);
@@ -67,6 +68,19 @@ public final class StockProgram {
                 rows.write().mode("overwrite").insertInto("target");
             case INSERT_OVERWRITE -> replacePartition(rows, out);
             case NEW_PARTITION, INSERT_OVERWRITES -> insertOverwrite(rows, out.replace("/" + Store.PARTITION, ""));
+        }
+    }
+
+    private static void writeToIceberg(Dataset<Row> rows, SqlRequest request) {
+        SparkSession spark = rows.sparkSession();
+        String table = "iceberg.`" + request.out() + "`";
+        rows.createOrReplaceTempView("joined");
+        if (request.sink() == Sink.ICEBERG_TABLE) {
+            spark.sql("CREATE TABLE %s USING iceberg PARTITIONED BY (slot) AS SELECT * FROM joined".formatted(table));
+        } else {
+            spark.sql("CREATE TABLE IF NOT EXISTS %s (%s) USING iceberg PARTITIONED BY (slot)"
+                    .formatted(table, rows.schema().asNullable().toDDL()));
+            spark.sql("INSERT INTO %s SELECT * FROM joined".formatted(table));
         }
     }
 

@@ -86,7 +86,7 @@ public record StockSpark(
                             .formatted(home.resolve("metastores").resolve(request.out())));
         }
         command.set(command.indexOf("-cp") + 1, classPath);
-        settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().hasOldRows() ? nameNodeProxy : nameNode));
+        settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().mayCrash() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
         List<String> jars = new ArrayList<>();
@@ -95,6 +95,13 @@ public record StockSpark(
             jars.add(build.harness().resolveSibling("delta") + "/*.jar");
             extensions.add("io.delta.sql.DeltaSparkSessionExtension");
             settings.put("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog");
+        }
+        if (request.sink().isIceberg()) {
+            jars.add(build.harness().resolveSibling("iceberg") + "/*.jar");
+            extensions.add("org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions");
+            settings.put("spark.sql.catalog.iceberg", "org.apache.iceberg.spark.SparkCatalog");
+            settings.put("spark.sql.catalog.iceberg.type", "hadoop");
+            settings.put("spark.sql.catalog.iceberg.warehouse", Store.RESULTS);
         }
         if (request.frontend() == Frontend.SPARK_WITH_JAR) {
             jars.add(build.dropIn().toString());

@@ -36,6 +36,7 @@ public final class Store implements AutoCloseable {
     public static final String RESULTS = "/faults/results";
 
     private static final String DELTA_LOG = "_delta_log";
+    private static final String ICEBERG_METADATA = "metadata";
     private static final int SECONDS_TO_DROP_COPIES = 120;
 
     /** The name under which a table's metadata refers to three coordinators. */
@@ -166,6 +167,9 @@ public final class Store implements AutoCloseable {
             if (Stream.of(top).anyMatch(file -> file.getPath().getName().equals(DELTA_LOG))) {
                 return listDelta(out);
             }
+            if (Stream.of(top).anyMatch(file -> file.getPath().getName().equals(ICEBERG_METADATA))) {
+                return catalog.listAt(RESULTS + "/" + out);
+            }
             Thread.sleep(beforePartitions.toMillis());
             for (FileStatus file : top) {
                 String name = file.getPath().getName();
@@ -182,7 +186,8 @@ public final class Store implements AutoCloseable {
     }
 
     InputStream open(String out, String file) throws IOException {
-        return hdfs.open(new Path(new Path(RESULTS, out), file));
+        // A table names its files by the address of the name node that their writer used.
+        return hdfs.open(Path.getPathWithoutSchemeAndAuthority(new Path(new Path(RESULTS, out), file)));
     }
 
     @Override

@@ -23,6 +23,10 @@ public enum Sink {
     INSERT_OVERWRITES,
     /** A new, partitioned Delta table. */
     DELTA_TABLE,
+    /** A new, partitioned Iceberg table. It needs a Spark for which Iceberg has a runtime. */
+    ICEBERG_TABLE,
+    /** {@code INSERT INTO} such a table, which is empty. */
+    ICEBERG_APPEND,
     /** {@code INSERT INTO} a partitioned table that has rows, as have all that follow. */
     APPEND,
     /** {@code INSERT OVERWRITE} of the whole table. */
@@ -41,6 +45,15 @@ public enum Sink {
 
     public boolean hasOldRows() {
         return compareTo(APPEND) >= 0;
+    }
+
+    public boolean isIceberg() {
+        return this == ICEBERG_TABLE || this == ICEBERG_APPEND;
+    }
+
+    /** Whether its driver may be killed between two renames. */
+    public boolean mayCrash() {
+        return hasOldRows() || this == ICEBERG_APPEND;
     }
 
     public boolean stores() {

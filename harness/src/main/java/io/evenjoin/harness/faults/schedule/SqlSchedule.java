@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The episodes of {@code faults sql}: a pure function of the seed, the machines and the choices. */
@@ -67,6 +68,10 @@ public final class SqlSchedule {
 
     /** A whole table is replaced by two renames. A write of Spark's own must find it put back. */
     private Crash crash(Sql sql) {
+        if (sql.sink() == Sink.ICEBERG_APPEND) {
+            // Creating the table takes two renames, as does each commit: of its metadata, and of the version's hint.
+            return new Crash(random.between(3, 4), sql);
+        }
         return sql.sink() == Sink.REPLACE_TABLE
                 ? new Crash(2, random.oneIn(2) ? sql : sql.into(Sink.SPARKS_APPEND))
                 : new Crash(random.between(2, 6), sql);
@@ -80,20 +85,24 @@ public final class SqlSchedule {
             case INSERT_OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.INSERT_OVERWRITES, false);
             case CHANGING_INPUT -> new Sql(Sides.TABLES, "full", Sql.Condition.NONE, Sink.WRITE, false);
             case SQL_COMMAND -> anySql(List.of(Sink.AGGREGATE, Sink.SLOW_EXPRESSION, Sink.SLOW_EXPRESSION));
-            case KILLED_DRIVER -> anySql(WITH_OLD_ROWS);
+            case KILLED_DRIVER -> anySql(withChosen(WITH_OLD_ROWS, Sink.ICEBERG_APPEND::equals));
             default ->
-                anySql(Stream.concat(
-                                Stream.of(
-                                        Sink.AGGREGATE,
-                                        Sink.SLOW_EXPRESSION,
-                                        Sink.WRITE,
-                                        Sink.WRITE,
-                                        Sink.INSERT_OVERWRITE,
-                                        Sink.NEW_PARTITION,
-                                        Sink.DELTA_TABLE),
-                                WITH_OLD_ROWS.stream().filter(choices.sinks()::contains))
-                        .toList());
+                anySql(withChosen(
+                        List.of(
+                                Sink.AGGREGATE,
+                                Sink.SLOW_EXPRESSION,
+                                Sink.WRITE,
+                                Sink.WRITE,
+                                Sink.INSERT_OVERWRITE,
+                                Sink.NEW_PARTITION,
+                                Sink.DELTA_TABLE),
+                        sink -> sink.isIceberg() || WITH_OLD_ROWS.contains(sink)));
         };
+    }
+
+    private List<Sink> withChosen(List<Sink> sinks, Predicate<Sink> optional) {
+        return Stream.concat(sinks.stream(), Stream.of(Sink.values()).filter(optional.and(choices.sinks()::contains)))
+                .toList();
     }
 
     private Sql anySql(List<Sink> sinks) {
