@@ -1,6 +1,8 @@
 package io.evenjoin.harness.bench;
 
+import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -80,8 +82,7 @@ public final class PipelinesCommand implements Callable<Integer> {
             scratch = folder;
             shell = new Shell(scratch.root().resolve("log"));
             duckDb = new DuckDb(scratch.spill());
-            try (S3Proxy server =
-                    format.equals(Optional.of(TableFormat.S3)) ? new S3Proxy(shell, scratch.root()) : null) {
+            try (S3Proxy server = format.equals(Optional.of(TableFormat.S3)) ? startS3(shell, scratch.root()) : null) {
                 s3 = server;
                 if (s3 != null) {
                     s3.settings().forEach(options.settings::putIfAbsent);
@@ -207,5 +208,11 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     private Path out() {
         return scratch.root().resolve("out");
+    }
+
+    private static S3Proxy startS3(Shell shell, Path root) throws IOException, InterruptedException {
+        shell.require(
+                List.of("mvn", "-B", "-q", "-f", Peers.PROJECT + "/pom.xml", "-Dpeer=s3", "dependency:copy@s3proxy"));
+        return new S3Proxy(Peers.PROJECT.resolve("target/s3"), root, InetAddress.getLoopbackAddress());
     }
 }

@@ -15,7 +15,9 @@ import io.evenjoin.harness.faults.schedule.SqlEpisode;
 import io.evenjoin.harness.faults.schedule.SqlScenario;
 import io.evenjoin.harness.faults.schedule.SqlSchedule;
 import io.evenjoin.harness.faults.testbed.Testbed;
+import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -49,7 +51,7 @@ final class SqlCommand implements Callable<Integer> {
             names = "--sinks",
             split = ",",
             description =
-                    "By default, all but those of Delta and Iceberg, and APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
+                    "By default, all but those of Delta, Iceberg and S3, and APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
     private List<Sink> sinks = Sink.usual();
 
     @Option(
@@ -68,6 +70,12 @@ final class SqlCommand implements Callable<Integer> {
             paramLabel = "JARS",
             description = "Keep the tables in a Hive metastore. Takes the folder jars of a stock Spark or PySpark.")
     private Optional<Path> hive = Optional.empty();
+
+    @Option(
+            names = "--s3",
+            paramLabel = "DIR",
+            description = "Starts an object store, for the sink S3_APPEND. The README says how to fill the folder.")
+    private Optional<Path> s3 = Optional.empty();
 
     @Option(names = "--no-control", description = "Halves the time. No failure is then excused by the control's.")
     private boolean noControl;
@@ -88,7 +96,9 @@ final class SqlCommand implements Callable<Integer> {
                         Stream.of(Execution.CLIENT, StockSpark.MASTER), stockMachines.stream())
                 .toList();
         try (Testbed testbed = new Testbed(setup, otherMachines, runner.launcher(), runner.folder());
-                Store store = new Store(setup.coordinators(), runner.catalogFile())) {
+                Store store = new Store(setup.coordinators(), runner.catalogFile());
+                S3Proxy bucket =
+                        s3.isPresent() ? new S3Proxy(s3.get(), runner.folder(), InetAddress.getByName("hub")) : null) {
             StockSpark stock = new StockSpark(
                     runner.folder().resolve("spark"),
                     evenjoin,
@@ -97,6 +107,10 @@ final class SqlCommand implements Callable<Integer> {
                     setup.coordinators().get(0) + ":" + Store.NAME_NODE_PORT,
                     testbed.proxiedNameNodes().get(0));
             stock.install();
+            if (bucket != null) {
+                store.use(bucket);
+                stock.addClientOf(bucket, s3.get());
+            }
             testbed.startDaemon(StockSpark.MASTER, stock::master);
             stockMachines.forEach(
                     stockMachine -> testbed.startDaemon(stockMachine, disk -> stock.worker(stockMachine, disk)));

@@ -16,6 +16,7 @@ import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.LoggedLoads;
 import io.evenjoin.harness.faults.history.Read;
 import io.evenjoin.harness.faults.history.Recorder;
+import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.Span;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Runs an episode of {@code faults sql} and records it. It judges nothing.
@@ -61,8 +63,8 @@ record SqlEpisodeRunner(
         String clicks = changing ? ownClicks() : Store.CLICKS;
         List<Fingerprint> expected = changing ? putVersions() : reference.answers(episode.sql(), Clicks.USUAL);
         for (Run run : episode.runs()) {
-            String out =
-                    "result-%d-%d".formatted(episode.number(), episode.runs().indexOf(run));
+            String out = (episode.sql().sink() == Sink.S3_APPEND ? Store.IN_BUCKET : "")
+                    + "result-%d-%d".formatted(episode.number(), episode.runs().indexOf(run));
             SqlRequest request = request(run, episode.sql(), clicks, out, expected);
             if (request.sink().hasOldRows()) {
                 cluster.store()
@@ -103,7 +105,9 @@ record SqlEpisodeRunner(
     /** As the docs say, a statement is run again unless all its rows are there. */
     private void playCrash(Run run, SqlRequest request, Crash crash)
             throws IOException, InterruptedException, SQLException {
-        Runnable cancel = cluster.machines().insteadOfRename(crash.rename(), this::killDriver);
+        Runnable cancel = request.sink() == Sink.S3_APPEND
+                ? killDriverAtFirstFile(request.out())
+                : cluster.machines().insteadOfRename(crash.rename(), this::killDriver);
         Optional<Read> left = play(run, request, "");
         cancel.run();
         if (!left.map(Read::rows).equals(Optional.of(request.expected().get(0)))) {
@@ -117,6 +121,24 @@ record SqlEpisodeRunner(
                             reference.answers(crash.next(), Clicks.USUAL)),
                     "-next");
         }
+    }
+
+    /** An object store has no renames to aim at. Returns what cancels the kill. */
+    private Runnable killDriverAtFirstFile(String out) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        CompletableFuture<?> watch = Background.start(() -> {
+            while (!cancelled.get() && cluster.store().list(out, Duration.ZERO).isEmpty()) {
+                Thread.sleep(2);
+            }
+            if (!cancelled.get()) {
+                killDriver();
+            }
+            return out;
+        });
+        return () -> {
+            cancelled.set(true);
+            watch.join();
+        };
     }
 
     private void killDriver() {

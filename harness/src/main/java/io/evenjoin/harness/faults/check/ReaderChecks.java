@@ -21,6 +21,7 @@ record ReaderChecks(StatementUnderFaults tested, Execution execution) {
     static Stream<String> broken(History history) {
         return StatementUnderFaults.ours(history)
                 .filter(tested -> tested.mustBeOurWrite()
+                        && tested.execution().request().sink() != Sink.S3_APPEND
                         && !tested.execution().request().sink().hasOldRows())
                 .flatMap(tested -> tested.reads().stream()
                         .filter(read -> !new ReaderChecks(tested, tested.execution()).allow(read))

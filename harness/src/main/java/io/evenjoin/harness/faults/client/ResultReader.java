@@ -76,7 +76,7 @@ public record ResultReader(Store store, String out, Recorder recorder, Duration 
         }
     }
 
-    private Fingerprint fetchAndFingerprint(List<String> files) throws IOException, SQLException {
+    private Fingerprint fetchAndFingerprint(List<String> files) throws IOException, InterruptedException, SQLException {
         Path copy = Files.createTempDirectory("evenjoin-read");
         try {
             for (String file : files) {

@@ -60,6 +60,7 @@ public final class StockProgram {
             case WRITE -> rows.write().parquet(out);
             case DELTA_TABLE -> rows.write().format("delta").partitionBy("slot").save(out);
             case ICEBERG_TABLE, ICEBERG_APPEND -> writeToIceberg(rows, request);
+            case S3_APPEND -> rows.write().mode("append").partitionBy("slot").parquet("s3a://out/" + request.out());
             case OVERWRITES -> rows.write().mode("overwrite").parquet(out);
             case PARTITIONED_OVERWRITES ->
                 rows.write().mode("overwrite").partitionBy("day").parquet(out);

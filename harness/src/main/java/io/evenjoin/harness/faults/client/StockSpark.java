@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
+import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ public record StockSpark(
     static final Map<String, String> AS_IF_LARGE =
             Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", SqlRequest.MODE, "always");
 
+    private static final String DRIVER_OPTIONS = "driver.options";
     private static final String URL = "spark://" + MASTER + ":7077";
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
@@ -42,6 +44,31 @@ public record StockSpark(
         for (Path jar : build.spark()) {
             Files.createSymbolicLink(jars.resolve(jar.getFileName()), jar);
         }
+    }
+
+    /** Installs S3's client from the class path in that folder, and the settings with which it finds the store. */
+    public void addClientOf(S3Proxy store, Path folder) throws IOException {
+        for (String jar : Files.readString(folder.resolve("classpath")).strip().split(":", -1)) {
+            if (jar.matches(".*(aws|amazon|reactive-streams|httpcomponents|wildfly).*")) {
+                Path link = home.resolve("jars").resolve(Path.of(jar).getFileName());
+                if (!Files.exists(link)) {
+                    Files.createSymbolicLink(link, Path.of(jar));
+                }
+            }
+        }
+        List<String> lines = new ArrayList<>();
+        StringBuilder properties = new StringBuilder();
+        store.settings().forEach((key, value) -> {
+            if (key.startsWith("spark.")) {
+                lines.add(key + " " + value);
+            } else {
+                properties.append(" -D").append(key).append('=').append(value);
+            }
+        });
+        lines.add("spark.executor.extraJavaOptions" + properties);
+        Path conf = Files.createDirectories(home.resolve("conf"));
+        Files.write(conf.resolve("spark-defaults.conf"), lines);
+        Files.writeString(conf.resolve(DRIVER_OPTIONS), properties);
     }
 
     public List<String> master(Path disk) {
@@ -86,6 +113,9 @@ public record StockSpark(
                             .formatted(home.resolve("metastores").resolve(request.out())));
         }
         command.set(command.indexOf("-cp") + 1, classPath);
+        if (request.sink() == Sink.S3_APPEND) {
+            command.add(command.indexOf("-cp"), "@" + home.resolve("conf").resolve(DRIVER_OPTIONS));
+        }
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().mayCrash() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");

@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.evenjoin.harness.s3.S3Proxy;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +35,8 @@ public final class Store implements AutoCloseable {
     public static final int NAME_NODE_PORT = 7002;
     static final String PACKED = "/faults/packed";
     public static final String RESULTS = "/faults/results";
+    /** Begins the name of a result that is in the object store. */
+    public static final String IN_BUCKET = "s3-";
 
     private static final String DELTA_LOG = "_delta_log";
     private static final String ICEBERG_METADATA = "metadata";
@@ -53,6 +56,7 @@ public final class Store implements AutoCloseable {
 
     private final FileSystem hdfs;
     private final Catalog catalog;
+    private S3Proxy bucket;
 
     public Store(List<String> coordinators, java.nio.file.Path catalogFile) throws IOException {
         Configuration settings = new Configuration();
@@ -80,6 +84,10 @@ public final class Store implements AutoCloseable {
             settings.put("dfs.namenode.rpc-address." + SERVICE + "." + ids.get(i), nameNodes.get(i));
         }
         return settings;
+    }
+
+    public void use(S3Proxy objectStore) {
+        bucket = objectStore;
     }
 
     public void setInputCopies(int copies) throws IOException {
@@ -157,7 +165,12 @@ public final class Store implements AutoCloseable {
     }
 
     /** The names of a folder's data files, plain or packed, or the paths of a table's. */
-    List<String> list(String out, Duration beforePartitions) throws IOException, InterruptedException {
+    public List<String> list(String out, Duration beforePartitions) throws IOException, InterruptedException {
+        if (out.startsWith(IN_BUCKET)) {
+            return bucket.list(out + "/slot").stream()
+                    .map(key -> key.substring(out.length() + 1))
+                    .toList();
+        }
         if (Catalog.holds(out)) {
             return catalog.list(out);
         }
@@ -185,7 +198,10 @@ public final class Store implements AutoCloseable {
         return files.stream().sorted().toList();
     }
 
-    InputStream open(String out, String file) throws IOException {
+    InputStream open(String out, String file) throws IOException, InterruptedException {
+        if (out.startsWith(IN_BUCKET)) {
+            return bucket.open(out + "/" + file);
+        }
         // A table names its files by the address of the name node that their writer used.
         return hdfs.open(Path.getPathWithoutSchemeAndAuthority(new Path(new Path(RESULTS, out), file)));
     }

@@ -27,6 +27,8 @@ public enum Sink {
     ICEBERG_TABLE,
     /** {@code INSERT INTO} such a table, which is empty. */
     ICEBERG_APPEND,
+    /** An append of plain, partitioned Parquet to a new folder of an object store. A reader may see part of it. */
+    S3_APPEND,
     /** {@code INSERT INTO} a partitioned table that has rows, as have all that follow. */
     APPEND,
     /** {@code INSERT OVERWRITE} of the whole table. */
@@ -51,7 +53,7 @@ public enum Sink {
         return this == ICEBERG_TABLE || this == ICEBERG_APPEND;
     }
 
-    /** Whether its driver may be killed between two renames. */
+    /** Whether its driver may be killed between two renames in HDFS. */
     public boolean mayCrash() {
         return hasOldRows() || this == ICEBERG_APPEND;
     }

@@ -85,7 +85,8 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
         String join = computed ? COMPUTED.formatted(plain) : plain;
         String always = computed ? "random() < 2" : "true";
         return switch (sink) {
-            case WRITE, INSERT_OVERWRITE, NEW_PARTITION, DELTA_TABLE, ICEBERG_TABLE, ICEBERG_APPEND -> List.of(join);
+            case WRITE, INSERT_OVERWRITE, NEW_PARTITION, DELTA_TABLE, ICEBERG_TABLE, ICEBERG_APPEND, S3_APPEND ->
+                List.of(join);
             case APPEND, REPLACE_TABLE, REPLACE_PARTITIONS -> List.of(over(join, NEW_ROWS.formatted(always)));
             case UPDATE -> List.of(UPDATED_ROWS.formatted(always));
             case SPARKS_APPEND -> List.of(OLD_ROWS + " AND click_id < 100");

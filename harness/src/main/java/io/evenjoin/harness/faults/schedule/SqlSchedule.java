@@ -85,7 +85,8 @@ public final class SqlSchedule {
             case INSERT_OVERWRITES -> new Sql(Sides.TABLES, "inner", Sql.Condition.NONE, Sink.INSERT_OVERWRITES, false);
             case CHANGING_INPUT -> new Sql(Sides.TABLES, "full", Sql.Condition.NONE, Sink.WRITE, false);
             case SQL_COMMAND -> anySql(List.of(Sink.AGGREGATE, Sink.SLOW_EXPRESSION, Sink.SLOW_EXPRESSION));
-            case KILLED_DRIVER -> anySql(withChosen(WITH_OLD_ROWS, Sink.ICEBERG_APPEND::equals));
+            case KILLED_DRIVER ->
+                anySql(withChosen(WITH_OLD_ROWS, EnumSet.of(Sink.ICEBERG_APPEND, Sink.S3_APPEND)::contains));
             default ->
                 anySql(withChosen(
                         List.of(
@@ -96,7 +97,7 @@ public final class SqlSchedule {
                                 Sink.INSERT_OVERWRITE,
                                 Sink.NEW_PARTITION,
                                 Sink.DELTA_TABLE),
-                        sink -> sink.isIceberg() || WITH_OLD_ROWS.contains(sink)));
+                        sink -> sink.isIceberg() || sink == Sink.S3_APPEND || WITH_OLD_ROWS.contains(sink)));
         };
     }
 

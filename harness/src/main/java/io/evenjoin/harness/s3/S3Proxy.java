@@ -1,7 +1,8 @@
-package io.evenjoin.harness.bench;
+package io.evenjoin.harness.s3;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -14,11 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An S3 server on this machine, in a process of its own. It has the bucket {@code out}, in memory. */
-final class S3Proxy implements AutoCloseable {
+public final class S3Proxy implements AutoCloseable {
     private static final Pattern PARQUET_KEY = Pattern.compile("<Key>([^<]*\\.parquet)</Key>");
 
     private final HttpClient client =
@@ -26,11 +26,10 @@ final class S3Proxy implements AutoCloseable {
     private final String endpoint;
     private final Process server;
 
-    S3Proxy(Shell shell, Path root) throws IOException, InterruptedException {
-        shell.require(
-                List.of("mvn", "-B", "-q", "-f", Peers.PROJECT + "/pom.xml", "-Dpeer=s3", "dependency:copy@s3proxy"));
-        try (ServerSocket free = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            endpoint = "http://127.0.0.1:" + free.getLocalPort();
+    /** @param jars the folder that {@code mvn -Dpeer=s3 dependency:copy@s3proxy} fills in {@code harness/peers} */
+    public S3Proxy(Path jars, Path root, InetAddress address) throws IOException, InterruptedException {
+        try (ServerSocket free = new ServerSocket(0, 0, address)) {
+            endpoint = "http://" + address.getHostAddress() + ":" + free.getLocalPort();
         }
         Path settings = Files.writeString(root.resolve("s3proxy.properties"), """
                 s3proxy.endpoint=%s
@@ -40,8 +39,8 @@ final class S3Proxy implements AutoCloseable {
                 jclouds.identity=any
                 jclouds.credential=any
                 """.formatted(endpoint));
-        Path jar = Peers.PROJECT.resolve("target/s3/s3proxy.jar");
-        server = new ProcessBuilder(Shell.JAVA, "-jar", jar.toString(), "--properties", settings.toString())
+        String java = System.getProperty("java.home") + "/bin/java";
+        server = new ProcessBuilder(java, "-jar", jars + "/s3proxy.jar", "--properties", settings.toString())
                 .redirectErrorStream(true)
                 .start();
         BufferedReader log = server.inputReader();
@@ -52,18 +51,30 @@ final class S3Proxy implements AutoCloseable {
         send("PUT", "", BodyHandlers.discarding());
     }
 
+    /** The keys of the Parquet files that begin with the prefix, up to 1,000. */
+    public List<String> list(String prefix) throws IOException, InterruptedException {
+        return PARQUET_KEY
+                .matcher(send("GET", "?prefix=" + prefix, BodyHandlers.ofString()))
+                .results()
+                .map(key -> key.group(1))
+                .toList();
+    }
+
+    public InputStream open(String key) throws IOException, InterruptedException {
+        return send("GET", "/" + key, BodyHandlers.ofInputStream());
+    }
+
     /** Copies the bucket's Parquet files into a folder. */
-    void download(Path folder) throws IOException, InterruptedException {
-        Matcher keys = PARQUET_KEY.matcher(send("GET", "", BodyHandlers.ofString()));
-        while (keys.find()) {
-            Path file = folder.resolve(keys.group(1));
+    public void download(Path folder) throws IOException, InterruptedException {
+        for (String key : list("")) {
+            Path file = folder.resolve(key);
             Files.createDirectories(file.getParent());
-            send("GET", "/" + keys.group(1), BodyHandlers.ofFile(file));
+            send("GET", "/" + key, BodyHandlers.ofFile(file));
         }
     }
 
     /** Spark's settings, which become system properties; the last three are those of Amazon's client. */
-    Map<String, String> settings() {
+    public Map<String, String> settings() {
         return Map.of(
                 "spark.hadoop.fs.s3a.endpoint", endpoint,
                 "spark.hadoop.fs.s3a.endpoint.region", "us-east-1",
