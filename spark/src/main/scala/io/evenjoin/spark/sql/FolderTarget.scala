@@ -135,7 +135,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
     else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES))
-    else Some(StatementDigest.of(spark, query, Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
+    else Some(StatementDigest.of(spark, query, RunningStatement.query(spark), Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
 
   /** Does what Spark's command does last. A commit of many steps does it before its last, so that a crash here still counts as an interruption. */
   private def announce(files: java.util.List[DataFile]): Unit = {

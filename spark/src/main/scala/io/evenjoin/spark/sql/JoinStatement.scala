@@ -38,7 +38,7 @@ final class JoinStatement private (execution: QueryExecution, val target: WriteT
 
   /** Its options are equal in two runs only if those give the same rows. Others change a table too, so its manifest proves nothing. */
   val request: WriteRequest = {
-    val digest = Some(target).collect { case _: JoinStatement.Directory => StatementDigest.of(spark, query, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false) }
+    val digest = Some(target).collect { case _: JoinStatement.Directory => StatementDigest.of(spark, query, None, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false) }
     val options = Map(WriteRequest.SQL -> s"${join.joinType.sql} JOIN", "statement" -> digest.filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text))
     def firstTable(side: LogicalPlan) = ScannedFiles.indexes(side).flatMap(_.rootPaths).headOption.fold("")(_.toString)
     new WriteRequest(output.toString, target.overwrites, firstTable(join.left), firstTable(join.right), options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)

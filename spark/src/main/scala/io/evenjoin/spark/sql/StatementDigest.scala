@@ -124,13 +124,13 @@ private final class StatementDigest(clock: Option[ClockUse]) {
 private object StatementDigest {
 
   /**
+   * @param written the query before the optimizer. Without it, the time counts as any other constant.
    * @param effect what the statement does with the query's rows
    * @param ignored the files that the statement itself replaces
    */
-  def of(spark: SparkSession, query: LogicalPlan, effect: Seq[Any], ignored: Path => Boolean): Digest = {
+  def of(spark: SparkSession, query: LogicalPlan, written: Option[LogicalPlan], effect: Seq[Any], ignored: Path => Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
     val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
-    val written = RunningStatement.query(spark)
     val sources = written.map(new ColumnSources(_))
 
     val coarse = new StatementDigest(None)

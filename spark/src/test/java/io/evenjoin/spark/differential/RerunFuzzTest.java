@@ -16,6 +16,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
 
 /** A random query is recognised when it is planned again, and is not taken for another. Otherwise its rerun would double or drop rows. */
 class RerunFuzzTest {
@@ -40,6 +41,8 @@ class RerunFuzzTest {
         for (int number = 0; number < 3; number++) {
             sessions.table("t" + number, RandomTable.query(dice, 100 + number));
         }
+        sessions.planned(
+                "CREATE TEMP VIEW timed AS SELECT %s, now() AS ts FROM t0".formatted(RandomTable.columnsBut("ts")));
         Map<Digest, String> queries = new HashMap<>();
         for (int number = 0; number < QUERIES_PER_CASE; number++) {
             String query =
@@ -54,6 +57,11 @@ class RerunFuzzTest {
                                 query.contains("parse_int")
                                         ? Reads.FUNCTIONS
                                         : query.contains("rand(") ? Reads.CHANCE : Reads.FILES);
+                // The clock in one table's place must reach every operator unharmed, and leave the form as it is.
+                String timed = query.replaceAll("\\bt0\\b", "timed");
+                assertThat(digest(sessions.planned(timed)).form())
+                        .as(timed)
+                        .isEqualTo(digest(sessions.planned(timed)).form());
                 String same = queries.putIfAbsent(digest, query);
                 if (same != null) {
                     assertThat(sessions.ofStock(query).lines())
@@ -72,6 +80,7 @@ class RerunFuzzTest {
         return StatementDigest$.MODULE$.of(
                 query.sparkSession(),
                 query.queryExecution().optimizedPlan(),
+                Option.apply(query.queryExecution().analyzed()),
                 Expressions.seq(List.of()),
                 file -> false);
     }

@@ -152,6 +152,20 @@ class TableWriteTest {
         both(statement);
     }
 
+    /** A function makes the rerun compare its rows, here under a constant folder whose name must be escaped. */
+    @Test
+    void aRerunOfAnInterruptedInsertWithAFunctionAddsEachRowOnce() throws Exception {
+        createPartitioned();
+        String statement =
+                "INSERT INTO %s PARTITION (dt = '9:00 [*]', day) SELECT a, bigint(reflect('java.lang.Math', 'abs', b)), day FROM l JOIN r USING (k)";
+        Path obstacle = Files.createFile(Files.createDirectories(folder.resolve(ours + "/dt=9%3A00 %5B%2A%5D"))
+                .resolve("day=2"));
+        assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+
+        both(statement);
+    }
+
     /** It might be the next update, which completing the first would drop. */
     @Test
     void aRunThatFiltersByTheClockAsksAboutAnInterruptedOverwriteOfItsOwnInput() throws Exception {
