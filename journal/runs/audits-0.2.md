@@ -64,7 +64,22 @@ The auditor also read each change to an existing test or check from `54db7880` t
   It did not assert that its kill came before the commit. Now it does, and HDFS has its defaults. The test had cut YARN's wait for a driver to 30 s, while a node manager waits 60 s for a frozen data node
   when it fetches the new driver's files. That wait is back at its default too.
 
+`SharingTest` once took 390 s, and not 10, at a load average of 300. The other tests of that run were as slow: `PackedTest` took 200 s, and not 4. We read the batch's queue, its regrouping and its waits, and found
+none that could be endless.
+
 **Not tried:** separate machines, YARN, object stores, `MERGE`, a Hive metastore, older lines of Spark, and the controls of `--auto` and as-of statements. Scan tasks by host were only run, not aimed at.
+
+## Iceberg, S3 and killed drivers
+
+These are no audit: the author of [the new rules for reruns](../rerun-or-next-load.md) ran them, each once, on one busy machine. Each is `harness/run faults sql --seed N`. All 16 checks held in each.
+
+| seed | options | statements (faulted) | drivers killed | highest load ratio |
+| --- | --- | --- | --- | --- |
+| 160101 | `--episodes 6 --no-control --sinks ICEBERG_TABLE,ICEBERG_APPEND --scenarios LOST_EXECUTORS,KILLED_DRIVER,ALL_EXECUTORS`, on Spark 4.1.4 | 8 (6) | 2 | 1.33 |
+| 160201 | `--episodes 6 --no-control --sinks S3_APPEND --scenarios LOST_EXECUTORS,KILLED_DRIVER --s3 DIR` | 9 (6) | 3 | 1.38 |
+| 160301 | `--episodes 10 --scenarios KILLED_DRIVER --computed` | 20 (10) | 10 | 1.28 |
+
+Every killed driver left fewer than all rows, so every statement was run again or followed by another. None of these statements has a UDF or the clock, so none compared its rows; `InterruptedAppendTest` does that.
 
 ## The first runs of the wider harness
 

@@ -97,8 +97,9 @@ final class SqlCommand implements Callable<Integer> {
                 .toList();
         try (Testbed testbed = new Testbed(setup, otherMachines, runner.launcher(), runner.folder());
                 Store store = new Store(setup.coordinators(), runner.catalogFile());
-                S3Proxy bucket =
-                        s3.isPresent() ? new S3Proxy(s3.get(), runner.folder(), InetAddress.getByName("hub")) : null) {
+                S3Proxy bucket = s3.isPresent()
+                        ? new S3Proxy(s3.get(), runner.folder(), InetAddress.getAllByName("hub")[0])
+                        : null) {
             StockSpark stock = new StockSpark(
                     runner.folder().resolve("spark"),
                     evenjoin,
