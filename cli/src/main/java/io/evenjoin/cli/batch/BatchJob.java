@@ -1,15 +1,11 @@
 package io.evenjoin.cli.batch;
 
 import io.evenjoin.cli.console.JsonSummary;
-import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
-import io.evenjoin.spark.operator.PlannedJoin;
-import io.evenjoin.spark.sharing.JoinShape;
 import io.evenjoin.spark.sharing.SharedWrite;
-import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.storage.commit.Manifest;
 import java.time.Clock;
@@ -99,14 +95,9 @@ final class BatchJob {
         return this;
     }
 
-    private void planSharing(JoinJob job) {
+    private void planSharing(JoinWork join) {
         try {
-            CommittedJoin write = job.write();
-            PlannedJoin join = write.asRequested(job.source().planner().get());
-            JoinShape.of(join)
-                    .fold(
-                            reason -> whyAlone = reason,
-                            shape -> sharing = Optional.of(new SharedWrite.Job(write, join, shape)));
+            join.forSharing().fold(reason -> whyAlone = reason, job -> sharing = Optional.of(job));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // The job will meet this error again, and report it.
             whyAlone = JobFailures.gist(failure);
@@ -133,7 +124,7 @@ final class BatchJob {
     }
 
     long inputBytes() {
-        return work.join().map(job -> job.source().bytes()).orElse(0L);
+        return work.join().map(JoinWork::inputBytes).orElse(0L);
     }
 
     int line() {

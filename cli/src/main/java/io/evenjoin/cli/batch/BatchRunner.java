@@ -39,7 +39,6 @@ import org.apache.spark.SparkContext;
  */
 record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock clock, Optional<Deadline> deadline) {
     private static final int STATUS_SECONDS = 10;
-    private static final int COMMITS_AT_ONCE = 8;
 
     /** @param onStatus is called whenever the status is printed for lack of other news */
     void run(int groupsAtOnce, Runnable onStatus) throws InterruptedException, IOException {
@@ -126,10 +125,7 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
                 .collect(Collectors.partitioningBy(
                         job -> staged.containsKey(job.sharing().orElseThrow())));
         hasFiles.get(false).forEach(BatchJob::waitAgain);
-        Concurrently.map(
-                hasFiles.get(true),
-                COMMITS_AT_ONCE,
-                job -> finish(job, job.sharing().map(staged::get), status));
+        Concurrently.map(hasFiles.get(true), job -> finish(job, job.sharing().map(staged::get), status));
         return spark().isStopped() ? List.of() : group.forLeftOver(hasFiles.get(false));
     }
 

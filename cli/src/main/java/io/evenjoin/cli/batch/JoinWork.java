@@ -4,16 +4,21 @@ import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.sharing.JoinShape;
+import io.evenjoin.spark.sharing.SharedWrite;
+import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import scala.util.Either;
 
 /** A join and its commit. One that is already committed is only confirmed, even if its line says {@code --overwrite}. */
 final class JoinWork implements Work {
-    private final JoinJob job;
     private final Footprint footprint;
+    private volatile JoinJob job;
     private volatile Optional<JoinJob> confirmation = Optional.empty();
 
     JoinWork(JoinJob job) {
@@ -45,8 +50,8 @@ final class JoinWork implements Work {
     }
 
     @Override
-    public Optional<JoinJob> join() {
-        return Optional.of(job);
+    public Optional<JoinWork> join() {
+        return Optional.of(this);
     }
 
     @Override
@@ -67,6 +72,19 @@ final class JoinWork implements Work {
     public Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) throws Exception {
         JoinSummary summary = confirmation.orElse(job).runToTheEnd(progress, staged);
         return new Outcome(Optional.of(summary), summary.committed().alreadyThere());
+    }
+
+    long inputBytes() {
+        return job.source().bytes();
+    }
+
+    /** Plans the join, and says why if it cannot be shared. If it runs by itself after all, it uses this plan. */
+    Either<String, SharedWrite.Job> forSharing() {
+        PlannedJoin planned = job.source().planner().get();
+        job = job.withPlan(planned);
+        CommittedJoin write = job.write();
+        PlannedJoin join = write.asRequested(planned);
+        return JoinShape.of(join).map(shape -> new SharedWrite.Job(write, join, shape));
     }
 
     private static String withoutSnapshot(String location) {

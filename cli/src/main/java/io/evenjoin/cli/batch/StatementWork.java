@@ -46,8 +46,8 @@ final class StatementWork implements Work {
     }
 
     @Override
-    public Optional<JoinJob> join() {
-        return join.flatMap(JoinWork::join).filter(any -> !isDone);
+    public Optional<JoinWork> join() {
+        return join.filter(any -> !isDone);
     }
 
     @Override

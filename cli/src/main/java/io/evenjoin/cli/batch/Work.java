@@ -1,6 +1,5 @@
 package io.evenjoin.cli.batch;
 
-import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.script.Footprint;
@@ -28,7 +27,7 @@ interface Work {
     boolean wasCommitted();
 
     /** The join that it will run, once it is planned. */
-    Optional<JoinJob> join();
+    Optional<JoinWork> join();
 
     /** Why it has no such join. */
     String whyNoJoin();

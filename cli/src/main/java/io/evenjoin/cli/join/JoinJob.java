@@ -69,14 +69,19 @@ public final class JoinJob {
 
     /** Plans the join and reads its footers, which can be done while the executors start. */
     public JoinJob plannedAhead() {
-        AtomicReference<PlannedJoin> ahead = new AtomicReference<>();
         try {
-            ahead.set(source.planner().get());
-            ahead.get().projected().operator().openInputs();
+            PlannedJoin join = source.planner().get();
+            join.projected().operator().openInputs();
+            return withPlan(join);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // The run meets the same failure, and knows whether to wait, start over or give up.
             return this;
         }
+    }
+
+    /** The same job, whose first attempt runs this plan from its planner. */
+    public JoinJob withPlan(PlannedJoin join) {
+        AtomicReference<PlannedJoin> ahead = new AtomicReference<>(join);
         Supplier<PlannedJoin> planner = () -> Objects.requireNonNullElseGet(ahead.getAndSet(null), source.planner());
         return new JoinJob(
                 new Source(

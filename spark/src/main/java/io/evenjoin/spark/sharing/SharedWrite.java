@@ -22,15 +22,17 @@ import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.StagingSinks;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileOptions;
+import io.evenjoin.storage.store.Concurrently;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +59,7 @@ public final class SharedWrite {
         }
     }
 
-    private final Map<Job, StagedJoin.Begun> begun = new LinkedHashMap<>();
+    private final Map<Job, StagedJoin.Begun> begun = new ConcurrentHashMap<>();
 
     private SharedWrite() {}
 
@@ -77,10 +79,14 @@ public final class SharedWrite {
     private Map<Job, StagedJoin> attempt(List<Job> jobs, JobMonitor monitor, JoinProgress progress) {
         Map<Job, StagedJoin> staged = new HashMap<>();
         try {
-            jobs.forEach(this::begin);
+            for (Optional<RuntimeException> failure : atOnce(jobs, this::begin)) {
+                if (failure.isPresent()) {
+                    throw failure.get();
+                }
+            }
             monitor.awaitWorkers();
             if (!begun.isEmpty()) {
-                staged.putAll(join(List.copyOf(begun.keySet()), progress));
+                staged.putAll(join(jobs.stream().filter(begun::containsKey).toList(), progress));
             }
             return staged;
         } finally {
@@ -89,15 +95,22 @@ public final class SharedWrite {
         }
     }
 
-    private void begin(Job job) {
+    /** Returns a failure that the machines are to blame for. It is thrown only once all jobs have begun, so that all are closed. */
+    private Optional<RuntimeException> begin(Job job) {
         try {
             job.write().begin(job.join()).ifPresent(commit -> begun.put(job, commit));
         } catch (RuntimeException failure) {
             if (JobFailures.blamesOnlyMachines(failure)) {
-                throw failure;
+                return Optional.of(failure);
             }
             LOG.warn("A job cannot begin to write, and does not share its join", failure);
         }
+        return Optional.empty();
+    }
+
+    /** On HDFS, each job waits for several calls and a disk. */
+    private static <T> List<T> atOnce(List<Job> jobs, Concurrently.FileTask<Job, T> call) {
+        return Uncheck.get(() -> Concurrently.map(jobs, call));
     }
 
     private Map<Job, StagedJoin> join(List<Job> jobs, JoinProgress progress) {
@@ -142,10 +155,10 @@ public final class SharedWrite {
 
     /** The widest join is refused only by the laxest of the jobs' limits. A job that is over its own is refused when it runs again. */
     private BoundedJoin bounded(PlannedJoin widest, List<Job> jobs) {
-        Map<Job, Long> room = new HashMap<>();
-        jobs.forEach(job -> room.put(job, job.write().output().freeBytes(0)));
+        List<Long> room = atOnce(jobs, job -> job.write().output().freeBytes(0));
         Job laxest = Collections.max(
-                jobs, Comparator.comparingLong(SharedWrite::maxRows).thenComparingLong(room::get));
+                jobs,
+                Comparator.comparingLong(SharedWrite::maxRows).thenComparingLong(job -> room.get(jobs.indexOf(job))));
         return laxest.write().bounded(widest, begun.get(laxest).commit(), widest.sizeEstimator());
     }
 
