@@ -50,6 +50,7 @@ A cell has the load ratio in rows, then in bytes, from single runs.
 | **Cut the work finer, and place it without regard to where it was read** | Chosen, and the only one built. A unit is at most 1 / 4N of a worker's load for N narrower joins, so whatever they keep is either small or in many tasks. Such a join is not broadcast. |
 
 This evens the load as hashing does, very probably and not certainly. On one worker nothing changes, and neither do the sizes while a worker has half as many cores as there are narrower joins.
+Where they change most, on two one-core workers, the night at scale 0.15 took 91 CPU seconds for 99 before, and the same bytes.
 What is left is a shuffle block that is too large by itself: the null keys of one scan task.
 
 ## Errors
@@ -86,11 +87,30 @@ The 60 jobs thus cost as much as 15 (by CPU) to 22 (by time) of their average. A
 Those are single runs. It ran as two joins, of 38 and 22 jobs, with load ratios of 1.67 and 1.54. All 60 row counts were equal both ways, and DuckDB verified the first three results.
 The night thus cost 18 of its average jobs. If each were as dear as [the full-size join is predicted to be](full-size.md#the-rehearsal), six hours would need 100 to 150 cores; the disks would need far more machines.
 
-**Faults.** On a local cluster of four workers, at scale 0.05, a worker was killed in the join stage, and the driver after 16 commits. The second run confirmed those, and shared the other 44 in groups of 38 and 6.
+**Where the time goes.** Scaled up from one machine, the CPU accounts for only about 12 of those 63 s, and each machine stores 3.8 GB. A profile at scale 0.3 is flat: writing pairs 25%, the compiler 18%, the collector 10%,
+the narrower joins' own tests 8%, computed columns 7%, and scanning and routing 5%. But the driver began the 60 commits one after another, which kept the two groups waiting for 2.5 and 4.3 s on a local HDFS. It now begins and publishes them at once, and
+both start after 0.8 s. What to try next is fewer files: each task writes one for each job, so that night had 15,000 of about 2.5 MB.
+
+**Verifying.** One result at a time leaves most workers idle, and starts an application for each. `verify --on-workers` now takes all 60 and checks twelve at once, which took 86 s at scale 0.05 on three cores.
+
+**Faults.** `harness/night faults` kills a worker and then the driver. On a local cluster of four workers, at scale 0.05, a worker was killed in the join stage, and the driver after 16 commits. The second run confirmed those, and shared the other 44 in groups of 38 and 6.
 DuckDB agreed with all 60. With two of twelve targets over their HDFS quota, those two failed and the others committed from their groups.
 
 ## Twenty clients of one server
 
-`harness/connect 0.02 6 --driver-memory 30g` starts a stock Spark's Connect server with a fair default pool, on the same 32 cores. The slowest of 20 small joins at once took 4.5, 4.5 and 4.3 s, and
-beside a giant 6.0, 5.3 and 6.8 s: 1.2 to 1.6 times, where 2 was allowed. The giant took only 8 to 11 s. One with tasks of minutes would hold its cores for that long, which we did not measure.
-That run reached its time limit before its last step, in which the giant is cancelled. In two smaller runs, the cancelled giant left no result and all 20 others had the right number of rows.
+`harness/connect` starts a stock Spark's Connect server with a fair default pool. At first its giant took only 8 to 11 s, and the slowest of 20 small joins took 1.2 to 1.6 times as long beside it, where 2 is allowed.
+**That figure was misleading.** Spark pre-empts no task, and a join has about two for each core, so a giant of minutes holds every core for minutes. The giant now tests 39 billion pairs, outlasts
+the small joins, and is then cancelled while they run again. These are seconds, on six cores of a busy machine (`CORES=6 CLIENTS='--head-starts 2 15 20' harness/connect 0.003 0.6`):
+
+| | alone | beside the giant | as it is cancelled |
+| --- | --- | --- | --- |
+| two tasks for each core | 4.3, 2.8 | **35.3, 28.1** | 3.3, 4.9 |
+| `maxTaskRows=1000000` | 4.4, 2.5, 2.5 | 3.4, 3.1, 2.4 | 2.6, 2.4, 2.0 |
+
+Every small result had the right number of rows, and no cancelled giant left a result.
+
+| option | |
+| --- | --- |
+| A task ends after its present unit when another job waits | The units are a quarter as long as the task, an executor does not know who waits, and the rest runs only after the whole stage. Not built. |
+| Short tasks whenever the scheduler is fair | A batch is fair too, and would pay for them with 60 times the files. |
+| **A setting, which the server's documented command has** | Chosen. A tested pair counts as 1/16 of a row, and a written one as 1/256. |
