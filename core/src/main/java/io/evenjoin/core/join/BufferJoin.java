@@ -124,7 +124,13 @@ final class BufferJoin {
         return OutputBatches.ofEach(
                 slices.on(side),
                 slice -> new UnpairedRows(
-                        spec, side, buffers.on(side), slice, matches.on(side).rows(), keyOrder(side)));
+                                spec,
+                                side,
+                                buffers.on(side),
+                                slice,
+                                matches.on(side).rows(),
+                                keyOrder(side))
+                        .after(knownToMatch(side)));
     }
 
     /** Offers the narrower joins what {@link #pairs} has just returned. */
@@ -160,6 +166,13 @@ final class BufferJoin {
         return isWhole() && grouped != null
                 ? grouped.groups().members().on(side).positions()
                 : null;
+    }
+
+    /** Returns how many rows at the start of the {@link #keyOrder} need no padding. Without a condition, all of a group match. */
+    private int knownToMatch(Side side) {
+        return keyOrder(side) == null || spec.conditional() || spec.type().unpaired(side) != Unpaired.UNMATCHED
+                ? 0
+                : grouped.groups().members().on(side).starts()[grouped.groups().count()];
     }
 
     private OutputBatches pairs(Both<Slice> chosen) {

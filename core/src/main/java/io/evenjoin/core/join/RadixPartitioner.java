@@ -66,13 +66,13 @@ final class RadixPartitioner {
         boolean fitsAsColumns = workingBytes <= resources.workingBytes();
         long rows = buffers.left().rows() + buffers.right().rows();
         long room = resources.workingBytes() - NOTED_BYTES * rows;
-        if (parts == 1
-                || (!fitsAsColumns
-                        && buffers.left().payloadBytes() + buffers.right().payloadBytes() > room)) {
-            return fitsAsColumns ? Optional.of(List.of(buffers)) : Optional.empty();
+        if (parts == 1 && fitsAsColumns) {
+            return Optional.of(List.of(buffers));
         }
-        Both<Parts> sides = Both.of(Parts::new);
-        if (!fitsAsColumns && sides.left().memoryBytes() + sides.right().memoryBytes() > room) {
+        long payloadBytes = buffers.left().payloadBytes() + buffers.right().payloadBytes();
+        Both<Parts> sides = fitsAsColumns || payloadBytes <= room ? Both.of(Parts::new) : null;
+        if (sides == null
+                || (!fitsAsColumns && sides.left().memoryBytes() + sides.right().memoryBytes() > room)) {
             resources.arrays().keepWithin(0);
             return Optional.empty();
         }

@@ -93,6 +93,7 @@ public final class TaskResources implements AutoCloseable {
      */
     public static final class ReusedArrays {
         private static final byte[] NONE = {};
+        private static final int MIN_DROPPED = 1 << 20;
 
         private final byte[][] parts = {NONE, NONE};
         private int[][] hashes = new int[2][0];
@@ -101,7 +102,7 @@ public final class TaskResources implements AutoCloseable {
 
         /** Returns an array of at least this size for a side's parts, which holds anything. */
         byte[] parts(Side side, int bytes) {
-            if (parts[side.ordinal()].length < bytes) {
+            if (!suits(parts[side.ordinal()].length, bytes)) {
                 parts[side.ordinal()] = NONE;
                 parts[side.ordinal()] = new byte[roomFor(bytes)];
             }
@@ -109,14 +110,14 @@ public final class TaskResources implements AutoCloseable {
         }
 
         int[] hashes(Side side, int rows) {
-            if (hashes[side.ordinal()].length < rows) {
+            if (!suits(hashes[side.ordinal()].length, rows)) {
                 hashes[side.ordinal()] = new int[roomFor(rows)];
             }
             return hashes[side.ordinal()];
         }
 
         char[] partOfRow(Side side, int rows) {
-            if (partOfRow[side.ordinal()].length < rows) {
+            if (!suits(partOfRow[side.ordinal()].length, rows)) {
                 partOfRow[side.ordinal()] = new char[roomFor(rows)];
             }
             return partOfRow[side.ordinal()];
@@ -138,6 +139,11 @@ public final class TaskResources implements AutoCloseable {
                 partOfRow = new char[2][0];
                 keyTable = null;
             }
+        }
+
+        /** An array that is much larger than needed would take memory that the other side may need. */
+        private static boolean suits(int length, int needed) {
+            return length >= needed && length - needed <= needed / 8 + MIN_DROPPED;
         }
 
         /** Buckets are about equally large, so a little room saves the next one a new array. */

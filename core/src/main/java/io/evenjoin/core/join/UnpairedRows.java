@@ -52,6 +52,12 @@ final class UnpairedRows implements OutputBatches {
         Arrays.fill(padding, RowPairs.PADDING);
     }
 
+    /** Skips so many rows of the order, none of which is wanted. */
+    UnpairedRows after(int rows) {
+        next = rows;
+        return this;
+    }
+
     @Override
     public OutputBatch next() {
         int count = 0;
