@@ -26,13 +26,13 @@ class GroupByHashTest {
         }
     }
 
-    /** These hashes have one tag, and so mistake each other's cells, but only in some sizes of the table. */
+    /** These hashes have only eight tags, and so mistake each other's cells, but only in some sizes of the table. */
     @Test
     void keepsItsGroupIdsWhenKeysFirstCollideInALargerTable() {
         for (int seed = 0; seed < 20; seed++) {
             long[] hashes = new Random(seed)
                     .longs(20_000)
-                    .map(bits -> (bits << 32) | (bits & 0xffffffffL))
+                    .map(bits -> (bits << 32) | ((bits ^ (bits >>> 61)) & 0xffffffffL))
                     .toArray();
             long[] values = LongStream.range(0, hashes.length).toArray();
             GroupByHash groupByHash = new GroupByHash(COLUMN_TYPES, KeyHash.of(1));
