@@ -46,6 +46,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 - [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
 - [Rows in the shuffle](row-format.md): bit-packed records, partitioned as they are packed, and parts that stay in the cache.
+- [The cost of a row](row-cost.md): a second pass over routing and joining, doubles as digits, and why widths are still not frozen.
 - [One dictionary for a column](dictionaries.md): frequent text is an id from the input's pages to the result's.
 - [Where the cores were idle](idle-cores.md): not the disk, but the start and one task that ran last.
 - [Hexadecimal ids](hex-ids.md): UUIDs and hashes cross the shuffle as numbers, at half their size.

@@ -31,4 +31,4 @@ Keys get no dictionary: their hash must be that of the value on both sides. Neit
 ## What it costs
 
 Translating a page costs a look-up for each entry: 3 ns a row on `uniform`, and 25 with the three large dictionaries of `uuids`. Every task gets the dictionaries, at most
-4 MB of values for a side. Numbers have none. The one column of doubles in our workloads would shrink from 64 bits to 13, which is 5% of the shuffle; that was not built.
+4 MB of values for a side. Numbers have none. Doubles that are short decimals [travel as their digits](row-cost.md) instead.

@@ -1,8 +1,8 @@
 # Hexadecimal ids take half their bytes in the shuffle
 
 **Decision.** A mapper finds the columns whose values are hexadecimal ids of one shape, such as UUIDs, hashes and device ids, and moves their digits
-into columns of numbers before it serialises them. A value of another shape travels as itself. The reader of a frame gives the text back, so
-nothing else knows of it.
+into columns of numbers before it serialises them. A value of another shape travels as itself. The text is given back just before the rows are joined, so
+neither the hash table nor the writer knows of it.
 
 ## The problem
 
@@ -32,4 +32,4 @@ The check is that the number gives the same text back. So no reasoning about whi
 On one machine the CPU time did not change by more than the noise: packing once and unpacking twice take about 11 ns a row, and Spark's shuffle and
 the collector save as much. A UUID takes 18 bytes and not 16, since its dashes keep their four bits.
 
-A double that is a short decimal, as a price is, could be packed likewise. That would take another 7% off `uniform`, and was not built.
+A double that is a short decimal, as a price is, is [now packed too](row-cost.md), which took another 6% off `uniform`.

@@ -61,5 +61,5 @@ Of 587 ns a row in a profile of `uniform` 10 on 32 busy cores:
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 151 | 51 | 50 | 49 | 49 | 47 | 36 | 33 | 28 | 28 | 27 | 20 | 18 |
 
-No item is large any more. Next we would try frozen widths where the footers allow, which spares the mapper its buffer of columns and the split its unpacking, for perhaps 25 ns.
+[A second pass](row-cost.md) followed this one. No item is large any more. Next we would try frozen widths where the footers allow, which spares the mapper its buffer of columns and the split its unpacking, for perhaps 25 ns.
 Writing past Spark's shuffle sorter would save about 10, and needs a second path for other shuffle managers.

@@ -4,6 +4,8 @@
 hash join. A third of the task's working memory holds parts, and the rest go to disk. That is about 1.11 times as slow as joining
 in memory.
 
+**Since then,** a bucket is partitioned this way only [once its frames have filled the memory](row-cost.md#a-large-bucket-is-partitioned-once).
+
 ## The problem
 
 At production size, 52 billion rows on 400 workers make 4,096 buckets of 13 million rows. Each is 490 MB serialised, and needs
