@@ -15,7 +15,7 @@ The rest was some sixty loops of 1 to 3 ns each. With two threads on a core, a l
 
 | | |
 | --- | --- |
-| Parts keep their ids packed, and 32 bits of the hash | A row of `uniform` takes about 26 bytes there. Mappers choose their patterns separately, so the bucket takes those of most rows by a vote, and packs the other frames again. |
+| Parts keep their ids packed, and 32 bits of the hash | A row of `uniform` takes about 26 bytes there. Mappers choose their patterns separately, so the bucket takes those that three quarters of its rows have, and packs the other frames again. |
 | A record is written four words at a time, after a loop that only reads its place | A processor waits for many reads at once, but for few writes. On `uuids`, writing two ids of 36 bytes to their parts had cost 98 ns a row. |
 | Ids are converted in loops without a branch | The compiler vectorises them. Values that do not fit are listed, and copied afterwards. |
 | Routing finds buckets, hot keys and null keys in three loops | A call inside a loop, even one that is never made, keeps its variables out of registers. |
@@ -63,6 +63,7 @@ a bound on the largest as columns. Only if those do not fit, as under a heavy ke
 
 - **That a tag is as good as the whole hash.** Two keys of one hash begin at one cell in a table of any size, but two of one tag may first meet after the table has grown. The later key would then have
   got a second group, and lost its partners. We found that by reading, before it was merged. The first test for it passed without the mend too, because its keys formed no chains.
+- **That a majority vote would do for the patterns.** Its margin depends on the order in which frames arrive. The patterns can decide whether the parts fit, and so the order of the rows, which a rerun must keep. They are now counted exactly.
 - **That the loops' gains would carry over to the job.** Alone, the two kernels became a quarter faster. In a job their data has left the cache, and they are half of this work.
 
 ## How many files a row crosses

@@ -13,8 +13,10 @@ import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The frames of one side in a task, in memory as far as they fit and on disk beyond that. Rows are numbered from zero.
@@ -24,9 +26,8 @@ public final class SpillableBuffer {
     private final Side side;
     private final TaskResources resources;
     private final List<Entry> entries = new ArrayList<>();
+    private final Map<List<HexPattern>, Long> rowsByPatterns = new HashMap<>();
     private RowStats stats = RowStats.NONE;
-    private List<HexPattern> leadingPatterns = List.of();
-    private long leadRows;
     private long payloadBytes;
     private Slice loadedSlice;
     private Batch loaded;
@@ -112,7 +113,8 @@ public final class SpillableBuffer {
     void add(Frame frame) {
         resources.stopIfKilled();
         SerializedRows payload = frame.payload().alone();
-        vote(payload.header().format().patterns(), frame.header().rows());
+        rowsByPatterns.merge(
+                payload.header().format().patterns(), frame.header().stats().rows(), Long::sum);
         Content content = resources.tryHold(payload.length())
                 ? new Held(payload)
                 : new Spilled(resources.spillFile().append(payload.bytes()));
@@ -126,18 +128,16 @@ public final class SpillableBuffer {
         return () -> entries.stream().map(this::payload).iterator();
     }
 
-    /** Returns the patterns by which most of those frames' rows are packed, or else none. */
+    /**
+     * Returns the patterns by which over three quarters of those frames' rows are packed, or else none. That must not depend on
+     * their order of arrival, since it can decide how a bucket is partitioned.
+     */
     List<HexPattern> usualPatterns() {
-        return 2 * leadRows > rows() ? leadingPatterns : List.of();
-    }
-
-    /** The majority vote of Boyer and Moore. */
-    private void vote(List<HexPattern> patterns, int rows) {
-        leadRows += patterns.equals(leadingPatterns) ? rows : -rows;
-        if (leadRows < 0) {
-            leadingPatterns = patterns;
-            leadRows = -leadRows;
-        }
+        return rowsByPatterns.entrySet().stream()
+                .filter(packed -> 4 * packed.getValue() > 3 * rows())
+                .map(Map.Entry::getKey)
+                .findAny()
+                .orElse(List.of());
     }
 
     long rows() {

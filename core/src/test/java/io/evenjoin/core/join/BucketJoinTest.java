@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.HexPattern;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyHash;
@@ -30,10 +31,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,24 @@ class BucketJoinTest {
                     .as("seed %d", seed)
                     .isEqualTo(bucket.expected());
         }
+    }
+
+    /** A join that feeds other operators must give its rows in the same order each time. */
+    @Test
+    void thePatternsOfABucketDoNotDependOnTheOrderOfItsFrames() {
+        Random random = new Random(1);
+        for (int shape : new int[] {0, 0, 0, 0, 0, 1, 2}) {
+            map(Side.LEFT, 100, shape, 4, 0, random);
+        }
+        Set<List<HexPattern>> chosen = new HashSet<>();
+        for (int order = 0; order < 50; order++) {
+            Collections.shuffle(frames, random);
+            chosen.add(SpillableBuffer.receive(spec, fetch(), frames.iterator(), resources(1 << 20))
+                    .left()
+                    .usualPatterns());
+        }
+
+        assertThat(chosen).hasSize(1);
     }
 
     @Test
