@@ -39,4 +39,6 @@ For those the checkpoint keeps a digest of the target's files from before, and a
 
 - The id was first a hash of the checkpoint's path. A local folder's URI gains a slash once the folder exists, so the second run did not know the first, and doubled two partitions. The test of an interrupted append
   found that. The id is now random, and stored.
+- A statement was known by its text, and its number among equal texts. Taking the first of two out of the file would have made the second count as done. The checkpoint now also keeps
+  how many there were and which views it had, and a difference is an error. Making those part of the name instead would double an append after an edit.
 - Spark's committer publishes every finished task that it finds in `_temporary`, a dead driver's too. A batch removes that folder before it lets Spark write.

@@ -57,6 +57,7 @@ final class StatementWork implements Work {
 
     @Override
     public void plan() {
+        statement.requireSameAsBegun();
         if (!isDone) {
             run = statement.plan();
             join = run.join().fold(reason -> Optional.empty(), found -> Optional.of(new JoinWork(jobOf(found))));

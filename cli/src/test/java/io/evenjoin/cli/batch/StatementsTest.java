@@ -162,6 +162,21 @@ class StatementsTest {
     }
 
     @Test
+    void aStatementIsNotTakenForAnotherWithItsText() throws Exception {
+        String load = """
+                CREATE OR REPLACE TEMPORARY VIEW some AS SELECT * FROM l WHERE v < %d;
+                INSERT INTO t SELECT v, w, ${day} FROM some JOIN r USING (k);
+                """;
+        String firstDay = TABLES + "SET day = 1;\n";
+        batch(firstDay + load.formatted(10) + load.formatted(20)).succeeded();
+
+        batch(firstDay + load.formatted(10)).failed(2, "BAD_OPTION", "Line 6: An earlier run");
+        batch(firstDay + load.formatted(10) + load.formatted(30)).failed(2, "BAD_OPTION", "Line 8: An earlier run");
+        assertThat(all(batch(TABLES + "SET day = 2;\n" + load.formatted(10)).succeeded(), "rows"))
+                .isEqualTo("18");
+    }
+
+    @Test
     void aNewTableReplacesNoOtherFilesInAnyRun() throws Exception {
         work.write("taken/1.parquet", "SELECT 1 v");
         String jobs =

@@ -16,8 +16,8 @@ import org.apache.hadoop.conf.Configuration;
  * so the user does: each night has a folder of its own.
  *
  * <pre>
- *   KEY.begun/STATE-ID/       the statement may have changed its target, which had that state before
- *   KEY.done/[table.sql]      it is committed. The file defines the table that it made, if the catalog forgets tables.
+ *   KEY.begun/STATE-CONTEXT-ID/    the statement may have changed its target, which had that state before
+ *   KEY.done/[table.sql]           it is committed. The file defines the table that it made, if the catalog forgets tables.
  * </pre>
  */
 public final class Checkpoint {
@@ -32,31 +32,37 @@ public final class Checkpoint {
 
     /** The state that the first run of the statement found, if there was one. */
     Optional<String> begun(String key) throws IOException {
-        return beginning(key).map(name -> name.split("-", 2)[0]);
+        return beginning(key).map(parts -> parts[0]);
+    }
+
+    /** What the statement meant then, beside its text. */
+    Optional<String> context(String key) throws IOException {
+        return beginning(key).map(parts -> parts[1]);
     }
 
     /** Equal for all runs of a statement that has begun here, and for no other. */
     String identity(String key) throws IOException {
-        return beginning(key).orElseThrow().split("-", 2)[1].replace("-", "");
+        return beginning(key).orElseThrow()[2].replace("-", "");
     }
 
-    private Optional<String> beginning(String key) throws IOException {
+    private Optional<String[]> beginning(String key) throws IOException {
         return store.list(key + ".begun").stream()
                 .flatMap(List::stream)
-                .map(Store.Entry::name)
+                .map(entry -> entry.name().split("-", 3))
                 .findFirst();
     }
 
-    void begin(String key, String state) throws IOException {
+    void begin(String key, String state, String context) throws IOException {
         store.makeRoot();
         store.makeFolder(key + ".begun");
-        store.makeFolder(key + ".begun/" + state + "-" + UUID.randomUUID());
+        store.makeFolder(key + ".begun/" + state + "-" + context + "-" + UUID.randomUUID());
         store.force(key + ".begun");
         store.force("");
     }
 
-    String markOfBeginning(String key) {
-        return store.root().toString().replaceFirst("/?$", "/") + key + ".begun";
+    /** The path of the statement's marks, without their endings. */
+    String pathOf(String key) {
+        return store.root().toString().replaceFirst("/?$", "/") + key;
     }
 
     boolean isDone(String key) throws IOException {

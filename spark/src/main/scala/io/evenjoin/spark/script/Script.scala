@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.analysis.{LocalTempView, UnresolvedIdentifi
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.command.CreateViewCommand
 import org.apache.spark.sql.execution.datasources.CreateTempViewUsing
+import org.apache.spark.sql.internal.VariableSubstitution
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
@@ -26,6 +27,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   private val spark = newSession(Nil)
   private val names = new Names(spark)
   private val definitions = mutable.Buffer.empty[String]
+  private val meanings = mutable.Map.empty[Int, String]
   private val settings = mutable.Set.empty[Int]
   private val statements = mutable.Buffer.empty[Statement]
 
@@ -50,6 +52,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
     for ((table, key) <- latest) NewTable.restore(spark, table, checkpoint.definition(key).toScala)
   }
 
+  /** How many statements so far have the text of the one with this key. */
+  private[script] def copiesOf(key: String): Int = statements.count(_.key.startsWith(key.takeWhile(_ != '-')))
+
   /** A catalog that forgets its tables knows no partitions of an earlier run, so they are found by their folders. */
   private[script] def newSession(preamble: Seq[String]): ClassicSession = {
     val session = base.newSession()
@@ -69,9 +74,12 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
 
   private def addView(text: String, name: String, query: Option[LogicalPlan], path: Option[String]): Option[Statement] = {
     names.addView(name, definitions.size, query, path)
+    meanings(definitions.size) = withVariables(text)
     definitions += text
     None
   }
+
+  private def withVariables(text: String) = new VariableSubstitution().substitute(text).trim
 
   private def addSetting(text: String): Option[Statement] = {
     spark.sql(text)
@@ -86,8 +94,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       val table = name.map(tableOf)
       val preamble = (settings ++ used.views).toSeq.sorted.map(definitions)
       val footprint = new Footprint(used.places.asJava, table.fold(folder.toSeq.map(_.toString))(names.places).asJava, partition.asJava, appends)
-      val key = DigestUtils.sha256Hex(text.trim).take(16) + "-" + (1 + statements.count(_.text.trim == text.trim))
-      new Statement(this, text, key, preamble, kind, table, folder.orElse(table.flatMap(names.folders(_).headOption)), footprint)
+      val hash = Script.hash(withVariables(text))
+      val meaning = spark.sessionState.catalog.getCurrentDatabase +: used.views.toSeq.sorted.map(meanings)
+      new Statement(this, text, s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, folder.orElse(table.flatMap(names.folders(_).headOption)), footprint)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {
@@ -124,6 +133,8 @@ object Script {
 
   private val HarmlessSettings =
     "spark\\.sql\\.(hive\\..*|shuffle\\.partitions|sources\\.partitionOverwriteMode|adaptive\\..*|parquet\\.(outputTimestampType|compression\\.codec))"
+
+  private[script] def hash(text: String): String = DigestUtils.sha256Hex(text).take(16)
 
   private[script] def explainingMistakes[T](work: => T): T =
     try work

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.script
 
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
 import scala.jdk.CollectionConverters._
@@ -7,7 +8,8 @@ import scala.jdk.CollectionConverters._
 /**
  * A statement of a [[Script]] that changes a table or a folder. It is only parsed, since what it reads may not exist yet.
  *
- * @param key names it in the checkpoint, whatever is done to the other statements of the file
+ * @param key names it in the checkpoint: a hash of its text, and which of the statements with that text it is
+ * @param meaning its database, and the definitions of the temporary views that it uses
  * @param preamble the settings and the temporary views that it needs, as statements
  * @param table the one that it makes, changes or drops
  * @param folder where that table's files are, or the directory that it writes
@@ -16,6 +18,7 @@ final class Statement private[script] (
     private[script] val script: Script,
     private[script] val text: String,
     private[script] val key: String,
+    meaning: Seq[String],
     private[script] val preamble: Seq[String],
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],
@@ -33,6 +36,16 @@ final class Statement private[script] (
 
   /** Whether an earlier run with the same checkpoint has committed it. */
   def isDone: Boolean = script.checkpoint.isDone(key)
+
+  /** Throws if the checkpoint has the key for what may be another statement. Skipping it could lose rows, and running it could double them. */
+  def requireSameAsBegun(): Unit = if (script.checkpoint.context(key).orElse(context) != context) {
+    throw new EvenJoinException(
+      ErrorCode.BAD_QUERY,
+      "An earlier run with this checkpoint began this statement when it had other views, or when the batch had it more or less often.",
+      "Undo that change, or run only what is left, with a new checkpoint.")
+  }
+
+  private[script] def context: String = Script.hash((script.copiesOf(key).toString +: meaning).mkString("\n"))
 
   /** Analyses it in a session of its own, on the tables as they are now. It changes nothing. */
   def plan(): StatementRun = new StatementRun(this)

@@ -49,7 +49,7 @@ final class StatementRun private[script] (statement: Statement) {
   /** Returns false if an earlier run had got so far that there is nothing left to join, and the statement is now done. */
   def begin(): Boolean = spark.withActive {
     val resumes = checkpoint.begun(key).isPresent
-    if (!resumes) checkpoint.begin(key, state)
+    if (!resumes) checkpoint.begin(key, state, statement.context)
     val isMade = resumes && hasHappened
     if (resumes && !isMade && !mayRunAgain) throw unknownOutcome
     val completed = if (isMade) None else join.toOption.flatMap(_.target.finishInterrupted())
@@ -121,7 +121,7 @@ final class StatementRun private[script] (statement: Statement) {
   private def unknownOutcome = new EvenJoinException(
     ErrorCode.COMMIT_UNKNOWN,
     s"An earlier run began this statement, and ${statement.target} has changed since. It may hold some or all of the statement's rows.",
-    s"If it holds all, take the statement out of the batch. Otherwise remove those that it holds, and delete ${checkpoint.markOfBeginning(key)}.")
+    s"If it holds all, make the folder ${checkpoint.pathOf(key)}.done. Otherwise remove those that it holds, and delete ${checkpoint.pathOf(key)}.begun.")
 }
 
 private object StatementRun {
