@@ -55,6 +55,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Filters under the join](filtered-scan.md): our reader evaluates them, and prunes row groups as Spark's would.
 - [The tile writer](tile-writer.md): a Cartesian product is written as ordinary Parquet without being expanded.
 - [Parquet encodings](encodings.md): pairs are listed so that stretches of rows repeat, and each column gets the fastest encoding that keeps the row small.
+- [Known matches](known-matches.md): the writer makes zstd's matches from the order of the pairs, and searches only some pages of long text.
 - [Spilling](spilling.md): a shuffle partition that does not fit in memory is partitioned again as it arrives.
 - [JVM start-up](start-up.md): a class-data archive, class preloading, warm-up joins and the choice of collector.
 - [JIT compiler directives](compiler.md): the optimising compiler takes only the packages that matter.

@@ -68,6 +68,6 @@ Our first limit was a sixteenth, with slices of 16 times. On 10 million narrow r
 - The large side must be one that our reader scans, with or without a filter.
 - Each unit fetches and groups the small side for itself. One copy for each executor would let a side be broadcast that is as many times larger as it has cores.
 - `explain` and the size forecast describe the shuffle, also for a join that will be broadcast.
-- A left join with unique keys emits each row of the large side once, so its column chunks could be copied without being decompressed. Nothing else would
-  beat the peers by much on long text, where zstd is now most of everybody's time. It would be a second way to write, and we did not build it.
+- A left join with unique keys emits each row of the large side once, so its column chunks could be copied without being decompressed. [That keeps the
+  input's giant pages](known-matches.md#long-values), which are slow to read.
 - One key with many partners sends the whole join through the shuffle.

@@ -2,7 +2,7 @@
 
 **Decision.** The join lists 64 keys of one shape together, so that whole stretches of rows repeat. The writer buffers each row once, in row
 groups of its own for matched and for padded rows. It tries a few encodings on a sample, and takes the fastest that keep the row within 7% of
-its usual size. Most pages of numbers are then bit-packed differences that zstd never sees, or in which it only finds the long repeats.
+its usual size. Most pages of numbers are then bit-packed differences that zstd never sees, or in which it only finds the long repeats. Those repeats are [now written without a search](known-matches.md).
 
 ## The problem
 

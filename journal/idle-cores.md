@@ -54,6 +54,6 @@ Multiplying longs is not vectorised without AVX-512, so fields without a divisor
 
 These were worked out and not built, each for 2 to 3% of the CPU time:
 
-- Writing zstd's matches ourselves, since the writer knows which stretches of rows repeat.
+- Writing zstd's matches ourselves, since the writer knows which stretches of rows repeat. [We now do](known-matches.md).
 - Carrying a row's part in the shuffle, which spares the split a pass and costs the network a byte a row.
 - Widths that are frozen in the plan, which cost the shuffle as much.

@@ -53,6 +53,25 @@ The same build took 11% longer for `uniform` 15 on the second machine, so compar
 | a join of a thousand rows | no slower | 2 s | 2.5 s against 2.6: met, but not the aim |
 | the result's size, against 0.1 | at most 1.1 | | 0.89 to 0.98: met |
 
+## After the writer made its own matches
+
+Commit `991878aa`, which has [that change](../known-matches.md) and others to the shuffle, on 32 cores of an AMD machine whose host was busy. The peers took 15 to 30% longer there than above, so compare only within the table.
+Each figure is the median of three. Every value of our results was checked; to save time, the peers' were not.
+
+    harness/run bench long-text:6 --engines evenjoin,datafusion
+    harness/run bench uuids:5 small-groups:8 --engines evenjoin,sail
+
+| | seconds | CPU seconds | result MB | our speed against it |
+| --- | --- | --- | --- | --- |
+| **`long-text` 6**, seed 993660 | **15.3** (14.9-19.0) | 332 (305-333) | 12,101 | |
+| DataFusion | 15.0 (13.7-15.8) | 407 (376-412) | 11,407 | 0.98x, from 0.82x at scale 5 |
+| **`uuids` 5**, seed 129334 | **10.4** (10.1-11.5) | 210 (209-230) | 3,587 | |
+| Sail | 12.8 (12.6-13.5) | 354 (347-360) | 7,831 | 1.23x, from 1.14x |
+| **`small-groups` 8**, seed 212241 | **10.2** (9.4-10.2) | 189 (179-195) | 3,013 | |
+| Sail | 12.9 (12.9-13.7) | 347 (344-360) | 6,086 | 1.27x, from 1.24x |
+
+All three still miss 1.3x.
+
 ## An earlier run, with more workloads
 
 Commit `0316bf72`, on 2027-01-05, on 32 idle cores. Each figure is of the whole process, and the engines ran in turn. *0.1* is `d87c592`, and *before* is `ca96c7b`,
