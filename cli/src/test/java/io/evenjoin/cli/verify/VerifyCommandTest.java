@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyCommandTest {
@@ -183,6 +184,25 @@ class VerifyCommandTest {
         assertThat(work.verify("--on-workers", "--master=local[3]", "--where=" + window.formatted(4))
                         .exitCode())
                 .isOne();
+    }
+
+    /** On workers these get bins or, in the full join, bounds for the hot key. Wrong ones would lose pairs of the reference. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            left  | left.t - right.t BETWEEN INTERVAL 1 SECOND AND INTERVAL 30 SECONDS
+            right | right.t - left.t BETWEEN -INTERVAL 1 MINUTE AND -INTERVAL 5 SECOND
+            anti  | right.t <= left.t AND right.t - left.t > -INTERVAL 3 SECOND
+            inner | abs(right.n - left.n) < 9
+            full  | left.n - right.n >= -2 AND right.n - left.n >= -11
+            left  | left.n - right.n BETWEEN 0 AND 3 OR left.n - right.n BETWEEN 50 AND 51
+            """)
+    void boundsADifferenceOnWorkers(String how, String window, @TempDir Path folder) throws Exception {
+        String rows = """
+            SELECT 0 AS k, TIMESTAMP '1970-01-01' + to_seconds(nullif(i * %1$d - 400, 20)) AS t, (2147483647 - i * %1$d)::INT AS n
+            FROM range(10100) t(i)""";
+        work = new Workspace(folder).tables(rows.formatted(7), rows.formatted(10));
+        work.join("--on=k", "--how=" + how, "--where=" + window).succeeded();
+        work.verify("--on-workers", "--master=local[3]").succeeded();
     }
 
     @Test

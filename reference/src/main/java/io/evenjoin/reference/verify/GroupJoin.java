@@ -14,10 +14,11 @@ import java.util.stream.Stream;
  * @param keys the key columns, which both sides' groups name alike
  * @param equals the operator that compares them
  * @param where the rest of the ON clause, or nothing
+ * @param bounds {@link TimeWindow#conjuncts} that follow from it, or nothing
  * @param asOf null unless a left row gets only its nearest partner
  * @param sums the three sums of a {@link Fingerprint}
  */
-record GroupJoin(String how, List<String> keys, String equals, String where, AsOfJoin asOf, String sums)
+record GroupJoin(String how, List<String> keys, String equals, String where, String bounds, AsOfJoin asOf, String sums)
         implements Serializable {
     static final String MATCHABLE = "\"#matchable\"";
 
@@ -30,7 +31,7 @@ record GroupJoin(String how, List<String> keys, String equals, String where, AsO
     /** This join with the bin of {@link RangeBins} as one more key. */
     GroupJoin withBins() {
         return new GroupJoin(
-                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, asOf, sums);
+                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, bounds, asOf, sums);
     }
 
     /** The SQL of a hash of the key, which is equal for groups that may match. */
@@ -58,7 +59,7 @@ record GroupJoin(String how, List<String> keys, String equals, String where, AsO
                 whole);
         for (long heavy = 1; heavy <= heavyKeys; heavy++) {
             String ofKey = "_heavy WHERE \"#heavy\" = " + heavy;
-            total = total.plus(join(duckDb, "FROM left" + ofKey, "FROM right" + ofKey, where));
+            total = total.plus(join(duckDb, "FROM left" + ofKey, "FROM right" + ofKey, bounds + "(" + where + "\n)"));
         }
         return total;
     }

@@ -1,20 +1,17 @@
 package io.evenjoin.reference.verify;
 
+import static io.evenjoin.reference.verify.TimeWindow.named;
+
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.reference.duckdb.DuckDb;
-import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinKind;
 import java.sql.SQLException;
-import java.util.Collection;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Lets many workers share one key under the condition {@code point BETWEEN from AND to}, as a binned range join. The
+ * Lets many workers share one key under a {@link TimeWindow}, as a binned range join. The
  * axis is cut into bins, and the bin becomes one more key:
  *
  * <pre>
@@ -35,50 +32,15 @@ record RangeBins(Side points, String point, String from, String to) {
     /** A bin's width, in intervals. Wider bins copy fewer intervals, and have more pairs to test. */
     private static final int INTERVALS_PER_BIN = 8;
 
-    private static final String SHIFT = "(?:\\s*[+-]\\s*(?:INTERVAL\\s+'?\\d+'?\\s+\\w+|\\d+))?";
-    private static final Pattern BETWEEN = Pattern.compile(
-            "\\s*(?<point>\"(?<side>left|right)\"\\.\\w+)\\s+BETWEEN\\s+"
-                    + "(?<from>(?<column>\"(?!\\k<side>)(?:left|right)\"\\.\\w+)" + SHIFT + ")\\s+AND\\s+"
-                    + "(?<to>\\k<column>" + SHIFT + ")\\s*",
-            Pattern.CASE_INSENSITIVE);
-
-    /** For each family of types, the SQL that maps a value to a number in the same order. */
-    private static final Map<String, String> AXES = Map.of(
-            "TINYINT|SMALLINT|INTEGER|BIGINT", "(%s)::BIGINT",
-            "DATE|TIMESTAMP(_S|_MS)?", "epoch_us((%s)::TIMESTAMP)",
-            "TIMESTAMP WITH TIME ZONE", "epoch_us(%s)");
-
-    /**
-     * Finds bins if BETWEEN is the whole condition, and both its bounds are the same column plus or minus a constant.
-     */
-    static Optional<RangeBins> find(
-            DuckDb duckDb, DuckDbExpression condition, JoinKind how, Map<Side, ReferenceSide> sides)
+    /** Finds bins if the window has both its ends, and they are not on a side that is padded. */
+    static Optional<RangeBins> find(DuckDb duckDb, TimeWindow window, JoinKind how, Map<Side, ReferenceSide> sides)
             throws SQLException {
-        Matcher parts = BETWEEN.matcher(condition.sql());
-        if (!parts.matches()) {
+        Side points = window.points();
+        if (window.from().isEmpty() || window.to().isEmpty() || how == JoinKind.FULL || (how != JoinKind.INNER && (how == JoinKind.RIGHT) != (points == Side.RIGHT))) {
             return Optional.empty();
         }
-        Side points = Side.valueOf(parts.group("side").toUpperCase(Locale.ROOT));
-        if (how == JoinKind.FULL || (how != JoinKind.INNER && (how == JoinKind.RIGHT) != (points == Side.RIGHT))) {
-            return Optional.empty();
-        }
-        Collection<String> types = duckDb.describe("SELECT %s AS p, %s AS f, %s AS t FROM %s, %s"
-                        .formatted(
-                                parts.group("point"),
-                                parts.group("from"),
-                                parts.group("to"),
-                                named(sides.get(Side.LEFT).view(), Side.LEFT),
-                                named(sides.get(Side.RIGHT).view(), Side.RIGHT)))
-                .values();
-        Optional<String> axis = AXES.keySet().stream()
-                .filter(family -> types.stream().allMatch(type -> type.matches(family)))
-                .map(AXES::get)
-                .findFirst();
-        if (axis.isEmpty()) {
-            return Optional.empty();
-        }
-        String[] positions = Stream.of("point", "from", "to")
-                .map(part -> axis.get().formatted(parts.group(part)))
+        String[] positions = Stream.of(window.point(), window.from().get(), window.to().get())
+                .map(window.axis()::formatted)
                 .toArray(String[]::new);
         long length = duckDb.queryLong("SELECT greatest(1, max(%s - %s)) FROM %s"
                 .formatted(
@@ -93,9 +55,5 @@ record RangeBins(Side points, String point, String from, String to) {
     String withBins(Side side, String groups) {
         String bin = side == points ? point : "unnest(generate_series(" + from + ", " + to + "))";
         return "SELECT *, " + bin + " AS " + BIN + " FROM " + named("(" + groups + ")", side);
-    }
-
-    private static String named(String rows, Side side) {
-        return rows + " " + DuckDb.identifier(ColumnNames.qualifier(side));
     }
 }

@@ -8,6 +8,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.definition.JoinKind;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -64,10 +65,10 @@ record ReferenceJoin(
     CompletableFuture<Fingerprint> fingerprint(DistributedDuckDb workers, long inputRows, String setUp)
             throws IOException, SQLException {
         List<String> keyTypes = keyTypes();
-        Optional<RangeBins> rangeBins =
-                query.condition().isEmpty() || definition.asOf().isPresent()
+        Optional<TimeWindow> window = window();
+        Optional<RangeBins> rangeBins = window.isEmpty() || definition.asOf().isPresent()
                         ? Optional.empty()
-                        : RangeBins.find(duckDb, query.condition().get(), definition.how(), sides);
+                        : RangeBins.find(duckDb, window.get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
             types.put(side.side(), duckDb.describe(groupsOfMapper(side.side(), keyTypes, side.view(), rangeBins)));
@@ -144,7 +145,14 @@ record ReferenceJoin(
                 wanted);
     }
 
-    private GroupJoin groupJoin() {
+    private Optional<TimeWindow> window() throws SQLException {
+        Side points = definition.how() == JoinKind.RIGHT ? Side.RIGHT : Side.LEFT;
+        return query.condition().isEmpty()
+                ? Optional.empty()
+                : TimeWindow.find(duckDb, query.condition().get().sql(), points, sides);
+    }
+
+    private GroupJoin groupJoin() throws SQLException {
         List<String> ofPair =
                 List.of("", pairColumns.factorsInReference(Side.LEFT), pairColumns.factorsInReference(Side.RIGHT));
         String sums = IntStream.range(0, 3)
@@ -158,6 +166,7 @@ record ReferenceJoin(
                         .toList(),
                 definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
                 query.condition().map(DuckDbExpression::sql).orElse(""),
+                window().map(TimeWindow::conjuncts).orElse(""),
                 definition.asOf().map(asOf -> AsOfJoin.of(asOf, query.ties())).orElse(null),
                 sums);
     }
