@@ -31,7 +31,13 @@ record GroupJoin(String how, List<String> keys, String equals, String where, Str
     /** This join with the bin of {@link RangeBins} as one more key. */
     GroupJoin withBins() {
         return new GroupJoin(
-                how, Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(), equals, where, bounds, asOf, sums);
+                how,
+                Stream.concat(keys.stream(), Stream.of(RangeBins.BIN)).toList(),
+                equals,
+                where,
+                bounds,
+                asOf,
+                sums);
     }
 
     /** The SQL of a hash of the key, which is equal for groups that may match. */

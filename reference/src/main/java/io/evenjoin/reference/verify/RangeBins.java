@@ -36,10 +36,14 @@ record RangeBins(Side points, String point, String from, String to) {
     static Optional<RangeBins> find(DuckDb duckDb, TimeWindow window, JoinKind how, Map<Side, ReferenceSide> sides)
             throws SQLException {
         Side points = window.points();
-        if (window.from().isEmpty() || window.to().isEmpty() || how == JoinKind.FULL || (how != JoinKind.INNER && (how == JoinKind.RIGHT) != (points == Side.RIGHT))) {
+        if (window.from().isEmpty()
+                || window.to().isEmpty()
+                || how == JoinKind.FULL
+                || (how != JoinKind.INNER && (how == JoinKind.RIGHT) != (points == Side.RIGHT))) {
             return Optional.empty();
         }
-        String[] positions = Stream.of(window.point(), window.from().get(), window.to().get())
+        String[] positions = Stream.of(
+                        window.point(), window.from().get(), window.to().get())
                 .map(window.axis()::formatted)
                 .toArray(String[]::new);
         long length = duckDb.queryLong("SELECT greatest(1, max(%s - %s)) FROM %s"

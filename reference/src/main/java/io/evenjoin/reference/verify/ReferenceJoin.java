@@ -67,8 +67,8 @@ record ReferenceJoin(
         List<String> keyTypes = keyTypes();
         Optional<TimeWindow> window = window();
         Optional<RangeBins> rangeBins = window.isEmpty() || definition.asOf().isPresent()
-                        ? Optional.empty()
-                        : RangeBins.find(duckDb, window.get(), definition.how(), sides);
+                ? Optional.empty()
+                : RangeBins.find(duckDb, window.get(), definition.how(), sides);
         Map<Side, Map<String, String>> types = new EnumMap<>(Side.class);
         for (ReferenceSide side : sides.values()) {
             types.put(side.side(), duckDb.describe(groupsOfMapper(side.side(), keyTypes, side.view(), rangeBins)));

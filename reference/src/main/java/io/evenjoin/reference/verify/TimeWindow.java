@@ -48,9 +48,7 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
     private static final String INTEGERS = "TINYINT|SMALLINT|INTEGER|BIGINT";
     private static final String ZONED = "TIMESTAMP WITH TIME ZONE";
     private static final Map<String, String> AXES = Map.of(
-            INTEGERS, "(%s)::BIGINT",
-            "DATE|TIMESTAMP(_S|_MS)?", "epoch_us((%s)::TIMESTAMP)",
-            ZONED, "epoch_us(%s)");
+            INTEGERS, "(%s)::BIGINT", "DATE|TIMESTAMP(_S|_MS)?", "epoch_us((%s)::TIMESTAMP)", ZONED, "epoch_us(%s)");
 
     /** @param preferred the side of the point, if the condition leaves the choice */
     static Optional<TimeWindow> find(DuckDb duckDb, String condition, Side preferred, Map<Side, ReferenceSide> sides)
@@ -78,7 +76,9 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
                                 named(sides.get(Side.RIGHT).view(), Side.RIGHT)))
                 .values();
         // Where the clocks change, a difference and a sum need not agree.
-        if (!isBetween && types.contains(ZONED) && duckDb.queryLong("SELECT (current_setting('TimeZone') ~ '(Etc/)?(UTC|GMT)')::INT") == 0) {
+        if (!isBetween
+                && types.contains(ZONED)
+                && duckDb.queryLong("SELECT (current_setting('TimeZone') ~ '(Etc/)?(UTC|GMT)')::INT") == 0) {
             return Optional.empty();
         }
         return AXES.keySet().stream()
@@ -89,7 +89,8 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
 
     /** Integers are widened, since a sum may overflow where the difference does not. */
     private TimeWindow ofFamily(String types) {
-        UnaryOperator<String> widened = bound -> types.equals(INTEGERS) ? bound.replaceFirst(COLUMN, "$0::BIGINT") : bound;
+        UnaryOperator<String> widened =
+                bound -> types.equals(INTEGERS) ? bound.replaceFirst(COLUMN, "$0::BIGINT") : bound;
         return new TimeWindow(points, point, from.map(widened), to.map(widened), AXES.get(types));
     }
 
@@ -114,7 +115,8 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
         for (Matcher part = CONJUNCT.matcher(condition); point.isPresent() && other.isPresent() && part.find(); ) {
             boolean isDifference = part.group("a") == null;
             String first = part.group(isDifference ? "minuend" : "a");
-            if (first.equals(part.group(isDifference ? "subtrahend" : "b")) || (part.group("abs") == null) != (part.group("end") == null)) {
+            if (first.equals(part.group(isDifference ? "subtrahend" : "b"))
+                    || (part.group("abs") == null) != (part.group("end") == null)) {
                 break;
             }
             subtracts |= isDifference;
@@ -143,7 +145,9 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
         }
         String least = ">".equals(conjunct.group("limit")) ? conjunct.group("by") : conjunct.group("least");
         String most = "<".equals(conjunct.group("limit")) ? conjunct.group("by") : conjunct.group("most");
-        return new String[] {conjunct.group("abs") == null ? least : most == null ? null : "-" + most.replace("-", ""), most};
+        return new String[] {
+            conjunct.group("abs") == null ? least : most == null ? null : "-" + most.replace("-", ""), most
+        };
     }
 
     /** The SQL that adds an amount, or its negative. */

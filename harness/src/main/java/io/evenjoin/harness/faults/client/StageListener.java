@@ -3,6 +3,7 @@ package io.evenjoin.harness.faults.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.SqlRequest;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.spark.SparkConf;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerEvent;
 import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
@@ -50,6 +52,13 @@ public final class StageListener extends SparkListener {
     private boolean routed;
     private int lastStage = -1;
     private int tasksUntilHalfway;
+
+    /** Stages are announced once this is negative. */
+    private int joinsToPass;
+
+    public StageListener(SparkConf conf) {
+        joinsToPass = conf.getInt(SqlRequest.JOINS_BEFORE_FAULT, -1);
+    }
 
     @Override
     public void onStageSubmitted(SparkListenerStageSubmitted event) {
@@ -99,6 +108,7 @@ public final class StageListener extends SparkListener {
     public void onOtherEvent(SparkListenerEvent event) {
         if (event instanceof SparkListenerSQLExecutionStart start) {
             plan = start.physicalPlanDescription();
+            joinsToPass -= plan.contains("Join") ? 1 : 0;
             plan.lines().filter(line -> !line.isBlank()).forEach(line -> stderr.println(Execution.PLAN + line));
         } else if (event instanceof SparkListenerSQLAdaptiveExecutionUpdate update
                 && !OUR_OPERATOR.matcher(plan).find()) {
@@ -130,8 +140,10 @@ public final class StageListener extends SparkListener {
     }
 
     private void announce(String name) {
-        routed |= name.equals("route");
-        stderr.println("stage: " + name);
+        if (joinsToPass < 0) {
+            routed |= name.equals("route");
+            stderr.println("stage: " + name);
+        }
     }
 
     private static boolean isOurs(RDDInfo rdd) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Reply;
 import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
+import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,10 @@ public final class StockProgram {
             }
             case WRITE -> rows.write().parquet(out);
             case DELTA_TABLE -> rows.write().format("delta").partitionBy("slot").save(out);
+            case DELTA_MERGE -> {
+                rows.sparkSession().sql(Sql.UNMERGED).write().format("delta").save(out);
+                rows.sparkSession().sql(Sql.MERGE.formatted(out));
+            }
             case ICEBERG_TABLE, ICEBERG_APPEND -> writeToIceberg(rows, request);
             case S3_APPEND -> rows.write().mode("append").partitionBy("slot").parquet("s3a://out/" + request.out());
             case OVERWRITES -> rows.write().mode("overwrite").parquet(out);

@@ -2,7 +2,6 @@ package io.evenjoin.harness.faults.client;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Frontend;
-import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
@@ -121,7 +120,7 @@ public record StockSpark(
         settings.put("spark.log.level", "WARN");
         List<String> jars = new ArrayList<>();
         List<String> extensions = new ArrayList<>();
-        if (request.sink() == Sink.DELTA_TABLE) {
+        if (request.sink().isDelta()) {
             jars.add(build.harness().resolveSibling("delta") + "/*.jar");
             extensions.add("io.delta.sql.DeltaSparkSessionExtension");
             settings.put("spark.sql.catalog.spark_catalog", "org.apache.spark.sql.delta.catalog.DeltaCatalog");

@@ -212,19 +212,28 @@ public final class Store implements AutoCloseable {
         hdfs.close();
     }
 
-    /** The files that a Delta table's commits have added. The harness makes none that removes a file. */
+    /** The files that a Delta table's commits have added, and not removed again. */
     private List<String> listDelta(String out) throws IOException {
-        List<String> files = new ArrayList<>();
+        List<JsonNode> all = new ArrayList<>();
         for (FileStatus commit : hdfs.globStatus(new Path(RESULTS, out + "/" + DELTA_LOG + "/[0-9]*.json"))) {
             try (InputStream actions = hdfs.open(commit.getPath())) {
                 new ObjectMapper()
-                        .readerFor(JsonNode.class).<JsonNode>readValues(actions).readAll().stream()
-                                .filter(action -> action.has("add"))
-                                .forEach(action ->
-                                        files.add(action.get("add").get("path").asText()));
+                        .readerFor(JsonNode.class)
+                        .<JsonNode>readValues(actions)
+                        .forEachRemaining(all::add);
             }
         }
-        return files.stream().sorted().toList();
+        List<String> removed = paths(all, "remove").toList();
+        return paths(all, "add")
+                .filter(file -> !removed.contains(file))
+                .sorted()
+                .toList();
+    }
+
+    private static Stream<String> paths(List<JsonNode> actions, String kind) {
+        return actions.stream()
+                .filter(action -> action.has(kind))
+                .map(action -> action.get(kind).get("path").asText());
     }
 
     private static boolean isPartition(FileStatus file) {

@@ -23,6 +23,8 @@ public enum Sink {
     INSERT_OVERWRITES,
     /** A new, partitioned Delta table. */
     DELTA_TABLE,
+    /** A {@code MERGE} that updates, deletes and inserts rows of a Delta table. It runs two joins, and Delta's own write. */
+    DELTA_MERGE,
     /** A new, partitioned Iceberg table. It needs a Spark for which Iceberg has a runtime. */
     ICEBERG_TABLE,
     /** {@code INSERT INTO} such a table, which is empty. */
@@ -64,7 +66,11 @@ public enum Sink {
 
     /** Whether docs/spark.md says that the write is evenjoin's. */
     public boolean ourWrite() {
-        return stores() && this != INSERT_OVERWRITE && this != SPARKS_APPEND;
+        return stores() && this != INSERT_OVERWRITE && this != SPARKS_APPEND && this != DELTA_MERGE;
+    }
+
+    public boolean isDelta() {
+        return this == DELTA_TABLE || this == DELTA_MERGE;
     }
 
     public boolean overwrites() {

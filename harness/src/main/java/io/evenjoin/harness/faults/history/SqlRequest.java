@@ -24,6 +24,9 @@ public record SqlRequest(
         List<Fingerprint> expected) {
     public static final String MODE = "spark.evenjoin.mode";
 
+    /** The setting for a statement with several joins: so many are over before a fault is aimed. */
+    public static final String JOINS_BEFORE_FAULT = "spark.harness.joinsBeforeFault";
+
     public boolean auto() {
         return "auto".equals(settings.get(MODE));
     }

@@ -14,6 +14,25 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
     public static final String OLD_ROWS =
             "SELECT click_id, CAST(-1 AS BIGINT) AS impression_id, cost, click_id % 3 AS day FROM clicks WHERE click_id < 50000";
 
+    /** The rows of the target of {@link #MERGE} beforehand. */
+    public static final String UNMERGED = "SELECT *, CAST(-1 AS BIGINT) AS impression_id FROM clicks";
+
+    private static final String MERGE_SOURCE = """
+        (SELECT device_id, shown_at, max(impression_id) AS id FROM impressions GROUP BY ALL) s
+        ON t.device_id = s.device_id AND clicked_at >= shown_at AND clicked_at < shown_at + INTERVAL 1 SECOND""";
+
+    /** Takes the table's folder. A click meets at most the one source row of its second. An update that is applied twice would show. */
+    public static final String MERGE = "MERGE INTO delta.`%s` t USING " + MERGE_SOURCE + """
+
+        WHEN MATCHED AND id %% 5 = 0 THEN DELETE
+        WHEN MATCHED THEN UPDATE SET impression_id = impression_id + id
+        WHEN NOT MATCHED THEN INSERT (click_id, device_id, clicked_at, cost, impression_id) VALUES (-1, s.device_id, shown_at, NULL, id)""";
+
+    private static final String MERGED = """
+        SELECT coalesce(click_id, -1) AS click_id, coalesce(t.device_id, s.device_id) AS device_id, coalesce(clicked_at, shown_at) AS clicked_at,
+          cost, coalesce(impression_id, 0) + coalesce(id, 0) AS impression_id
+        FROM (%s) t FULL JOIN %s WHERE (click_id IS NOT NULL AND id %% 5 = 0) IS NOT TRUE""".formatted(UNMERGED, MERGE_SOURCE);
+
     public enum Condition {
         NONE("true"),
         WINDOW("l.clicked_at BETWEEN r.shown_at AND r.shown_at + INTERVAL 20 MINUTE"),
@@ -88,6 +107,7 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
             case WRITE, INSERT_OVERWRITE, NEW_PARTITION, DELTA_TABLE, ICEBERG_TABLE, ICEBERG_APPEND, S3_APPEND ->
                 List.of(join);
             case APPEND, REPLACE_TABLE, REPLACE_PARTITIONS -> List.of(over(join, NEW_ROWS.formatted(always)));
+            case DELTA_MERGE -> List.of(MERGED);
             case UPDATE -> List.of(UPDATED_ROWS.formatted(always));
             case SPARKS_APPEND -> List.of(OLD_ROWS + " AND click_id < 100");
             case AGGREGATE -> List.of(over(join, report(how)));
@@ -112,7 +132,7 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
 
     /** The same sink under an as-of join, unless it takes a statement of its own. Our write needs sides that are files. */
     Sql asOf() {
-        return sink.overwrites() || sink == Sink.UPDATE
+        return sink.overwrites() || sink == Sink.UPDATE || sink == Sink.DELTA_MERGE
                 ? this
                 : new Sql(
                         sink.ourWrite() || sides != Sides.DISTINCT ? Sides.TABLES : sides,

@@ -7,6 +7,7 @@ import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.Setup;
 import io.evenjoin.harness.faults.history.Sink;
+import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.SqlEpisode.Crash;
 import io.evenjoin.harness.faults.schedule.SqlEpisode.Run;
 import java.time.Duration;
@@ -61,6 +62,9 @@ public final class SqlSchedule {
         Sql sql = sql(scenario);
         Map<String, String> settings = new TreeMap<>(choices.settings());
         settings.putAll(settings(scenario));
+        if (sql.sink() == Sink.DELTA_MERGE) {
+            settings.put(SqlRequest.JOINS_BEFORE_FAULT, random.oneIn(3) ? "0" : "1");
+        }
         List<Run> runs = runs(scenario, point(sql.sink()));
         Optional<Crash> crash = scenario == SqlScenario.KILLED_DRIVER ? Optional.of(crash(sql)) : Optional.empty();
         return new SqlEpisode(episodes++, scenario, sql, settings, runs, crash);
@@ -97,7 +101,7 @@ public final class SqlSchedule {
                                 Sink.INSERT_OVERWRITE,
                                 Sink.NEW_PARTITION,
                                 Sink.DELTA_TABLE),
-                        sink -> sink.isIceberg() || sink == Sink.S3_APPEND || WITH_OLD_ROWS.contains(sink)));
+                        sink -> sink.isIceberg() || sink == Sink.S3_APPEND || sink == Sink.DELTA_MERGE || WITH_OLD_ROWS.contains(sink)));
         };
     }
 
@@ -108,6 +112,9 @@ public final class SqlSchedule {
 
     private Sql anySql(List<Sink> sinks) {
         Sink sink = preferably(choices.sinks(), sinks);
+        if (sink == Sink.DELTA_MERGE) {
+            return new Sql(Sides.TABLES, "full", Sql.Condition.WINDOW, sink, false);
+        }
         List<Sides> sides = List.of(Sides.values()).stream()
                 .filter(side -> side != Sides.NUMBERED || sink == Sink.WRITE)
                 .toList();
