@@ -35,7 +35,12 @@ record Form(String name, List<String> before, String write, String query) {
     }
 
     String statement() {
-        return write + " " + query;
+        return isMerge() ? write : write + " " + query;
+    }
+
+    /** A MERGE is a whole statement, and its query gives the table's rows afterwards. */
+    boolean isMerge() {
+        return write.startsWith("MERGE");
     }
 
     private static Form parse(List<String> lines, Path out) {

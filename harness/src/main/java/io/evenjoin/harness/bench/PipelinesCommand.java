@@ -33,7 +33,8 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FORM",
-            description = "Names from pipelines.sql; by default, all. With the jar, the bare write is always one.")
+            description =
+                    "Names from pipelines.sql; by default, all but MERGE. With the jar, the bare write is always one.")
     private List<String> names = List.of();
 
     @Option(
@@ -103,8 +104,9 @@ public final class PipelinesCommand implements Callable<Integer> {
             throw new IllegalArgumentException("The forms are " + known);
         }
         return all.stream()
-                .filter(form ->
-                        names.isEmpty() || names.contains(form.name()) || (form.equals(all.get(0)) && !engine.isPeer()))
+                .filter(form -> (names.isEmpty() && !form.isMerge())
+                        || names.contains(form.name())
+                        || (form.equals(all.get(0)) && !engine.isPeer()))
                 .toList();
     }
 
@@ -119,6 +121,9 @@ public final class PipelinesCommand implements Callable<Integer> {
             }
             for (Form form : forms) {
                 write(form, spark);
+                if (checkOneIn > 0 && form.isMerge()) {
+                    keepOnlyLiveRows(spark);
+                }
                 if (checkOneIn > 0) {
                     check(form);
                 }
@@ -164,6 +169,15 @@ public final class PipelinesCommand implements Callable<Integer> {
                     cpuSeconds,
                     files.mapToLong(file -> file.toFile().length()).sum());
         }
+    }
+
+    /** The table's folder also has the files that a MERGE has replaced. */
+    private void keepOnlyLiveRows(WarmSession spark) throws IOException {
+        Path live = scratch.root().resolve("live");
+        spark.run("INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT * FROM %s"
+                .formatted(live, format.orElseThrow().table()));
+        Scratch.delete(out());
+        Files.move(live, out());
     }
 
     private void check(Form form) throws SQLException {

@@ -2,6 +2,7 @@
 -- Its query must mean the same to Spark and to DuckDB, and must keep click_id. These lines may follow its name:
 --   before: a statement that runs before each write, and is not timed
 --   write:  what precedes the query, if that is not INSERT OVERWRITE DIRECTORY. All Parquet files under ${OUT} are the result.
+--           A MERGE is the whole statement, and the query then gives the rows of the table after it.
 -- ${COLUMNS} and ${JOIN} are those of the bare write, and campaigns is a small table.
 
 -- form: bare
