@@ -4,8 +4,10 @@ import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenjoin.spark.LocalCluster;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
@@ -53,6 +55,7 @@ class IcebergMergeUnderFaultsSuite {
 
     @BeforeAll
     static void start() throws IOException, InterruptedException {
+        assumeTrue(SparkLine.isAtLeast("4.1"), "One line of Spark is enough for a test of a minute");
         Map<String, Object> settings = new HashMap<>(Format.ICEBERG.settings(warehouse.toString()));
         settings.putAll(Map.of(
                 "spark.sql.shuffle.partitions",
@@ -68,7 +71,9 @@ class IcebergMergeUnderFaultsSuite {
 
     @AfterAll
     static void stop() {
-        cluster.close();
+        if (cluster != null) {
+            cluster.close();
+        }
     }
 
     @BeforeEach
