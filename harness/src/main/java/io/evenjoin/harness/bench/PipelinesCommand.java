@@ -34,7 +34,7 @@ public final class PipelinesCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FORM",
             description =
-                    "Names from pipelines.sql; by default, all but MERGE. With the jar, the bare write is always one.")
+                    "Names from pipelines.sql; by default, all but MERGE. With the jar, the bare write is one, unless a MERGE is.")
     private List<String> names = List.of();
 
     @Option(
@@ -103,10 +103,11 @@ public final class PipelinesCommand implements Callable<Integer> {
         if (!known.containsAll(names)) {
             throw new IllegalArgumentException("The forms are " + known);
         }
+        boolean merges = all.stream().anyMatch(form -> form.isMerge() && names.contains(form.name()));
         return all.stream()
                 .filter(form -> (names.isEmpty() && !form.isMerge())
                         || names.contains(form.name())
-                        || (form.equals(all.get(0)) && !engine.isPeer()))
+                        || (form.equals(all.get(0)) && !engine.isPeer() && !merges))
                 .toList();
     }
 
