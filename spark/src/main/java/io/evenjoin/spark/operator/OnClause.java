@@ -73,6 +73,10 @@ public final class OnClause {
         return asOf.isPresent();
     }
 
+    boolean hasBand() {
+        return !bands().candidates().get(0).isEmpty();
+    }
+
     /** Whether it reads both sides in a way that no band narrows, so that each pair of a key must be tested. */
     boolean testsEveryPair() {
         BandFinder bands = bands();

@@ -131,8 +131,14 @@ private object ImpliedBounds extends PredicateHelper {
     }
   }
 
+  /** A value that all disjuncts have is used as it is, so that a column need not travel again. If it is null, they all fail. */
+  private def combined(values: Seq[Expression], never: Long, outermost: Seq[Expression] => Expression): Expression = values.distinct match {
+    case Seq(column: Attribute) => column
+    case _ => outermostOf(values, never, outermost)
+  }
+
   /** A null fails its disjunct, but not the others. A row on which a value throws gets an endless window, so the conjunct decides. */
-  private def combined(values: Seq[Expression], never: Long, outermost: Seq[Expression] => Expression): Expression = {
+  private def outermostOf(values: Seq[Expression], never: Long, outermost: Seq[Expression] => Expression): Expression = {
     val ends = values.filter(_ != Literal(never)).distinct.map { value =>
       val end = Coalesce(Seq(asLong(value), Literal(never)))
       if (Infallible(value)) end else Coalesce(Seq(NullOnError(end, errors = None), Literal(~never)))

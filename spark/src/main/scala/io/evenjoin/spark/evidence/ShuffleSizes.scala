@@ -50,6 +50,17 @@ object ShuffleSizes {
     Evidence("Spark's shuffle", left.sum + right.sum, keys.map(_.pairs).sum, keys)
   }
 
+  /**
+   * A key that at least doubles its partition on one side, and would have a large product with as many rows as can go unnoticed in the
+   * other side's.
+   */
+  def keyWithPossibleProduct(join: Join, minPairs: Long, factor: Int): Option[String] = for {
+    left <- rowsByPartition(join.left)
+    right <- rowsByPartition(join.right)
+    keys = Seq((left, right), (right, left)).collect { case (own, other) if own.max > 2 * median(own) => KeyRows(own.max - median(own), MinExcess * median(other)) }
+    _ <- Evidence("", left.sum + right.sum, 0, keys).keyWithLargeProduct(minPairs, factor)
+  } yield "Spark's shuffle shows a key that is hot in one side, and Spark would test each of its pairs against the inequality"
+
   private def rowsByPartition(side: LogicalPlan): Option[Seq[Double]] = for {
     stage <- stageOf(side) if stage.isMaterialized && stage.shuffle.isInstanceOf[ShuffleExchangeExec]
     rows <- stage.getRuntimeStatistics.rowCount
@@ -58,7 +69,9 @@ object ShuffleSizes {
   } yield bytes.map(_ * rows.toDouble / total)
 
   private def excess(rows: Seq[Double]): Seq[Double] = {
-    val median = rows.sorted.apply((rows.length - 1) / 2)
-    rows.map(each => if (each > median * (1 + MinExcess)) each - median else 0)
+    val usual = median(rows)
+    rows.map(each => if (each > usual * (1 + MinExcess)) each - usual else 0)
   }
+
+  private def median(rows: Seq[Double]): Double = rows.sorted.apply((rows.length - 1) / 2)
 }

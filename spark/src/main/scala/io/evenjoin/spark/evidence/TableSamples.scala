@@ -54,6 +54,13 @@ object TableSamples extends PredicateHelper {
     case _ => None
   }
 
+  /** Whether the plan reads a source of which there can be no sample, such as an Iceberg table or the copy that Delta makes of a MERGE's source. */
+  def readsOtherSource(plan: LogicalPlan): Boolean = plan.exists {
+    case stage: LogicalQueryStage => readsOtherSource(stage.logicalPlan)
+    case _: LogicalRelation | _: Range | _: LocalRelation => false
+    case node => node.children.isEmpty
+  }
+
   /** Whether a sample of the table under a plan has no two rows with the same keys. False if there is no sample. */
   def showsNoRepeat(plan: LogicalPlan, keys: Seq[Expression]): Boolean = traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
 

@@ -53,6 +53,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   def underSparksOperators(join: Join): Decision = decidedByUser(join).getOrElse {
     if (TagLimitedPlans.isTagged(join)) Left("a limit above it may need only its first rows")
     else evidence(join)(found => heavyKey(join, found).map(Right(_)).orElse(productOnEveryCore(join, found)))
+      .orElse(hotKeyUnderBand(join).map(Right(_)))
       .getOrElse(Left(broadcast(join).getOrElse("nothing shows a skewed key or a large product")))
   }
 
@@ -148,6 +149,15 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     evidence.keyWithLargeProduct(minPairs, productFactor(join)).filter(_ => pairsCount(join))
       .orElse(if (broadcast(join).isEmpty) skewed else None)
   }
+
+  /**
+   * Without a sample, a thousand rows of a key go unnoticed in Spark's shuffle. Beside a giant key they still make a large product, all of which
+   * Spark tests and a band avoids.
+   */
+  private def hotKeyUnderBand(join: Join): Option[String] =
+    ShuffleSizes.keyWithPossibleProduct(join, minPairs, productFactor(join)).filter { _ =>
+      emitsPairs(join) && TableSamples.readsOtherSource(join) && clauseOf(join).exists(_.hasBand)
+    }
 
   private def largeProduct(join: Join, evidence: Evidence): Option[String] =
     evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))

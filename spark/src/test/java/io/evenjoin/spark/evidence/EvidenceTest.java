@@ -308,6 +308,25 @@ class EvidenceTest {
         }
     }
 
+    /** The key has 100,000 x 100 rows, of which the 100 do not show among their partition's 6,000. A sample would have shown them. */
+    @ParameterizedTest
+    @CsvSource({
+        "a.id BETWEEN b.id AND b.id + 1, true, true",
+        "a.id ^ b.id < 2, true, false",
+        "a.id BETWEEN b.id AND b.id + 1, false, false"
+    })
+    void aHotKeyUnderABandIsTakenIfItsPartnersCannotBeCounted(String condition, boolean copied, boolean isOurs) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        Dataset<Row> source = spark.sql("SELECT id, IF(id < 100, 0, id) AS k FROM t");
+        (copied ? source.localCheckpoint() : source).createOrReplaceTempView("source");
+        Dataset<Row> report = spark.sql(
+                "SELECT count_if(a.id = b.id) FROM t a FULL JOIN source b ON IF(a.id < 100000, 0, a.id) = b.k AND "
+                        + condition);
+
+        assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(200_100);
+        assertThat(report.queryExecution().simpleString().contains("EvenJoin ")).isEqualTo(isOurs);
+    }
+
     /** Two million rows of one key, or none. */
     @ParameterizedTest
     @CsvSource({"2000000, true", "0, false"})

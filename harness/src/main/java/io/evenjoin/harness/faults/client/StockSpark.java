@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.harness.faults.history.Frontend;
+import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
