@@ -88,10 +88,17 @@ is not first among its left row's is not first in its group. `PartialFirstRows` 
 cost linear. But Spark's window then shuffles and sorts every row again, and Spark's writer stores them.
 
 So under our write, the operator checks at the start whether the ids are unique. If they are not, it finds each group's first left row the slow way, and joins only those. The plan and
-the write are thus the same either way, and nothing is decided by a guess. A sample is used only to avoid a hopeless check. The check is a self-join whose pairs the operator
-counts, which took no new machinery; serial numbers take a shorter way, through bitmaps.
+the write are thus the same either way, and nothing is decided by a guess. A sample is used only to avoid a hopeless check. Serial numbers are checked through bitmaps.
+
+Any other ids were first joined with themselves, and the operator counted the pairs. That took no new machinery, but it read and shuffled every id twice, and cost as much as the as-of join itself.
+The check only has to *prove* that ids are unique, so eight bytes of a hash for each are enough (`IdHashes`): a repeat by chance sends the join the slow way, which is exact too. Among 40 billion
+64-bit hashes about 40 repeat, so a second hash chooses the partition, which by our arithmetic makes that about one job in a hundred. The self-join is in the history before that class.
+
+`max_by(x, t)` is null where `t` is, and we computed that for each column. But a partner's time is never null, and padding is null anyway, so the columns are now written as they are.
 
 ## What it takes
+
+### At first
 
 `harness/attribution --scale 5` on 32 cores, seed 575850, two runs each, every answer checked. The giant key has 3 million clicks and 900,000 impressions.
 
@@ -115,6 +122,28 @@ counts, which took no new machinery; serial numbers take a shorter way, through 
 The goal was 1.5 times `uniform`, which ids of text miss, and twice the speed of the peers. Against DuckDB that holds only in a warm session, 2.4 times. From the command line it is
 1.25 times, because half of our time there is the start of Spark and its compiler.
 
+### With hashed ids
+
+The same command on another machine of 32 cores, seed 569114, three runs each, every answer checked.
+
+| | seconds | against `uniform` 5 | CPU seconds |
+| --- | --- | --- | --- |
+| the plain join of `uniform` 5, in one warm PySpark | 3.8, 3.6, 3.4 | | 93 |
+| `ASOF JOIN` | 4.2, 3.9, 3.7 | 1.08 | 99 |
+| `max_by` of five columns | 4.6, 4.0, 4.0 | 1.12 | 103 |
+| `row_number() = 1` by `string(click_id)` | 8.8, 5.5, 5.5 | **1.54** | 132 |
+| `evenjoin join` of `uniform` 5, as a whole process | 8.5, 7.1, 6.8 | | 125 |
+| `evenjoin join --asof` | 8.5, 7.7, 8.6 | 1.20 | 144 |
+| DuckDB, one run | 11.1 | | 252 |
+| Polars, one run | 18.7 | | 384 |
+
+**Two goals are still missed.**
+
+- *Ids of text take 1.54 times as long, and not 1.5.* At scale 1, hashing them and testing the hashes is 0.8 of 15 CPU seconds, of which half are cache misses in sets of 32 MB. Smaller sets are the next thing to try.
+  Most of the rest is the benchmark's own conversion of numbers to text, row by row. We tried a generated loop for that, and dropped it: its text comes as a dictionary that the shuffle does not take, and
+  a table that stores its ids as text converts nothing. The check could also run beside the profile, and not before it.
+- *From the command line we are 1.3 times as fast as DuckDB, and not twice;* Polars takes 2.2 times as long. In a warm session we are 2.8 times as fast as DuckDB. The as-of kernel is 0.5 of 10.6 CPU seconds in a profile
+  at scale 1, so nothing of its own can close that gap: the plain join alone takes longer than half of DuckDB's time. What is left to gain is in [the start](start-up.md), and in compiling the band's code during the warm-up.
 
 
 ## What is left

@@ -57,6 +57,8 @@ a key's pairs passes, by the key's own rows if the sample has 32 on each side, a
 - **It is not free.** The profile decodes one more column, and computes the window's ends. At scale 1, where it reads every row group, that took about 1.1 of
   50 CPU seconds in a profile, which is about what the second round took. Of larger tables it reads fewer, down to one in eight from scale 13 on.
 - **Its gain in time was not measured apart** from the other changes to the data path. With them, `day-window` 2 takes 7.5 s where 0.1 takes 8.4.
+  That is only 1.27 times as fast as Polars, but not because of the band. In a profile of the whole process at scale 0.5, the compiler, the warm-up and the driver took 14 of 28 CPU seconds; the scan, shuffle and writer
+  took 8.6, and the band's kernel and values 1.2. It took one round, planned for 4 cores or for 32.
 
 ### Tiles
 

@@ -44,4 +44,14 @@ broadcasts the join and so uses them all.
 | `EXISTS`, true for one pair in 8 | 3.70 | 3.52 |
 | `EXISTS`, true for one pair in 4,096 | 6.45 | 6.61 |
 
-The general conditions have not been timed on 16 cores or more, where they are ours.
+On 32 cores all three kinds of `EXISTS` are ours. With seed 246629 and two runs each, all rows were equal:
+
+| | stock Spark | with the jar |
+| --- | --- | --- |
+| `LIMIT 20` under a general condition | 0.98 | 1.26 |
+| `NOT EXISTS` over the whole join | 1.56 | 1.65 |
+| `EXISTS` an earlier impression | 1.87 | **1.17** |
+| `EXISTS`, true for one pair in 8 | 1.81 | **1.29** |
+| `EXISTS`, true for one pair in 4,096 | 5.01 | **2.12** |
+
+The first two stay Spark's, and `LIMIT` was as much faster on four cores as it is slower here. Two runs of a second do not tell that from noise.

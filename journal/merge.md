@@ -24,3 +24,30 @@ We built only the last. Two details were needed:
 - An invalid `MERGE` over a giant key would shuffle the whole product before it failed. So each task also checks its own rows first.
 
 `MergeContract` runs random statements on both formats, copy-on-write and merge-on-read, against a twin table that Spark alone merges.
+
+## What timing it showed
+
+**`auto` did not take the first skewed `MERGE` that we timed.** It gives each click the number of its device's impressions in the same minute, so the giant key has 300,000 target rows and 1,440 source rows.
+The tests had passed because their key was as large on both sides. Delta copies a source that is no Delta table, so there is no sample of it. And in Spark's shuffle, 1,440 rows are a tenth of their partition, which
+is within the rounding of its size.
+
+| option | |
+| --- | --- |
+| Count the keys of that one partition | Exact, but planning would run a job, and wait for executors. Not built. |
+| Trust a smaller excess | The rounding would show products that are not there, in any query. Not built. |
+| **Under a band, assume as many partners as can go unnoticed** | Chosen, and only if a side has no sample. Spark tests all those pairs and a band none, so a wrong guess costs one more shuffle, and a right one saves a quadratic task. |
+
+`harness/run pipelines --format delta --workload three-percent --scale 0.5 merge-by-id merge-by-minute`, and the same with `--engine spark`. Two runs each, on four cores of a machine that was
+overloaded, so only large differences mean anything. The rows agreed with DuckDB's.
+
+| seconds, and CPU seconds | stock Spark | with the jar, before | after |
+| --- | --- | --- | --- |
+| by minute, with the giant key | 93 and 100; 165 | 104 and 108; 193 | **46 and 27; 98** |
+| by id, without skew, which stays Spark's | 15 and 16; 52 | 17 and 20; 62 | 30 and 19; 55 |
+
+Iceberg's `MERGE` has not been timed.
+
+## Under faults
+
+- **Delta.** `harness/run faults sql --sinks DELTA_MERGE`, seed 917: in eight statements, one, two or all three executors were killed, or one was frozen. Each left DuckDB's rows.
+- **Iceberg.** `IcebergMergeUnderFaultsSuite` kills an executor in the join, or after the shuffle by row id, in both ways of writing. The rows are Spark's, and a row that matches in two tiles is still an error.

@@ -79,6 +79,12 @@ We had blamed the number of pairs tested, but sorting showed that the cost was m
 copies the fewest rows, and a slice is sorted by cell. On the six workers, a left join of that density with 654 million rows was
 verified in 53 s, against 84 s unsorted.
 
+### A window that is written as a difference
+
+DuckDB makes no inequality join of `l.t - r.t <= x`, and the pattern did not know it, so every pair of a giant key was tested on one worker. `TimeWindow` now turns such a condition into bounds, which give
+the bins and stand beside the condition. On a key of 150,000 x 45,000 rows, on four busy cores, a window took 9 s where it had not finished in 100 s. An as-of join with such a tolerance took 44 s and not 82, which is
+what the same tolerance takes as an inequality (39 s). That rest is one task, which sorts all 6.5 million rows.
+
 ## What is left
 
 - A full join under a window, and any other condition, still send each key to one worker.

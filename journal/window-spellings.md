@@ -61,6 +61,28 @@ A difference took 0.94 times, `abs` 0.95, and `datediff` 1.08.
 
 A count and a sum under `shown_at <= clicked_at`, which is 1.35 trillion pairs, took 10.9 and 9.7 s.
 
+## Why casts and `OR` were slower
+
+A profile at scale 1 showed that the band's *values* cost more than the band. Spark takes every timestamp through the calendar, and builds the rules of its time zone anew for each, even in UTC. And we
+computed the values row by row. They now come from a generated loop over arrays, and where the clocks never change, `FixedOffsetTimes` adds longs.
+
+| CPU seconds for the values, of 10 to 14 in all | before | after |
+| --- | --- | --- |
+| `BETWEEN` | 0.87 | 0.04 |
+| casts to `BIGINT` | 2.40 | 0.17 |
+| an `OR` of two windows | 1.88 | 0.18 |
+
+With casts, Spark's filter for nulls was also not seen to be needless, so the profile read the whole right table. Then, at scale 5 with seed 569114:
+
+| | seconds | against `BETWEEN` | CPU seconds |
+| --- | --- | --- | --- |
+| `BETWEEN` | 5.6, 4.5, 4.7 | | 111 |
+| casts | 5.8, 4.8, 4.8 | 1.03 | 116 |
+| `OR` | 5.9, 5.8, 4.9 | **1.24** | 125 |
+
+The `OR` still missed the goal of 1.2 by its median. It shuffled two more columns for each click: copies of the click's time in which a null had become the least and the greatest long. A column that all disjuncts
+share is now used as it is. That has not been timed at scale 5.
+
 
 
 ## What is left

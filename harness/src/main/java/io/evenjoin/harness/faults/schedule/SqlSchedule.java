@@ -101,7 +101,10 @@ public final class SqlSchedule {
                                 Sink.INSERT_OVERWRITE,
                                 Sink.NEW_PARTITION,
                                 Sink.DELTA_TABLE),
-                        sink -> sink.isIceberg() || sink == Sink.S3_APPEND || sink == Sink.DELTA_MERGE || WITH_OLD_ROWS.contains(sink)));
+                        sink -> sink.isIceberg()
+                                || sink == Sink.S3_APPEND
+                                || sink == Sink.DELTA_MERGE
+                                || WITH_OLD_ROWS.contains(sink)));
         };
     }
 
