@@ -69,10 +69,21 @@ Spark drops the old table, and only then plans the write. Since 4.1 it does both
 
 An external table has no folder to move, so it is the second option after all, for the moment between the commit and the drop.
 
+## Options that shape the files
+
+Three common wishes had sent a write back to Spark. `FileSettings` now reads them in Spark's order of precedence.
+
+| wish | how |
+| --- | --- |
+| INT96 timestamps, the only ones that Hive reads before version 4 | The writer converts a row's value when it buffers it, so once for each row of a chunk. Before, any Hive table with a timestamp was Spark's. |
+| `maxRecordsPerFile` | It limits row groups and files. Ours may end earlier than Spark's. |
+| Snappy | Each finished page is converted from zstd. A second codec inside the encoders would be faster, but they rely on zstd's matches in several places. It was not timed. |
+
 ## What stays Spark's
 
 - **A partition with a location of its own.** Our staging directory may be on another file system than it, or in another encryption zone.
-- **Timestamps in a Hive table.** Spark writes INT96 by default because Hive before version 4 reads nothing else, and we write only microseconds.
+- **A sort or a repartition after the join.** It asks for every row to be moved by itself, which is what our writer avoids.
+- **Other codecs than zstd and Snappy.** A tile's repeats would take gzip far longer than the join, and without a codec they would fill the disk.
 - **`PARTITION (day = '01')` where Spark keeps the spelling.** The folder that it clears and the one that it fills would differ, and we do not imitate that.
 
 ## The figures

@@ -56,8 +56,18 @@ when all together are too large. A further writer costs 10 MB, and a large folde
 | four writers, and the buffer | 2.8 | 11.5, 11.6 | 2.87 | 4.8 |
 | 32 writers in one pool | 1.8 | 7.4, 7.7 | **2.02** | 4.6 |
 
-That still misses the goal of 1.3, and we see no way to reach it. An impression is stored once for all its clicks in a flat result, but once for each of their hours here, and so is the key. That makes the result 1.7 times as large.
-Of the 5 further CPU seconds that remain, 1.3 encode those bytes, 0.7 copy rows into 25 times as many buffers, 0.7 compute the hour, 0.7 are the collector's, and 0.8 go to each writer's own trials of encodings. Sharing the trials was not built.
+That still misses the goal of 1.3. An impression is stored once for all its clicks in a flat result, but once for each of their hours here, and so is the key. That makes the result 1.7 times as large.
+Of the 5 further CPU seconds that remain, 1.3 encode those bytes, 0.7 copy rows into 25 times as many buffers, 0.7 compute the hour, 0.7 are the collector's, and 0.8 go to each writer's own trials of encodings.
+
+Three more things were tried:
+
+| | outcome |
+| --- | --- |
+| The writers share their trials (`SharedChoices`), and expect shorter chunks | The writer's part of the profile fell from 5.7 to 4.8 CPU seconds, at the same size. The whole process's CPU time on a busy machine was too noisy to show it. |
+| All writers share their background threads | A profile of wall time with 32 tasks had more than half of the tasks' samples waiting in `Thread.start`, since each of 1,600 writers started its own. Profiles of CPU time on four cores had shown nothing of it. Those samples are gone. |
+| Buffers of a quarter of the size, to stay in the cache | No less CPU time, and 5% more bytes. Not kept. |
+
+Next we would reuse the writers' buffers between tasks, which the collector now copies, and move the files into their folders in parallel: the driver renames them one by one.
 
 A file that is open on HDFS takes a thread on three data nodes, and 32 cores with 32 files each would come near their default limit of 4,096. So on other machines only four files are open. The other writers put their finished pages into
 a spill file, which is copied at the end (`SpilledFiles`). That path is tested, but was not timed.

@@ -80,6 +80,23 @@ One-sided columns and lookups took 1.38 and 1.34 times the bare write. Half of t
 
 Evaluating a function for a whole dictionary in advance would also spare the writer its hashing. But it would see values that no row of the result has, so it could serve only functions that cannot fail. It was not built.
 
+## Ids for computed texts, and results in place
+
+One-sided columns still took 1.36 times the bare write, a lookup 1.40, and a text of both sides 3.6. The figures are CPU seconds in profiles of `nightly` 0.625 on four busy cores, where the bare write has 6 to 7.
+
+| the profile showed | seconds | what we did |
+| --- | --- | --- |
+| `cost * 1.1` goes through `BigDecimal` | 0.34 | `UnscaledArithmetic` computes decimals of up to 18 digits as longs, with Spark's own expressions for that. It left 0.06. |
+| The writer hashes a computed text for each row, though the cache had just found it by its value | 0.2 | Each task numbers its computed texts in a growing dictionary (`TextIds`), and the writer translates ids as it does the job's. |
+| A cached result is appended to a copy of its row, and the copy is remembered for the row's next pair | 0.35 | With ids all results have a fixed width, so `CachedResults` puts them at their rows' positions. It replaces `ResultCache`, and `RowMapper` is as simple as before that. |
+| A text of both sides is copied, hashed and compared for each pair | 9 of 22 | The loop gives ids too. A `CASE` returns the same two objects again and again, so those are known by identity and never hashed. The profile fell to 16. |
+| A decimal of both sides is an object for each pair | 3.7 | Unscaled, and stored without ever being a `Decimal`: 1.4. |
+
+The price is that the cache is given up for the rest of a task at the first text over 256 bytes, at the 65,536th distinct one, and at the first key with two matches. A tile's chunk of more than about 400,000 rows goes past it.
+
+**A dictionary for `cost - bid` was tried after all,** by force and with row groups of 64 MB. The result shrank from 3,181 to 1,924 MB, but its CPU seconds rose from 19 to 46, since nearly every look-up misses the processor's cache.
+That is over four times the bare write's, so it misses the goal as the plain doubles do, and was not kept. Evaluating distinct inputs only would not help either: a chunk of a few thousand impressions has nearly as many bids.
+
 ## Memory
 
 The steps' buffers were bounded, but not charged. Each step now states its memory, and a task reserves their sum from Spark, up to half of what it keeps for the writer. With less, all buffers shrink alike, down to 128 KB each.

@@ -79,6 +79,9 @@ The goal is 1.3, and three figures miss it. Both formats store the partition col
 costs so much. By the hour, each tile is cut into 24, which compress worse, and the rows wait in buffers. That was measured before the partitioned writer was made faster, and not again.
 Iceberg's files are larger because they use only the encodings that its older readers know.
 
+**Delta's overwrite is slow for a reason of Delta's.** A profile of wall time showed a third of the statement in `filesForScan`, where Delta rebuilds the table's state in 50 tasks to find the files to replace. We began that in a
+background thread when our write starts, and gained nothing: Delta 4.5 does it before it writes. The thread was removed. The form `one-row` measures this cost without a join.
+
 ## Under faults
 
 `harness/run faults sql --seed 11 --episodes 3 --sinks DELTA_TABLE --scenarios LOST_EXECUTORS,SHRINKING,ALL_EXECUTORS` kills executors under a write to HDFS. Its third episode

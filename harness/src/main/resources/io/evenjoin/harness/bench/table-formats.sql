@@ -20,6 +20,13 @@ SELECT ${COLUMNS} FROM ${JOIN}
 -- write: INSERT OVERWRITE ${TABLE} PARTITION (dt = '2027-01-05')
 SELECT ${COLUMNS} FROM ${JOIN}
 
+-- form: one-row
+-- What the format itself takes to replace a partition, without a join.
+-- before: DROP TABLE IF EXISTS ${TABLE}
+-- before: CREATE TABLE ${TABLE} ${USING} PARTITIONED BY (dt) AS SELECT ${COLUMNS}, DATE '2027-01-05' AS dt FROM ${JOIN} WHERE false
+-- write: INSERT OVERWRITE ${TABLE} PARTITION (dt = '2027-01-05') (click_id)
+SELECT 0 AS click_id
+
 -- form: by-hour
 -- before: DROP TABLE IF EXISTS ${TABLE}
 -- before: CREATE TABLE ${TABLE} ${USING} PARTITIONED BY (hr) AS SELECT ${COLUMNS}, 0 AS hr FROM ${JOIN} WHERE false

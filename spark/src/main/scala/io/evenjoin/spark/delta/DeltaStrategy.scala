@@ -3,10 +3,10 @@ package io.evenjoin.spark.delta
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.StockPlan
-import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan, OverwriteByExpression, OverwritePartitionsDynamic, ReplaceTableAsSelect, V2WriteCommand}
+import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan, ReplaceTableAsSelect, V2WriteCommand}
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.delta.{NoOpTransactionExecutionObserver, OptimisticTransaction, TransactionExecutionObserver}
 import org.apache.spark.sql.delta.catalog.DeltaTableV2
@@ -35,7 +35,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
       case Some(reason) =>
         WriteFallbackReasons.noteOwnWriter(plan, reason)
         Nil
-      case None => Seq(EvenJoinDeltaExec(StockPlan.of(spark, plan), overwrites(plan)))
+      case None => Seq(EvenJoinDeltaExec(StockPlan.of(spark, plan)))
     }
 
   private def isSwitchedOff: Boolean = Setting.MODE.choice(spark.sessionState.conf, "auto", "always", "never") == "never"
@@ -58,12 +58,6 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
     case _ => None
   }
 
-  private def overwrites(plan: LogicalPlan): Boolean = plan match {
-    case _: OverwriteByExpression | _: OverwritePartitionsDynamic | _: ReplaceTableAsSelect => true
-    case write: SaveIntoDataSourceCommand => write.mode == SaveMode.Overwrite
-    case _ => false
-  }
-
   private def tableOf(write: V2WriteCommand): Option[DeltaTableV2] =
     Some(write.table).collect { case relation: DataSourceV2Relation => relation.table }.collect { case table: DeltaTableV2 => table }
 
@@ -71,19 +65,19 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
 }
 
 /** Runs one of Delta's commands, so that each transaction that it starts is a [[JoinTransaction]]. */
-final case class EvenJoinDeltaExec(child: SparkPlan, overwrites: Boolean) extends V2CommandExec with UnaryExecNode {
+final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
   override def simpleString(maxFields: Int): String = s"$nodeName: the write and its joins are planned when the command runs, as a query of their own"
 
-  override protected def run(): Seq[InternalRow] = TransactionExecutionObserver.withObserver(new Substitution(overwrites))(child.executeCollect().toSeq)
+  override protected def run(): Seq[InternalRow] = TransactionExecutionObserver.withObserver(new Substitution)(child.executeCollect().toSeq)
 
   override protected def withNewChildInternal(newChild: SparkPlan): EvenJoinDeltaExec = copy(child = newChild)
 }
 
 /** Delta asks the thread's observer to start each transaction, and lets it return another. */
-private final class Substitution(overwrites: Boolean) extends TransactionExecutionObserver {
-  override def startingTransaction(start: => OptimisticTransaction): OptimisticTransaction = new JoinTransaction(start, overwrites)
+private final class Substitution extends TransactionExecutionObserver {
+  override def startingTransaction(start: => OptimisticTransaction): OptimisticTransaction = new JoinTransaction(start)
 
   override def createChild(): TransactionExecutionObserver = NoOpTransactionExecutionObserver
 

@@ -3,7 +3,6 @@ package io.evenjoin.spark.delta
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.WriteDataFiles
 import io.evenjoin.storage.commit.StorageFailure
-import io.evenjoin.storage.store.DaemonThreads
 import org.apache.spark.sql.Dataset
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
@@ -16,10 +15,9 @@ import org.apache.spark.sql.delta.schema.InvariantViolationException
 import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution, SQLExecution}
 import org.apache.spark.sql.execution.metric.SQLMetrics
 import scala.jdk.CollectionConverters._
-import scala.util.Try
 
 /** Delta's transaction, which writes its data files with our writer if they are those of our join. */
-private final class JoinTransaction(started: OptimisticTransaction, overwrites: Boolean)
+private final class JoinTransaction(started: OptimisticTransaction)
     extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) {
 
   /** The query with its generated and default columns; its stored columns; the generated ones' constraints; the identity columns. */
@@ -58,7 +56,6 @@ private final class JoinTransaction(started: OptimisticTransaction, overwrites: 
 
   private def run(files: DeltaFiles, write: QueryExecution): Seq[FileAction] = {
     hasWritten = true
-    if (overwrites && snapshot.version >= 0) readLogMeanwhile()
     try SQLExecution.withNewExecutionId(write, Some("deltaTransactionalWrite"))(write.executedPlan.executeCollect())
     catch {
       case failure: Exception =>
@@ -75,11 +72,4 @@ private final class JoinTransaction(started: OptimisticTransaction, overwrites: 
     if (added.nonEmpty) registerPostCommitHook(AutoCompact)
     added
   }
-
-  /**
-   * An overwrite reads the table's log once the files are written, to find those that they replace. The snapshot caches
-   * what it has read, so that can begin now. A failure here is met again there.
-   */
-  private def readLogMeanwhile(): Unit =
-    DaemonThreads.named("evenjoin-delta-log").newThread(() => { val _ = Try(snapshot.stateDF.count()) }).start()
 }
