@@ -3,7 +3,7 @@ package io.evenjoin.spark.rows
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
-import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_SECOND
+import org.apache.spark.sql.catalyst.util.DateTimeConstants.{MICROS_PER_DAY, MICROS_PER_HOUR, MICROS_PER_SECOND}
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
 
@@ -12,7 +12,7 @@ import org.apache.spark.sql.types._
  * costs more than the rest of a window's join. A value so large that a sum might overflow still goes to Spark's own expression.
  *
  * {{{
- *   t + interval,  t - u,  CAST(t AS TIMESTAMP),  CAST(t AS TIMESTAMP_NTZ)
+ *   t + interval,  t - u,  CAST(t AS TIMESTAMP),  CAST(t AS TIMESTAMP_NTZ),  CAST(t AS DATE),  hour(t)
  * }}}
  */
 private object FixedOffsetTimes {
@@ -31,9 +31,12 @@ private object FixedOffsetTimes {
     lazy val offset = zoned.timeZoneId.map(DateTimeUtils.getZoneId(_).getRules).filter(_.isFixedOffset).map(_.getOffset(java.time.Instant.EPOCH))
     def shifted(sign: Int) = offset.map(by => Add(micros(zoned.children.head), Literal(sign * by.getTotalSeconds * MICROS_PER_SECOND)))
     def isFixed(time: DataType) = time == TimestampNTZType || (time == TimestampType && offset.nonEmpty)
+    def local(time: DataType) = if (time == TimestampNTZType) Some(micros(zoned.children.head)) else shifted(1).filter(_ => time == TimestampType)
     (zoned, zoned.children.map(_.dataType), zoned.dataType) match {
       case (_: Cast, Seq(TimestampNTZType), TimestampType) => shifted(-1)
       case (_: Cast, Seq(TimestampType), TimestampNTZType) => shifted(1)
+      case (_: Cast, Seq(time), DateType) => local(time).map(value => count(Subtract(value, timeOfDay(value)), MICROS_PER_DAY))
+      case (_: Hour, Seq(time), _) => local(time).map(value => count(timeOfDay(value), MICROS_PER_HOUR))
       case (times: SubtractTimestamps, Seq(a, b), _: DayTimeIntervalType) if a == b && isFixed(a) => Some(Subtract(micros(times.left), micros(times.right)))
       case (sum: BinaryExpression, Seq(time, _: DayTimeIntervalType), _) if Additions(sum.nodeName) && isFixed(time) => Some(Add(micros(sum.left), micros(sum.right)))
       case _ => None
@@ -42,11 +45,15 @@ private object FixedOffsetTimes {
 
   private def micros(value: Expression): Expression = Relabeled(value, LongType)
 
+  private def timeOfDay(micros: Expression): Expression = Pmod(micros, Literal(MICROS_PER_DAY))
+
+  private def count(micros: Expression, unit: Long): Expression = Cast(IntegralDivide(micros, Literal(unit)), IntegerType)
+
   private def isSmall(value: Expression): Expression =
     And(GreaterThan(micros(value), Literal(-MaxMagnitude)), LessThan(micros(value), Literal(MaxMagnitude)))
 }
 
-/** The long that Spark holds for a value, as a value of another type that it holds as a long. */
+/** The number that Spark holds for a value, as a value of another type that it holds as such a number. */
 private final case class Relabeled(child: Expression, dataType: DataType) extends UnaryExpression {
   override def eval(input: InternalRow): Any = child.eval(input)
 

@@ -120,6 +120,10 @@ class PairLoopTest {
                 "ts - a",
                 "ts - TIMESTAMP '2027-01-05'",
                 "bigint(timestamp(a))",
+                "hour(ts)",
+                "hour(a)",
+                "date(ts)",
+                "to_date(a)",
                 "CAST(ts AS TIMESTAMP_NTZ)")) {
             Expression expression = parsed(table, sql);
             PairLoop loop = PairLoop.of(List.of(expression), new Both<>(columns, List.of()))
