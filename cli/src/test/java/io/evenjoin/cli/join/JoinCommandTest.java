@@ -74,6 +74,9 @@ class JoinCommandTest {
         assertThat(summary.fieldNames())
                 .toIterable()
                 .contains("status", "rows", "seconds", "load_ratio", "byte_load_ratio", "warnings", "workers", "keys");
+        assertThat(summary.get("core_seconds").fieldNames())
+                .toIterable()
+                .containsExactly("computing", "fetching", "writing", "idle");
         assertThat(summary.get("status").asText()).isEqualTo("committed");
         assertThat(summary.get("rows").asLong()).isEqualTo(6);
         assertThat(summary.findValues("rows_out").stream()

@@ -34,6 +34,12 @@ class ReportPageTest {
     }
 
     @Test
+    void saysWhereTheCoresTimeWent() throws Exception {
+        assertThat(page())
+                .containsPattern("computing</b> for \\d.*fetching</b> for \\d.*writing</b> for \\d.*idle</b> for \\d");
+    }
+
+    @Test
     void redactsKeys() throws Exception {
         assertThat(page("--redact")).contains("key 1", "400,000,000").doesNotContain("script&gt;", "secret");
     }
