@@ -48,4 +48,23 @@ A ratio below 1 is no gain. While few executors are up, their compilers and coll
 
 We had expected the old plan to lose, and on six cores it does not: its eight tasks are enough for them. The gain is only in the first table, and was not timed on a larger cluster.
 
-Two of the three slow runs of `uniform` ended above the load bound, at 2.04 and 2.13, because the first executor had worked alone. To keep the bound, it would have had to idle for executors that may never come.
+Two of the three slow runs of `uniform` ended above the load bound, at 2.04 and 2.13, and we blamed the first executor's time alone.
+
+## The early executor
+
+That was only part of it. A stage that began with one executor or none **had no cap at all**, and any other kept the number of workers that it began with. [The driver now counts](rising-cap.md) from the first
+task on, and lowers the cap as each executor comes. The same slow arrivals, all verified:
+
+| `uniform` | load ratios |
+| --- | --- |
+| scale 3, seed 72, four runs | 1.33 to 1.55 |
+| scale 2, seed 2612, three runs | 1.20, 1.53, 1.63 |
+
+The join itself has become faster in between, and in four of these runs it ended before the last executor came.
+
+An executor that has done more than two workers' part of the job before the others come still ends above the bound. We found no rule for that which is not worse:
+
+| | why not |
+| --- | --- |
+| It waits for the executors that the join was planned for | They may never come, and every join in a full queue would then be slower than Spark's own. |
+| Those that come too late get no tasks | The job takes longer, with machines idle, only so that they do not count. |

@@ -35,8 +35,11 @@ In the model, tasks take their planned time with a noise of 12%, and processors 
 | 100 x 1 x 2 | a quarter four times as slow | 1.50 | 1.00, +81% | 1.50, +36% | 1.50, +0% |
 
 So an even load is not free where machines differ: a fast machine that idles is lost work. On the real machines the network sets the pace, so we expect less than this.
-With the real planner, `nightly` 40 on 32 x 4 cores ends at 1.21, 1.24 and 1.33, with 3, 8 and 16 fast machines (`FullScaleTest`). Workers of one core with two equal
+With the real planner, `nightly` 40 on 32 x 4 cores ends at 1.12, 1.22 and 1.32, with 3, 8 and 16 fast machines (`FullScaleTest`). Workers of one core with two equal
 tasks each cannot be so even: one that takes over a task of a stage has 1.5 times its part of that stage.
+
+Each of the simulated full-size plans still fits under 1.25 if the cap is raised only when nothing runs. Under the real rule, with a cap that rose by 0.55 over three quarters of the cores, three of 13 ended at 1.26 to 1.34.
+A cap that rose by the square kept them all under 1.25, and we did not take it, for the times above.
 
 ## The driver decides again
 
