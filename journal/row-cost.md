@@ -38,7 +38,16 @@ One thread's CPU nanoseconds for a row, best of 16 rounds, with both builds taki
 | --- | --- | --- | --- | --- | --- |
 | 0.92, 0.95 | 0.92 | 0.96 | 0.97 | 1.00 | **0.76** |
 
-We had hoped for 0.8 everywhere. On `nested`, nearly half is Spark's reader. The shuffle of `uniform` fell from 21.7 to 20.3 bytes a row.
+On 32 idle cores of another make (AMD; the others are Intel), `uniform` 15 gained least. These are nanoseconds a row in two profiles of each build, taken in turn, of `6e1c3a4e` and of this work:
+
+| | reading and decoding | routing and serialising | shuffle | cutting into parts | joining | profile | all of these |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 123, 136 | 85, 95 | 67, 74 | 85, 92 | 41, 47 | 16, 17 | 417, 460 |
+| after | 128, 134 | 81, 87 | 64, 72 | 81, 91 | 36, 38 | 16, 16 | 403, 439: **0.96** |
+
+Writing the mapper's records was slower there than before, 35 ns against 28 and 31. We did not find out whether that is the prefetching or the decimals. On that processor, try it without the prefetching first.
+
+**We had hoped for 0.8 everywhere, and missed that.** On `nested`, nearly half is Spark's reader. The shuffle of `uniform` fell from 21.7 to 20.3 bytes a row.
 
 ## A large bucket is partitioned once
 
@@ -55,6 +64,7 @@ a bound on the largest as columns. Only if those do not fit, as under a heavy ke
 | Prefetching a kilobyte ahead in each part, and not each row's place | The same time. |
 | Prefetching a page's strings before their lengths are read | The same time. |
 | Unpacking a field in one scalar loop, and not in a strided and a vectorised one | Join took 73 ns and not 66. |
+| Finding rows' parts in two vectorised loops | The same time. With only AVX2, one job spent 14 ns a row there. |
 | Parts of half the size | The same time. |
 | Sending a row's part beside it, so that the bucket need not hash it first | By calculation 9 ns less, for 5% more bytes. Clusters wait for bytes, so it was not built. |
 | Writing past Spark's shuffle sorter | It copies each byte four times, for 8 to 11 ns a row. Not built: other shuffle managers would need the old way too. |
@@ -64,7 +74,7 @@ a bound on the largest as columns. Only if those do not fit, as under a heavy ke
 - **That a tag is as good as the whole hash.** Two keys of one hash begin at one cell in a table of any size, but two of one tag may first meet after the table has grown. The later key would then have
   got a second group, and lost its partners. We found that by reading, before it was merged. The first test for it passed without the mend too, because its keys formed no chains.
 - **That a majority vote would do for the patterns.** Its margin depends on the order in which frames arrive. The patterns can decide whether the parts fit, and so the order of the rows, which a rerun must keep. They are now counted exactly.
-- **That the loops' gains would carry over to the job.** Alone, the two kernels became a quarter faster. In a job their data has left the cache, and they are half of this work.
+- **That the loops' gains would carry over to the job.** Alone, the two kernels became a quarter faster. In a job their data has left the cache, they are only half of this work, and we had tuned them on one make of processor.
 
 ## How many files a row crosses
 

@@ -165,9 +165,8 @@ final class RadixPartitioner {
                     ranges.add(packed);
                 }
                 spec.hashKeys(side, hex.unpack(packed, isKey), hashes);
-                noteHashes(hashes, frame.rows(), allHashes, first);
-                order.toParts(hashes, frame.rows(), parts);
-                noteParts(hashes, frame.rows(), partOfRow, allParts, first);
+                assignParts(order, parts, hashes, frame.rows(), partOfRow);
+                note(hashes, partOfRow, frame.rows(), first, allHashes, allParts);
                 serializer.count(packed, partOfRow);
                 first += frame.rows();
             }
@@ -186,16 +185,16 @@ final class RadixPartitioner {
         }
     }
 
-    private static void noteHashes(long[] hashes, int rows, int[] allHashes, int first) {
+    private static void assignParts(KeyOrder order, int parts, long[] hashes, int rows, int[] partOfRow) {
         for (int row = 0; row < rows; row++) {
-            allHashes[first + row] = (int) hashes[row];
+            partOfRow[row] = order.part(hashes[row], parts);
         }
     }
 
-    private static void noteParts(long[] parts, int rows, int[] partOfRow, char[] allParts, int first) {
+    private static void note(long[] hashes, int[] partOfRow, int rows, int first, int[] allHashes, char[] allParts) {
         for (int row = 0; row < rows; row++) {
-            partOfRow[row] = (int) parts[row];
-            allParts[first + row] = (char) parts[row];
+            allHashes[first + row] = (int) hashes[row];
+            allParts[first + row] = (char) partOfRow[row];
         }
     }
 

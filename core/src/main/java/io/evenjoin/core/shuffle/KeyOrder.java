@@ -35,18 +35,6 @@ public record KeyOrder(int round, long scale) {
         return Key.reduce((rank(hash) << Integer.SIZE) * scale, parts);
     }
 
-    /** Replaces each of the first hashes by its {@link #part}. */
-    public void toParts(long[] hashes, int count, int parts) {
-        long ofRound = round;
-        long factor = scale;
-        for (int i = 0; i < count; i++) {
-            hashes[i] = Key.mix(hashes[i] - ofRound);
-        }
-        for (int i = 0; i < count; i++) {
-            hashes[i] = ((((hashes[i] >>> Integer.SIZE) * factor) & (END - 1)) * parts) >>> Integer.SIZE;
-        }
-    }
-
     /** Returns the order inside each of so many parts. */
     public KeyOrder within(int parts) {
         return new KeyOrder(round, scale * parts);
