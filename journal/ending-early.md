@@ -54,4 +54,4 @@ On 32 cores all three kinds of `EXISTS` are ours. With seed 246629 and two runs 
 | `EXISTS`, true for one pair in 8 | 1.81 | **1.29** |
 | `EXISTS`, true for one pair in 4,096 | 5.01 | **2.12** |
 
-The first two stay Spark's, and `LIMIT` was as much faster on four cores as it is slower here. Two runs of a second do not tell that from noise.
+The first two stay Spark's, and two runs of a second do not tell a loss from noise. So they ran 15 times more, in turns, on four cores of a busy machine (seed 883873): each took 1.02 times as long with the jar.

@@ -49,5 +49,6 @@ Iceberg's `MERGE` has not been timed.
 
 ## Under faults
 
-- **Delta.** `harness/run faults sql --sinks DELTA_MERGE`, seed 917: in eight statements, one, two or all three executors were killed, or one was frozen. Each left DuckDB's rows.
+- **Delta.** `harness/run faults sql --sinks DELTA_MERGE`, seeds 917 and 4283: in twelve statements, one, two or all three executors were killed, or one was frozen. Each left DuckDB's rows.
+  A kill often loses Delta's copy of the source too, and Delta then starts the statement over. Only two statements ran a stage again.
 - **Iceberg.** `IcebergMergeUnderFaultsSuite` kills an executor in the join, or after the shuffle by row id, in both ways of writing. The rows are Spark's, and a row that matches in two tiles is still an error.
