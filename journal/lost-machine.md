@@ -28,9 +28,11 @@ Spark's event log. One executor is killed and its Spark worker frozen, as if the
 The machine was busy with other work, and more so during the first row. The two changes were not timed apart, nor on separate machines. Every run had the same number of rows.
 
 The fault harness found no violation in 31 faulted jobs: 13 with the new load cap and the probes of data nodes, and 18 with this change too. Few of its faults struck a join stage.
+Eight statements on a stock Spark, five of them struck in that stage, were all exact too.
 
     harness/run faults run --seed 26101 --episodes 8 --scenarios MINORITY,BROKEN_LINKS,STRAGGLER,SLOW_WORKERS,HIDDEN_INPUT,STAGGERED,BROKEN_LINKS,COORDINATOR
     harness/run faults run --seed 26102 --episodes 9 --scale 3 --scenarios MINORITY,MINORITY,STAGGERED,MINORITY,SECOND_ROUND,SHARING,EMPTY_DISK,MINORITY
+    harness/run faults sql --seed 26103 --episodes 8 --no-control --computed --scenarios LOST_EXECUTORS,SHRINKING
 
 ## What nearly went wrong
 

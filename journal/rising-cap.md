@@ -38,7 +38,7 @@ So an even load is not free where machines differ: a fast machine that idles is 
 With the real planner, `nightly` 40 on 32 x 4 cores ends at 1.12, 1.22 and 1.32, with 3, 8 and 16 fast machines (`FullScaleTest`). Workers of one core with two equal
 tasks each cannot be so even: one that takes over a task of a stage has 1.5 times its part of that stage.
 
-Each of the simulated full-size plans still fits under 1.25 if the cap is raised only when nothing runs. Under the real rule, with a cap that rose by 0.55 over three quarters of the cores, three of 13 ended at 1.26 to 1.34.
+Each of the simulated full-size plans still fits under 1.25 if the cap is raised only when nothing runs. `FullScaleTest` holds them to that. Under the real rule, its 13 plans end at 1.01 to 1.34, two of them above 1.25.
 A cap that rose by the square kept them all under 1.25, and we did not take it, for the times above.
 
 ## The driver decides again
