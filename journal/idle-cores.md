@@ -57,3 +57,31 @@ These were worked out and not built, each for 2 to 3% of the CPU time:
 - Writing zstd's matches ourselves, since the writer knows which stretches of rows repeat. [We now do](known-matches.md).
 - Carrying a row's part in the shuffle, which spares the split a pass and costs the network a byte a row.
 - Widths that are frozen in the plan, which cost the shuffle as much.
+
+## A second look
+
+`uniform` 15 in 11.3 s, from Spark's event log of one run on 32 idle cores:
+
+| | seconds | idle core-seconds | |
+| --- | --- | --- | --- |
+| the start | 2.2 | | [a third pass](start-up.md#a-third-pass) |
+| `profile` | 0.5 | 2 | Its tasks compute for under half of their time, in uncompiled code. |
+| `route 1` | 3.2 | 4 | |
+| `join 1` | 4.9 | 14 | Each core's first task takes 2.6 to 3.3 s, and the last tasks are all equal. So they end over a whole second. |
+| between the stages | 0.2 | | |
+| the commit and the exit | 0.35 | | |
+
+Eight young collections stopped the job for 0.53 s, and promoted 6 GB. In a profile, tasks spent 15 of their 210 CPU seconds in interpreted or quickly compiled code.
+
+Each variant ran twice, in turn. The first round was slower for all, and fell steadily, so only the second says much.
+
+| | first round | second round | user CPU |
+| --- | --- | --- | --- |
+| as it was | 14.2 | 11.5 | 247 |
+| linking classes ahead | 13.3 | 12.2 | 260 |
+| that, and an earlier warm-up on three threads | 12.7 | 11.7 | 254 |
+| both, with nine warm-up joins, and unseen branches left out of compiled code | 12.7 | 11.4 | 250 |
+| both, with objects tenured at once, a fixed young generation and 32 collector threads | 12.6 | 11.2 | 245 |
+
+No JVM option stands out of that noise, so none was changed. We would next try the last row on a job that fills the old generation, and last tasks of graded sizes, so that a core which
+finishes its first task late gets a short one. By our arithmetic, that saves at most 0.2 s.

@@ -63,9 +63,25 @@ Chao's estimate, from the groups met once and twice, limits what the others are 
 
 An aggregate that no sample can follow was missed by a race. It is small, so its shuffle ends first, and Spark broadcasts it before the other side's sizes are known. `ShuffleSizes` now looks through that broadcast.
 
+## A product of many keys
+
+Under Spark's operators we first took only a heavy key, **on the wrong guess** that the pairs of many small keys must be made anyway, and that Spark makes them as fast as we do.
+TPC-DS's q72 has 19 billion such pairs at scale 10, of which an inequality keeps one in twenty. It took 54 s on six cores, and 13 s with our hint. So we tried products that favour us less.
+Seconds on three cores of a busy machine, in single runs:
+
+| pairs for each input row | no condition | `<>` | `<` that nearly all pass | reading a text of each side |
+| --- | --- | --- | --- | --- |
+| 5 | 3.2, ours 1.6 | 3.6, 2.4 | 3.4, 1.9 | 6.6, 3.6 |
+| 20 | 2.0, 0.9 | 2.2, 1.3 | 2.1, 1.1 | 7.3, 7.0 |
+| 68, which Spark broadcasts | 1.4, 0.9 | 1.7, 1.7 | 1.8, 0.8 | 15.4, 12.7 |
+
+We had built a rule for inequalities alone, and dropped it for one that takes any large product. It has two limits, which are reasoned and not tuned. Each core must have `minPairs` of the pairs, since Spark spreads
+them well too, and our stages must be repaid. And no operator above may want the rows partitioned by the key (`TagReusedPartitioning`), since it would then shuffle the whole product.
+
 ## Which workloads are ours
 
-`EXPLAIN` at scale 1, with no hint. Into our write, each of 17 workloads is ours (`uniform` was not tried). Under Spark's operators, the sample takes these:
+At scale 1, with no hint, and checked again on `68a37175`. Into our write, each of 17 workloads was ours (`uniform` was not tried); the second check wrote the eight of the last two rows. So is
+20,000 x 20,000 rows of one key in a small join. Under Spark's operators, `EXPLAIN` shows that the sample takes these:
 
 | | under `count(*)` | rows for other operators, 16 cores | 400 cores |
 | --- | --- | --- | --- |
@@ -79,7 +95,7 @@ exchanges. A key that is hot in one side alone, as in `zipf`, can still be taken
 
 ## What it costs
 
-All 103 queries of TPC-DS at scale 5 get Spark's own initial plan. We profiled two rounds of them at scale 1. Our code was 0.7% of the process's CPU time, and half of that was the samples, which are read once.
+Before we took products of many keys, all 103 queries of TPC-DS at scale 5 got Spark's own initial plan. We profiled two rounds of them at scale 1. Our code was 0.7% of the process's CPU time, and half of that was the samples, which are read once.
 In the query's own thread it was 12 ms a query. A third of that is spent once, on samples, and a sixth on size estimates that Spark would compute anyway. Nothing there was worth removing.
 
 `harness/run queries SUITE --scale 5 --cores 8 --twin`, with the jar of `54db7880`. The twin is a second stock Spark. Four parts ran at once on 32 cores, each pinned to its own. Seconds, and no join was ours.
@@ -103,6 +119,24 @@ collector, on standard output. The harness now sends those to the log.
 
 We had hoped to be twice as fast on the skewed suite. But each of its keys has 5% of a table, which is less than one of 16 cores' share, so Spark has no straggler to lose.
 
+### Scale 10
+
+`harness/run queries tpcds --scale 10 --cores 4 --repeats 1 --warm-up-data DIR`, with the tables of scale 1 in `DIR`. Each query was timed once, and all rows were equal. Eight parts of 13 queries were to run side by side on 32 idle
+cores. Three failed at once, since each run unpacked the queries anew, which is mended. Their queries ran later as one part, on a busy machine.
+
+| | stock Spark | with the jar | ratio |
+| --- | --- | --- | --- |
+| 65 queries, idle machine; no join was ours | 613 | 632 | 1.03 |
+| 37 queries, busy machine; no join was ours | 345 | 335 | 0.97 |
+| q72, busy machine; ours | 106 | 35 | 0.33 |
+| **all 103** | 1,064 | 1,002 | **0.94** |
+
+**The total is faster only for q72.** Single runs cannot show the other goal, that no query is 10% slower: their ratios ranged from 0.61 to 1.80, as [a twin's](#what-it-costs) do. We ran six of the worst again, five to seven times each.
+Five came out between 0.78 and 0.99. q79 stayed at 1.42 in the same two JVMs, and was at 0.85 in two new ones. About 25 others were over 1.1 in their one run, and were not repeated.
+
+**Where the 3% goes.** The mean ratio of those 65 queries is 1.04, with a standard error of 0.02, so much of it may be noise. There is no extra stage. `EXPLAIN` of all 103 takes 10.5 s with the jar and 7.6 without
+while the samples are read, and 6.6 against 6.0 afterwards. That is 0.3% of a round, and at most 2% when each of eight processes reads its own samples. We removed nothing.
+
 ## Deduplicated sides
 
 `harness/run queries deduplicated --scale 0.5 --executors 4 --heap 1500m --repeats 1 --baseline DIR`: `a1b1836b` against `d87c592`, the five sides at once, each on four cores of its own. Seconds of one warm run.
@@ -116,8 +150,21 @@ All ten statements were on our operator, with equal rows.
 | `lag` | 20.1 | 21.3 | **1.06** | 4.8 | 3.9 | 0.83 |
 | `DISTINCT` | 18.3 | 22.5 | **1.23** | 13.6 | 14.7 | **1.08** |
 
-All ten together took 1.02 times as long warm, and 0.92 cold. The goal was no slower, and **the writes miss it by 9%,** in single runs. They now sort such a side and copy it to disk, so that a
-[rerun repeats it](repeatable-sides.md); we have not profiled whether that is the cause. No statement ran out of memory, nor did one in a single process of 1.5 GB with four or eight tasks.
+All ten together took 1.02 times as long warm, and 0.92 cold. The goal was no slower, and **the writes missed it by 9%,** in single runs. No statement ran out of memory, nor did one in a single process of 1.5 GB with four or eight tasks.
+
+We suspected the sort and the copy that make a [rerun repeat such a side](repeatable-sides.md). **That was a wrong guess.** In a profile of `DISTINCT` and `dropDuplicates`, the sort is 2% of the tasks' time and the copy about 4%. The copy spares
+a second run of the aggregate, which cost `d87c592` a fifth to a quarter. The compilers take a third of the executors' CPU time, which may be why single runs on four cores differ so. These are the tasks' CPU seconds for the writes, on a busy machine:
+
+| | first round, `d87c592` | `68a37175` | second round, `d87c592` | `68a37175` |
+| --- | --- | --- | --- | --- |
+| `row_number` | 58 | 53 | 42 | 33 |
+| `dropDuplicates` | 54 | 48 | 65 | 41 |
+| `max_by` | 65 | 51 | 70 | 43 |
+| `lag` | 42 | 38 | void: the machine paused | 32 |
+| `DISTINCT` | 56 | 47 | 55, on new executors | 42 |
+
+With the compilers and the collector, the first round took 432 and 415 CPU seconds. An earlier pair of warm runs, on `6e1c3a4e`, had `DISTINCT` at 44 and 45, and `dropDuplicates` at 57 and 39. So we changed nothing for it. **Wall times were not
+taken again on an idle machine;** on the busy one they went either way, by up to 1.5 times.
 
 ## What is left
 
@@ -125,4 +172,5 @@ All ten together took 1.02 times as long warm, and 0.92 cold. The goal was no sl
   swells its partition by a quarter.
 - Adaptive execution refuses a new plan with more shuffles. Ours loses the partitioning by key, so a join that only the shuffle has shown stays Spark's if the next operator needs that partitioning.
 - Iceberg tables are not sampled: their scan does not exist yet when the aggregate is rewritten.
-- TPC-DS has not been timed at scale 10, where the initial plans of all 103 queries also have Spark's own operators. No total is faster for the jar, since it takes none of these joins.
+- A product of many keys is not taken if only Spark's shuffle could show it, since its partitions are even. One that is cached, and later grouped by its key, costs a shuffle that Spark's would not.
+- The skewed TPC-H has not been timed again.

@@ -83,6 +83,41 @@ quarter of its time went to linking lambdas, a sixth to loading our own classes 
 On 32 idle cores, in three runs each, that join now takes 2.41 to 2.61 s, against 2.87 to 2.98 before and 2.63 to 2.79 in 0.1. What is left is Spark's
 context (0.7 s), the JVM and the options (0.7 s), planning (0.5 s) and the first three stages (0.5 s).
 
+## A third pass
+
+Stack samples every 5 ms gave the critical path of a join of a thousand rows, on a machine where it takes 2.1 s:
+
+    ms   0        340                  900            1,230      1,530          1,830    1,960
+         | settings | context, and SQL's | analysis     | planning, | three stages | commit, |
+         |          | functions and rules|              | footers   |              | stop    |
+
+The JVM's own start comes before that. On those threads, 40% of the time is plain code, mostly interpreted, 25% links lambdas, 20% loads and links classes,
+and 13% resolves calls. So there is still no one cause, and each change below is small.
+
+- **The archive was relocated.** We had never profiled the time before `main`, which was 0.3 s. `perf` showed 42% of it in moving the archive to a random address, which
+  copies and rewrites each of its pages. Java 17.0.15 does that by default. With `ArchiveRelocationMode=0`, the launcher and `java -version` took 0.18 to 0.22 s
+  instead of 0.30 to 0.33, in five pairs on a busy machine. Executors get the option too. The price is that the classes' metadata is at a known address.
+- **Four threads load and link the archived classes** in the order of their first use. Linking runs no static initialiser, so it cannot deadlock.
+- **A join parses only its own options,** and two slow initialisers that depend on nothing else, Spark's registry of settings and ICU's locales, begin at once.
+- **Both inputs' footers are read at once,** and a table of a few local files no longer starts a thread for each file. These were 0.15 s in a profile of `uniform` 15; their gain was not timed.
+- **New threads get small allocation buffers.** Each reserved a fiftieth of the young generation, so two collections of 7.7 GB, 43 ms in all, ran before any row was routed.
+
+The second and third were timed on 32 idle cores, with four or five runs of each variant in turn. The others came later, and the sum has not been timed there.
+
+| | median seconds (range) | CPU seconds | |
+| --- | --- | --- | --- |
+| before, `7596da5f` | 2.82 (2.64-2.88) | 13.9 | |
+| linking alone | 2.75 (2.72-2.84) | 15.4 | |
+| the options and initialisers alone | 2.79 (2.64-2.88) | 13.9 | |
+| **both** | **2.62** (2.56-2.72) | 14.2 | kept |
+| both, with eight threads that link | 2.78 (2.74-2.95) | 15.5 | |
+| both, with the jars opened in parallel | 2.64 (2.53-2.85) | 15.1 | |
+| both, with no verification of bytecode | 2.70 (2.57-2.84) | 14.8 | |
+| both, with the warm-up begun at once and on three threads | 2.72 (2.48-2.86) | 16.7 | no clear gain on `uniform` 15 either |
+
+The ranges overlap, and the five rows with both average 2.69, so the gain is nearer 0.13 s than 0.2. That trial linked a list recorded from this very join; the launcher uses the archive's, which is 5,000 classes longer.
+**The aim of 2 s is not shown.** What is left is mostly Spark's 3,000 serialisable lambdas, which Java 17 cannot archive. Next we would try the ahead-of-time cache of Java 25.
+
 ## What failed, or was set aside
 
 - **The first static archive gained nothing** (11.2 s against 10.6). It was made with compressed pointers, which a 62 GB heap
