@@ -51,6 +51,9 @@ So the check costs less than a second join, and each row that throws about 25 µ
 We never raise an error that Spark's shuffled join would not, and never keep or drop a pair because of an error. In between we may
 finish where Spark fails: a pair that another conjunct rejects is not evaluated, even if that conjunct is written later.
 
+We may also finish where Spark has moved a filter under the join, and fails there, since we evaluate its conjuncts in another order. Seed 77109 of `ProjectionFuzzTest` is such a query, with a cast.
+That test checks that Spark does not fail under the join once the filter stays in its place, and that our rows are those without ANSI.
+
 **UDFs** are called only on pairs, in Spark's order. One that calls a service may fail once and not in the check, and its row would be
 lost silently. For the same reason a semi or anti join whose condition calls a UDF stays Spark's.
 
