@@ -33,4 +33,5 @@ again. A query that reads its own output would then read both, and so stays Spar
 [its rerun](appends-and-readers.md#an-append-whose-driver-dies). There are no leases, so a list counts as a dead job's if it outlasts the rerun's whole join.
 
 `CommitterCommitTest` cuts the store off at every change that a commit makes, and runs it again. `ObjectStoreWriteTest` uses S3Proxy, with both committers. 
-`harness/run pipelines --format s3` times a write to S3Proxy on the same machine. Of `nightly` 5 there is only its warm-up run: 12.3 s, where the warm bare write took about 5.
+`harness/run pipelines --format s3` times a write to S3Proxy on the same machine. A warm `nightly` 5 took 7.1 and 7.3 s, which is 1.69 times the bare write and misses the goal of 1.3.
+Spark used only a tenth more CPU time, so it waits for the server or the commit. That was not profiled; next we would time the same upload without a join.

@@ -67,7 +67,7 @@ Three more things were tried:
 | All writers share their background threads | A profile of wall time with 32 tasks had more than half of the tasks' samples waiting in `Thread.start`, since each of 1,600 writers started its own. Profiles of CPU time on four cores had shown nothing of it. Those samples are gone. |
 | Buffers of a quarter of the size, to stay in the cache | No less CPU time, and 5% more bytes. Not kept. |
 
-Next we would reuse the writers' buffers between tasks, which the collector now copies, and move the files into their folders in parallel: the driver renames them one by one.
+With those, and with `hour` computed on longs, it took 7.1 s, or **1.73** times the bare write, for 1.72 times its bytes. Next we would reuse the writers' buffers between tasks, which the collector now copies, and move the files into their folders in parallel: the driver renames them one by one.
 
 A file that is open on HDFS takes a thread on three data nodes, and 32 cores with 32 files each would come near their default limit of 4,096. So on other machines only four files are open. The other writers put their finished pages into
 a spill file, which is copied at the end (`SpilledFiles`). That path is tested, but was not timed.
