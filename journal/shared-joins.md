@@ -75,7 +75,7 @@ Whole commands on 32 idle cores with a local disk, single runs unless two are gi
 | --- | --- | --- | --- | --- | --- |
 | `analysts`, 0.5, 90212: 60 jobs | 16.2 s | 44.4 s | 241 for 987 | 6.5 GB for 6.2 | 2.7x; the goal is for 32 machines; see below |
 | `columns`, 2, 90211: 12 jobs | 9.1, 8.2 s | 20.8 s | 151, 110 for 533 | 5.5 GB for 5.4 | 1.2 times its widest job alone (7.3, 7.0 s); at most 4 was asked |
-| `unrelated`, 0.2, 90213: 10 jobs | 9.7 s | 9.2 s | 164 for 163 | equal | no slower; one run cannot tell its 5% from noise. Each job is planned once more. |
+| `unrelated`, 0.2, 61207: 10 jobs, at `575c5135` | 9.4, 9.5 s | 9.6, 9.2 s, after a first run of 11.2 | 171 for 169 | equal rows | no slower. One earlier pair gave 9.7 against 9.2 s, when each job was planned twice; it now keeps its first plan. |
 
 This disk took the night's bytes in 2.0 s, so the night is far from that floor. On HDFS each byte is stored three times and none of that is shared, so expect less there. The results are up to 4% larger,
 probably because the writers of a task divide its memory and make smaller row groups. The parts of a job's time in `BatchPlan` are guesses: they predicted 3.2x.
@@ -107,7 +107,7 @@ the small joins, and is then cancelled while they run again. These are seconds, 
 | two tasks for each core | 4.3, 2.8 | **35.3, 28.1** | 3.3, 4.9 |
 | `maxTaskRows=1000000` | 4.4, 2.5, 2.5 | 3.4, 3.1, 2.4 | 2.6, 2.4, 2.0 |
 
-Every small result had the right number of rows, and no cancelled giant left a result.
+A later build, under more load, gave 4.1 to 4.3 s alone, 3.9 to 5.1 beside the giant, and 3.3 to 5.0 as it was cancelled. What short tasks cost the giant is not measured. Every small result had the right number of rows, and no cancelled giant left a result.
 
 | option | |
 | --- | --- |

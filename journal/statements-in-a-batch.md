@@ -35,6 +35,11 @@ A record written after the commit leaves a gap in which the rows are there and n
 Before it the commit counts as interrupted, and the second run completes it, knowing it by an id from the checkpoint and not by [its rows](rerun-or-next-load.md). Spark's own writes have no such place.
 For those the checkpoint keeps a digest of the target's files from before, and a second run either finds them unchanged or fails.
 
+## How it was tried
+
+Beside `StatementsTest`, a batch of 11 appends to one table, 6 overwrites of another and 3 new tables had its driver killed four times in each of five nights, mostly while files were moving. Each night ended with the counts and sums of
+a calm one. So did one killed batch on HDFS. Tables of a Hive metastore were written by hand, without faults; no test does that. A statement that Hive's catalog refuses, such as a new table with a `TIMESTAMP_NTZ`, fails only after its join, and leaves its files.
+
 ## What we got wrong
 
 - The id was first a hash of the checkpoint's path. A local folder's URI gains a slash once the folder exists, so the second run did not know the first, and doubled two partitions. The test of an interrupted append
