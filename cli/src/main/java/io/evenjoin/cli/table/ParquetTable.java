@@ -7,13 +7,17 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.scan.VersionedParquet;
 import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.scan.FooterCache;
+import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
-import java.util.HashSet;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -21,7 +25,6 @@ import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.hadoop.Footer;
 import org.apache.parquet.hadoop.ParquetFileReader;
-import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -35,14 +38,19 @@ import scala.collection.immutable.Map.Map1;
 /**
  * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
  * a truncated file halfway through the join, and silently drop a column that only newer files have.
+ *
+ * @param footers one for each schema that the files have
  */
-public record ParquetTable(TableFiles files, FileVersions versions, List<Footer> footers) implements InputTable {
+public record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Footer> footers)
+        implements InputTable {
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
     /**
      * The logs of Delta Lake, Hudi and Spark's streaming sink. Such a folder may hold data files that are not part of
      * the table.
      */
     private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+
+    private static final int HEAP_PER_CACHED_BYTE = 64;
 
     static ParquetTable open(Configuration hadoop, String location) throws IOException {
         TableFiles files = TableFiles.list(hadoop, location);
@@ -51,12 +59,15 @@ public record ParquetTable(TableFiles files, FileVersions versions, List<Footer>
                 .withMetadataFilter(SKIP_ROW_GROUPS)
                 .build();
         FileVersions versions = files.versions();
-        List<Footer> footers = Concurrently.map(files.files(), file -> footer(file, versions, hadoop, schemaOnly));
-        Set<List<Object>> schemas = new HashSet<>();
+        FooterCache cache = new FooterCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE);
+        Map<Object, FileStatus> bySchema = new LinkedHashMap<>();
+        Concurrently.map(files.files(), file -> Map.entry(schemaOf(file, versions, cache, hadoop), file))
+                .forEach(each -> bySchema.putIfAbsent(each.getKey(), each.getValue()));
         return new ParquetTable(
                 files,
                 versions,
-                footers.stream().filter(footer -> schemas.add(schemaOf(footer))).toList());
+                cache,
+                Concurrently.map(List.copyOf(bySchema.values()), file -> footer(file, versions, hadoop, schemaOnly)));
     }
 
     @Override
@@ -83,7 +94,7 @@ public record ParquetTable(TableFiles files, FileVersions versions, List<Footer>
                 partitions.partitionColumns(),
                 stored,
                 Option.empty(),
-                new VersionedParquet(versions),
+                new VersionedParquet(versions, cache),
                 new Map1<>("ignoreMissingFiles", "false"),
                 spark));
     }
@@ -123,15 +134,33 @@ public record ParquetTable(TableFiles files, FileVersions versions, List<Footer>
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
-            if (JobFailures.mayComeOfChangedInput(failure)) {
-                versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);
-            }
-            throw JobFailures.ofReading(file.getPath().toString(), failure);
+            throw explain(file, versions, hadoop, failure);
         }
     }
 
-    private static List<Object> schemaOf(Footer footer) {
-        FileMetaData file = footer.getParquetMetadata().getFileMetaData();
-        return List.of(file.getSchema(), file.getKeyValueMetaData().getOrDefault(SPARK_SCHEMA, ""));
+    /** A value that is equal for files of one schema. A file that our reader refuses is like no other, so that Parquet's own judges it. */
+    private static Object schemaOf(FileStatus file, FileVersions versions, FooterCache cache, Configuration hadoop) {
+        Path path = file.getPath();
+        InputFile input =
+                new InputFile(path.toUri(), file.getLen(), versions.find(path).orElseThrow());
+        try {
+            return cache.<Object>inspect(
+                            input,
+                            hadoop,
+                            footer -> Optional.of(List.of(footer.schema(), footer.property(SPARK_SCHEMA))))
+                    .orElse(path);
+        } catch (EvenJoinException refused) {
+            return path;
+        } catch (UncheckedIOException failure) {
+            throw explain(file, versions, hadoop, failure.getCause());
+        }
+    }
+
+    private static RuntimeException explain(
+            FileStatus file, FileVersions versions, Configuration hadoop, Exception failure) {
+        if (JobFailures.mayComeOfChangedInput(failure)) {
+            versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);
+        }
+        return JobFailures.ofReading(file.getPath().toString(), failure);
     }
 }

@@ -3,8 +3,8 @@ package io.evenjoin.spark.scan;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.storage.scan.Footer;
+import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
-import io.evenjoin.storage.scan.InputParquetFile;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
@@ -37,7 +37,11 @@ import scala.Function1;
  * each of its files.
  */
 record ScanEligibility(
-        List<String> fields, List<ScanColumn> columns, String datetimeRebaseMode, String int96RebaseMode) {
+        FooterCache footers,
+        List<String> fields,
+        List<ScanColumn> columns,
+        String datetimeRebaseMode,
+        String int96RebaseMode) {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -81,6 +85,7 @@ record ScanEligibility(
                         && !conf.isParquetINT96TimestampConversion();
         return plain
                 ? Optional.of(new ScanEligibility(
+                        format instanceof VersionedParquet versioned ? versioned.footers() : FooterCache.NONE,
                         List.of(scan.requiredSchema().fieldNames()),
                         columns,
                         options.datetimeRebaseModeInRead(),
@@ -90,7 +95,7 @@ record ScanEligibility(
 
     /** Reads a file's footer. Empty if the footer is encrypted. */
     Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {
-        return InputParquetFile.inspect(
+        return footers.inspect(
                 file,
                 hadoop,
                 footer -> Optional.of(new Checked(

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan
 
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.storage.scan.FooterCache
 import io.evenjoin.storage.version.FileVersions
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
@@ -99,7 +100,7 @@ object ScannedFiles extends PredicateHelper {
     case source: HadoopFsRelation if mayChange(source.location) && !Seq(Versioned._1, PinnedScans.Key).exists(source.options.contains) =>
       val files = scanned(source.sparkSession, list(source.location, partitionFilters(table, source, condition)), None, source.options)
       val (format, option) =
-        if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions), Versioned)
+        if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions, FooterCache.NONE), Versioned)
         else (source.fileFormat, pinned.add(source.schema, files))
       table.copy(relation = source.copy(fileFormat = format, options = source.options + option)(source.sparkSession))
     case _ => table

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan
 
 import io.evenjoin.spark.rows.JavaSerialized
+import io.evenjoin.storage.scan.FooterCache
 import io.evenjoin.storage.version.{FileVersion, FileVersions}
 import java.io.Closeable
 import org.apache.hadoop.conf.Configuration
@@ -17,8 +18,10 @@ import scala.util.{Failure, Try}
 
 /**
  * Spark's Parquet format, which also checks that each file that it opens has the expected version.
+ *
+ * @param footers those of these versions that have been read already
  */
-final class VersionedParquet(@transient val versions: FileVersions) extends ParquetFileFormat {
+final class VersionedParquet(@transient val versions: FileVersions, @transient val footers: FooterCache) extends ParquetFileFormat {
   override def buildReaderWithPartitionValues(
       spark: SparkSession,
       dataSchema: StructType,

@@ -2,6 +2,7 @@ package io.evenjoin.storage.scan;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
 /** A Parquet file's footer, checked for consistency. */
 public final class Footer {
+    private final byte[] stored;
     private final FileMetaData metadata;
     private final Map<String, List<Field>> fieldsByLowerCaseName = new HashMap<>();
 
@@ -36,8 +38,9 @@ public final class Footer {
     /** Where a wanted column is in this file, and how to read it. */
     record Source(SchemaElement element, int chunkIndex, Conversion conversion) {}
 
-    Footer(FileMetaData metadata) {
-        this.metadata = metadata;
+    Footer(byte[] stored) {
+        this.stored = stored;
+        metadata = Thrift.read(new FileMetaData(), new ByteArrayInputStream(stored), stored.length, "its footer");
         MalformedFileException.check(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
@@ -59,6 +62,14 @@ public final class Footer {
             descendantsLeft += element.getNum_children();
             leaves += element.isSetType() ? 1 : 0;
         }
+    }
+
+    byte[] stored() {
+        return stored;
+    }
+
+    public List<SchemaElement> schema() {
+        return metadata.getSchema();
     }
 
     public long[] rowGroupRows() {

@@ -7,13 +7,12 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.version.FileVersion;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -22,7 +21,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
-import org.apache.parquet.format.FileMetaData;
 
 /**
  * An open Parquet input file. A failed read is an {@link UncheckedIOException}, and may succeed on a retry. Any other
@@ -106,8 +104,8 @@ public final class InputParquetFile implements AutoCloseable {
         if (length > end.length - TAIL_BYTES) {
             end = readLast((long) length + TAIL_BYTES);
         }
-        InputStream footer = new ByteArrayInputStream(end, end.length - TAIL_BYTES - length, length);
-        return Optional.of(new Footer(Thrift.read(new FileMetaData(), footer, length, "its footer")));
+        return Optional.of(
+                new Footer(Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES)));
     }
 
     private byte[] readLast(long count) {

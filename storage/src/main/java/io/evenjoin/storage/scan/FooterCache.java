@@ -1,0 +1,42 @@
+package io.evenjoin.storage.scan;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.apache.hadoop.conf.Configuration;
+
+/**
+ * The footers of one table's files, as they are stored. The driver needs each for the table's schema and again for the scan, and
+ * fetching one from HDFS costs it 3 ms of CPU. A footer is kept under its file's version, so it is never that of another file.
+ */
+public final class FooterCache {
+    public static final FooterCache NONE = new FooterCache(0);
+
+    private final Map<InputFile, byte[]> footers = new ConcurrentHashMap<>();
+    private final AtomicLong bytesLeft;
+
+    /** @param maxBytes further footers are read each time */
+    public FooterCache(long maxBytes) {
+        bytesLeft = new AtomicLong(maxBytes);
+    }
+
+    /** Like {@link InputParquetFile#inspect}. The function may be applied twice. */
+    public <T> Optional<T> inspect(InputFile file, Configuration hadoop, Function<Footer, Optional<T>> function) {
+        byte[] kept = footers.get(file);
+        if (kept != null) {
+            try {
+                return function.apply(new Footer(kept));
+            } catch (RuntimeException failure) {
+                // It fails again below, where the open file tells whether it is corrupt or has changed.
+            }
+        }
+        return InputParquetFile.inspect(file, hadoop, footer -> {
+            if (file.version() != null && bytesLeft.addAndGet(-footer.stored().length) >= 0) {
+                footers.put(file, footer.stored());
+            }
+            return function.apply(footer);
+        });
+    }
+}
