@@ -40,6 +40,8 @@ and shows whether a row is there already with another date or another answer of 
 - **A source without versions** used to fail always. Now the same rows complete the first run. Other rows still fail, since a database may give the same rows with a newer time.
 
 Chance needs no comparison, even in a filter: the first run's sample is one that this run could have drawn.
+But a UDF or the clock beside it forces the comparison, and two small samples have no row in common. An audit found such a rerun taken for a new load, which left both samples in the table.
+So other rows always ask if `rand()`, `TABLESAMPLE` or a `LIMIT` without an order has chosen them.
 
 **The recorded time is a judgement.** The same rows with another `now()` may be a retry, or the next night's copy of an unchanged table. Within 30 minutes of the interruption we complete the first run, so every row is there once, with
 the earlier time. After that we ask. A date or an hour that differs always asks.

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.storage.commit.InPlaceOutput.Reads
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, CTERelationDef, CTERelationRef, LogicalPlan, Project, Sample, ScriptTransformation, Union}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, CTERelationDef, CTERelationRef, GlobalLimit, LogicalPlan, Project, Sample, ScriptTransformation, Sort, Union}
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.types.StringType
 import scala.collection.mutable
@@ -32,6 +32,7 @@ private final class ColumnSources(query: LogicalPlan) {
   private val clockColumns = mutable.Map.empty[ExprId, Expression]
   private val clockUses = mutable.Buffer.empty[Expression]
   private var rowsVary = false
+  private var sampled = false
   private var found = Reads.FILES
 
   visit(query)
@@ -44,6 +45,9 @@ private final class ColumnSources(query: LogicalPlan) {
   /** What the query reads by its use of the clock. */
   def reads: Reads = found
 
+  /** Whether chance has a part in choosing its rows. */
+  def isSample: Boolean = sampled
+
   private def visit(plan: LogicalPlan): Unit = {
     (plan.children ++ plan.subqueries).foreach(visit)
     val expressions = plan.expressions.map(withClocks)
@@ -54,6 +58,7 @@ private final class ColumnSources(query: LogicalPlan) {
       case _ => expressions
     }
     val used = mixed(deciding.flatMap(of).toSet + Inputs)
+    sampled ||= used(Chance) || plan.isInstanceOf[Sample] || (plan.isInstanceOf[GlobalLimit] && !plan.exists(_.isInstanceOf[Sort]))
     rowsVary ||= used != Set(Inputs) || plan.isInstanceOf[Sample] || plan.isInstanceOf[ScriptTransformation]
     for (alias <- plan.expressions.flatMap(_.collect { case alias: Alias => alias }); value = withClocks(alias.child)) {
       add(alias.exprId, of(value))
@@ -85,7 +90,7 @@ private final class ColumnSources(query: LogicalPlan) {
     case _ if ClockUse.dependsOnClockAlone(expression) =>
       if (ClockUse.changesEachSecond(expression)) noted(Reads.TIME, Time) else Set(Varying)
     case _: Literal => Set.empty
-    case _: UserDefinedExpression | _: CallMethodViaReflection => Set(Varying)
+    case _: UserDefinedExpression | _: CallMethodViaReflection => ofParts(expression).filter(_ == Chance) + Varying
     case _: LeafExpression if expression.containsPattern(CURRENT_LIKE) => noted(Reads.FUNCTIONS, Varying)
     case cast: Cast if isSpecialTime(cast.child) => noted(Reads.FUNCTIONS, Varying)
     case _: AggregateExpression | _: WindowExpression | _: SubqueryExpression if rowsVary => mixed(ofParts(expression) + Varying)
@@ -102,7 +107,7 @@ private final class ColumnSources(query: LogicalPlan) {
 
   /** The time is more than recorded once it meets other values. */
   private def mixed(parts: Set[Source]): Set[Source] =
-    if (parts(Time) && (parts(Inputs) || parts(Varying))) noted(Reads.FUNCTIONS, Varying) else parts
+    if (parts(Time) && (parts(Inputs) || parts(Varying))) noted(Reads.FUNCTIONS, Varying) ++ parts.filter(_ == Chance) else parts
 
   private def noted(reads: Reads, source: Source): Set[Source] = {
     if (reads.compareTo(found) > 0) found = reads

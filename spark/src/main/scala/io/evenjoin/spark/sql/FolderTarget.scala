@@ -134,7 +134,7 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   /** An overwrite that does not read its own folder can simply be done again. */
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
-    else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES))
+    else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES, false))
     else Some(StatementDigest.of(spark, query, RunningStatement.query(spark), Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
 
   /** Does what Spark's command does last. A commit of many steps does it before its last, so that a crash here still counts as an interruption. */

@@ -140,7 +140,7 @@ private object StatementDigest {
     val exact = new StatementDigest(sources.flatMap(_.clock))
     sources.foreach(known => exact.note(known.reads))
     val text = exact.of(whole, whole.schema, form, inputs)
-    new Digest(form, inputs, text, exact.reads)
+    new Digest(form, inputs, text, exact.reads, sources.forall(_.isSample))
   }
 
   /** Spark and PySpark draw a seed of 64 bits where the user gives none, and users choose small ones. */

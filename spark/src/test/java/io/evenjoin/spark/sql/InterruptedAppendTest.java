@@ -246,6 +246,25 @@ class InterruptedAppendTest {
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
 
+    /** The function only makes sure that the two samples have no row in common, as small ones have by themselves. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT * FROM l WHERE rand() < 0.5)",
+                "(SELECT * FROM l WHERE rand() * a < unix_timestamp())",
+                "(SELECT * FROM l WHERE day_of_run(bigint(rand())) > 0)",
+                "l TABLESAMPLE (50 PERCENT)",
+                "(SELECT * FROM l LIMIT 100000)"
+            })
+    void aRerunThatDrawsAnotherSampleAsksWhatToDo(String sample) throws IOException {
+        String query = "SELECT a, b, day FROM " + sample + " JOIN r USING (k) WHERE is_wanted(a) = (a % 2 = 0)";
+        List<String> seen = interrupt(query);
+        Files.createFile(folder.resolve("nothing is wanted"));
+
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+    }
+
     /** It may be the next night's copy of the same rows. */
     @Test
     void aRunThatRecordsAMuchLaterTimeAsksWhatToDo() throws IOException {

@@ -48,8 +48,9 @@ public final class InPlaceOutput implements Output {
      * @param form is equal for all runs of one statement, whenever they run and whatever its inputs hold
      * @param inputs is equal for runs that read the same versions of the same files
      * @param text is equal only for runs that differ in nothing but what {@code reads} names
+     * @param isSample whether chance may choose its rows, so that even a rerun may have none in common with the first run
      */
-    public record Digest(String form, String inputs, String text, Reads reads) {}
+    public record Digest(String form, String inputs, String text, Reads reads, boolean isSample) {}
 
     /** What a statement's rows come from. Each constant allows those before it. */
     public enum Reads {

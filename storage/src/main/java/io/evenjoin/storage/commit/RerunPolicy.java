@@ -16,6 +16,7 @@ import java.time.Instant;
  *   the plan shows that it would give the same rows                  COMPLETE, without a join
  *   otherwise an append joins, and compares the rows:
  *     the same rows, or on the same inputs some of them              COMPLETE
+ *     other rows of a sample                                         AMBIGUOUS
  *     on the same inputs, no row of the interrupted run              COMPLETE_AND_ADD
  *     no row that has arrived                                        LEAVE
  *   anything else                                                    AMBIGUOUS: the user chooses
@@ -80,7 +81,10 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
         if (mayComplete && !overlap.ownHasMore() && (sameInputs || !overlap.interruptedHasMore())) {
             return Action.COMPLETE;
         }
-        if (overlap.repeatsArrived() || !versioned || (overlap.mended() && overlap.repeatsPending())) {
+        if (overlap.repeatsArrived()
+                || !versioned
+                || own.isSample()
+                || (overlap.mended() && overlap.repeatsPending())) {
             return Action.AMBIGUOUS;
         }
         return mayComplete && sameInputs && !overlap.repeatsPending() ? Action.COMPLETE_AND_ADD : Action.LEAVE;

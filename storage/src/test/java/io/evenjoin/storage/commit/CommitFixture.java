@@ -36,7 +36,7 @@ record CommitFixture(Configuration hadoop, Path root) {
     }
 
     static InPlaceOutput.Digest digest(String statement, InPlaceOutput.Reads reads) {
-        return new InPlaceOutput.Digest(statement, "inputs", statement, reads);
+        return new InPlaceOutput.Digest(statement, "inputs", statement, reads, false);
     }
 
     static JoinReport report(long rows) {
