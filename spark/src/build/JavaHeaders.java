@@ -11,8 +11,9 @@ import javax.tools.*;
 /**
  * Writes the declarations of Java sources in the syntax of Java 8: {@code java JavaHeaders.java OUT FOLDER...}.
  *
- * <p>Our Java and Scala call each other, so scalac must read the Java before javac can compile it. Scala 2.12, which Spark 3.5
- * needs, cannot parse records, sealed types or text blocks. It is given these headers instead, and javac gets the real sources.
+ * <p>Our Java and Scala call each other, so scalac must read the Java before javac can compile it. Scala 2.12, which
+ * Spark 3.5 needs, cannot parse records, sealed types or text blocks. It is given these headers instead, and javac gets
+ * the real sources.
  */
 class JavaHeaders {
     public static void main(String[] arguments) throws IOException {

@@ -71,7 +71,7 @@ public final class Main {
         }
     }
 
-    /** Reading the options of every command would hold up a join by a tenth of a second. */
+    /** Builds the parser. A join gets only its own options, because loading those of all commands takes 0.1 s. */
     private static CommandLine parserFor(String... args) {
         CommandLine parser = new CommandLine(new Main());
         boolean isJoin = args.length > 0 && args[0].equals("join");

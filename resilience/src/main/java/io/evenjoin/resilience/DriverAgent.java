@@ -22,7 +22,9 @@ import org.apache.spark.api.plugin.PluginContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The driver's part of {@link ResiliencePlugin}. It answers heartbeats, and acts on the failure detector's findings. */
+/**
+ * The driver's part of {@link ResiliencePlugin}. It answers heartbeats, and acts on the failure detector's findings.
+ */
 final class DriverAgent implements DriverPlugin {
     static final Duration TICK = Duration.ofSeconds(1);
     private static final Logger LOG = LoggerFactory.getLogger(DriverAgent.class);

@@ -27,7 +27,9 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.slf4j.LoggerFactory;
 
-/** An executor's part of {@link ResiliencePlugin}. Every second it checks its disks, sends a heartbeat and probes peers. */
+/**
+ * An executor's part of {@link ResiliencePlugin}. Every second it checks its disks, sends a heartbeat and probes peers.
+ */
 final class ExecutorAgent implements ExecutorPlugin {
     private static final int IDLE_POLLS_UNTIL_HUNG = 12;
 
@@ -79,7 +81,9 @@ final class ExecutorAgent implements ExecutorPlugin {
         }
     }
 
-    /** An executor whose disk hangs is as good as frozen, so it sends no heartbeat either. */
+    /**
+     * Checks the disk and sends a heartbeat. If the disk hangs it sends none, so that the driver treats it as frozen.
+     */
     private void poll(PluginContext context) {
         try {
             Health health = disk.poll(idleness.sinceLastPoll(Stream.of(ProcessHandle.current())));

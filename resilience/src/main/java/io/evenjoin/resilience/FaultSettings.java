@@ -25,8 +25,7 @@ public final class FaultSettings {
             entry("spark.reducer.maxReqsInFlight", "64"),
             // Spark would first ask each executor on the same machine for its folders, and wait for a frozen one.
             entry("spark.shuffle.readHostLocalDisk", "false"),
-            // When an executor's connection breaks, Spark waits 5 s for the master to say why. Of a lost machine it
-            // cannot.
+            // When an executor disconnects, Spark waits 5 s for a reason, which never comes for a lost machine.
             entry("spark.standalone.executorRemoveDelayOnDisconnection", "300ms"),
             // Each machine of a minority that fails in turn may cost a stage one attempt.
             entry("spark.stage.maxConsecutiveAttempts", "100"));
@@ -38,7 +37,7 @@ public final class FaultSettings {
             // An HDFS block with no replica in reach fails its task soon, so that the job monitor learns of it.
             hadoop("dfs.client.max.block.acquire.failures", 1),
             hadoop("dfs.client.retry.window.base", 500),
-            // A pipeline goes on with those that are left. We count them, and rerun the task if they are too few.
+            // A pipeline that loses a data node goes on with the others. If they are too few, we rerun the task.
             hadoop("dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER"),
             // Closing a file waits for the data nodes' reports, by default in steps of 400 ms and more.
             hadoop("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10),

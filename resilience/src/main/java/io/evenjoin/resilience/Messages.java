@@ -7,7 +7,10 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 
-/** Turns the plugin's messages into bytes. Spark's RPC cannot see classes from {@code spark.jars}, and drops the connection on one. */
+/**
+ * Turns the plugin's messages into bytes. Spark's RPC cannot see classes from {@code spark.jars}, and drops the
+ * connection on one.
+ */
 final class Messages {
     private Messages() {}
 

@@ -5,9 +5,9 @@ import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
 
 /**
- * Finds executors that are frozen, cut off or without a working disk within seconds, and keeps any Spark job going without
- * them. Name it in {@code spark.plugins}. Spark itself needs a long silence to give an executor up, because it cannot take
- * that back, and never notices one that has lost only its peers.
+ * Finds executors that are frozen, cut off or without a working disk within seconds, and keeps any Spark job going
+ * without them. Name it in {@code spark.plugins}. Spark itself needs a long silence to give an executor up, because it
+ * cannot take that back, and never notices one that has lost only its peers.
  *
  * <pre>
  *   each ExecutorAgent, every second                        the DriverAgent

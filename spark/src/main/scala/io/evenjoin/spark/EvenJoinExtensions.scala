@@ -17,8 +17,8 @@ import org.apache.spark.sql.SparkSessionExtensions
 import org.slf4j.LoggerFactory
 
 /**
- * The class to name in `spark.sql.extensions`. It must load on any Spark and any Java, so it touches none of our rules until it has
- * checked that they can run there.
+ * The class to name in `spark.sql.extensions`. It must load on any Spark and any Java, so it touches none of our rules
+ * until it has checked that they can run there.
  */
 class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = incompatibility match {

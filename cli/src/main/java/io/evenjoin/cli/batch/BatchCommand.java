@@ -51,8 +51,8 @@ import picocli.CommandLine.Spec;
                   /clicks /users --left-on user --right-on id --out /named""")
 public final class BatchCommand implements Callable<Integer> {
     /**
-     * The fair scheduler gives a freed core back to the job that had it. Delay scheduling makes a job pass that core on when
-     * its tasks prefer other workers, so that each job is spread over them all.
+     * The fair scheduler gives a freed core back to the job that had it. Delay scheduling makes a job pass that core on
+     * when its tasks prefer other workers, so that each job is spread over them all.
      */
     private static final Map<String, String> FAIR_SHARING = Map.of(
             "spark.scheduler.mode", "FAIR",
@@ -63,7 +63,9 @@ public final class BatchCommand implements Callable<Integer> {
     private final ZonedDateTime start = ZonedDateTime.now(clock);
     private final Map<Integer, BatchJob> jobsByLine = new TreeMap<>();
 
-    /** Without {@code --checkpoint}, the record of the statements only has to outlast an application. */
+    /**
+     * The checkpoint without {@code --checkpoint}: a temporary folder, which serves this command's own resubmissions.
+     */
     private Path ownCheckpoint;
 
     @Spec
@@ -160,7 +162,7 @@ public final class BatchCommand implements Callable<Integer> {
         }
     }
 
-    /** The batch goes on without its page. */
+    /** Writes the HTML page, if one was asked for. A failure to write it does not stop the batch. */
     private void writeReport(Console console, Optional<Deadline> deadline) {
         report.ifPresent(page -> {
             try {

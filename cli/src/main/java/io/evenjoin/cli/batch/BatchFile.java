@@ -82,7 +82,10 @@ record BatchFile(List<Line> lines) {
         return new BatchFile(lines);
     }
 
-    /** The text up to the first semicolon that ends a line, apart from a comment, and is in no string, name or comment itself. */
+    /**
+     * The statement at the start of the text. It ends at the first semicolon that is the last thing on its line, apart
+     * from a comment. Semicolons in strings, quoted names and comments do not count.
+     */
     private static String statement(String rest) {
         return SQL_TOKEN
                 .matcher(rest)

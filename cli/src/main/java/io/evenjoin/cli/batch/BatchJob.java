@@ -38,7 +38,7 @@ final class BatchJob {
     private String whyAlone = "no other job joins the same files on the same key";
     private volatile Attempt attempt;
 
-    /** The latest attempt at a job, and the jobs that were in it. */
+    /** The latest attempt at a job, with the group that it ran in. */
     record Attempt(BatchPlan.Group group, Instant start, Optional<Instant> end) {
         int others() {
             return group.jobs().size() - 1;
@@ -61,12 +61,15 @@ final class BatchJob {
         awaited = earlier;
     }
 
-    /** Whether it has yet to run, and its tables are as it will find them. */
+    /**
+     * Whether it is waiting, and all jobs that it waits for are committed. Its tables then change no more before it
+     * runs.
+     */
     boolean canBePlanned() {
         return state instanceof Waiting && awaited.stream().allMatch(BatchJob::isCommitted);
     }
 
-    /** Does nothing the second time. */
+    /** Plans the work, and whether it can share a join. Only the first call does anything. */
     void plan() {
         if (!isPlanned) {
             work.plan();
@@ -75,7 +78,9 @@ final class BatchJob {
         }
     }
 
-    /** Prepares the job in its turn, or fails it, as when a job that it has waited for has failed. */
+    /**
+     * Plans and begins the job once those that it waits for have ended. If one of them has failed, so does this job.
+     */
     BatchJob begin() {
         try {
             for (BatchJob earlier : awaited) {
@@ -165,13 +170,13 @@ final class BatchJob {
         }
     }
 
-    /** Called if a shared join has no files for the job. */
+    /** Puts the job back into the queue, because a shared join has produced no files for it. */
     synchronized void waitAgain() {
         state = new Waiting();
         fractionDone = 0;
     }
 
-    /** Called if the batch ends without an application in which the job could run. */
+    /** Fails a job that has not started. One that has started reports its own outcome. */
     synchronized void failIfWaiting(EvenJoinException error) {
         if (state instanceof Waiting) {
             state = new Failed(error);

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** Which jobs of a batch run as one join, in the order of their first lines. */
 final class BatchPlan {
-    // Rough parts of the time of a join by itself. A group reads once, though more columns.
+    // Rough fractions of the time that a single join takes. A group reads once, but WIDER times as many bytes.
     private static final double READING = 0.5;
     private static final double ENCODING = 0.35;
     private static final double STORING = 0.15;
@@ -36,7 +36,9 @@ final class BatchPlan {
             return shares() ? WIDER * READING + Groups.writers(writes()) * ENCODING + jobs.size() * STORING : 1;
         }
 
-        /** The groups in which some of its jobs run again. Each is smaller than this one, so that ends. */
+        /**
+         * Regroups those of its jobs that must run again. Each new group is smaller than this one, so the retries end.
+         */
         List<Group> forLeftOver(List<BatchJob> rest) {
             return regroup(rest, rest.size() < jobs.size() ? Groups::of : Groups::divided);
         }
@@ -71,7 +73,10 @@ final class BatchPlan {
         return groups;
     }
 
-    /** The time of all jobs apart, over their time in these groups. A job's time is taken to follow its input. */
+    /**
+     * The time of all jobs without sharing, divided by their time in these groups. A job's time is assumed to be
+     * proportional to its input.
+     */
     static double expectedSpeedup(List<Group> groups) {
         double apart = 0;
         double together = 0;

@@ -27,10 +27,10 @@ import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 
 /**
- * Runs a batch's groups of jobs in order, a few at a time, and prints their status. Each group has its own pool in Spark's fair
- * scheduler, so small jobs overtake a large one. Tasks are not pre-empted: a free core goes to the job with the fewest
- * running tasks. A small job's stage therefore waits for one or two of the large job's tasks, and not for a whole
- * stage. Statements that wait for earlier lines run in a later step, once all jobs of this one have ended.
+ * Runs a batch's groups of jobs in order, a few at a time, and prints their status. Each group has its own pool in
+ * Spark's fair scheduler, so small jobs overtake a large one. Tasks are not pre-empted: a free core goes to the job
+ * with the fewest running tasks. A small job's stage therefore waits for one or two of the large job's tasks, and not
+ * for a whole stage. Statements that wait for earlier lines run in a later step, once all jobs of this one have ended.
  *
  * <pre>
  *   worker 1   GGGGGGGG s t GGGGGGGG s GGGGGGGG t s GGGGGGGG         G: a task of the large job
@@ -40,7 +40,7 @@ import org.apache.spark.SparkContext;
 record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock clock, Optional<Deadline> deadline) {
     private static final int STATUS_SECONDS = 10;
 
-    /** @param onStatus is called whenever the status is printed for lack of other news */
+    /** @param onStatus is called each time that the periodic status is printed */
     void run(int groupsAtOnce, Runnable onStatus) throws InterruptedException, IOException {
         ZonedDateTime start = ZonedDateTime.now(clock);
         int cores = spark().isStopped() ? 0 : ExecutorState.cores(spark());
@@ -54,8 +54,8 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
     }
 
     /**
-     * The jobs that wait for no other. Those that take no time go first, so that they do not show as waiting all night, and the statements
-     * behind them can share a join with the rest.
+     * The next jobs to run, among those that wait for no other. Jobs that take no time get a step of their own first,
+     * so that the statements which wait for them can still share a join with the rest.
      */
     private static List<BatchJob> nextStep(List<BatchJob> rest) {
         List<BatchJob> ready = rest.stream()
@@ -108,7 +108,7 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
         }
     }
 
-    /** Returns the groups in which those jobs must run again for which a shared join has made no files. */
+    /** Runs a group. Returns new groups of those of its jobs for which the shared join produced no files. */
     private List<Group> run(Group group, Supplier<String> status) throws IOException {
         spark().setLocalProperty(
                         "spark.scheduler.pool", "line " + group.jobs().get(0).line());

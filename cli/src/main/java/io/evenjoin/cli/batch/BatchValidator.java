@@ -20,8 +20,8 @@ import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 
 /**
- * Checks every line of a batch before any job starts, so that the user sees all mistakes at once. A statement that waits for an earlier
- * line is only parsed.
+ * Checks every line of a batch before any job starts, so that the user sees all mistakes at once. A statement that
+ * waits for an earlier line is only parsed.
  */
 final class BatchValidator {
     static final int LINES_AT_ONCE = 8;
@@ -34,7 +34,7 @@ final class BatchValidator {
     /** A table is listed once, so that all jobs have the same version of it. */
     private final Map<String, InputTable> tables = new HashMap<>();
 
-    /** @param outlastsTheRun whether the user has named the checkpoint's folder */
+    /** @param outlastsTheRun whether the user has named the checkpoint's folder, so that a second run can read it */
     record Options(boolean shares, String checkpoint, boolean outlastsTheRun) {}
 
     /** @param ended the jobs of an earlier application that are not to run again, by line */
@@ -86,7 +86,10 @@ final class BatchValidator {
         jobs.putIfAbsent(line.number(), new BatchJob(line.number(), work, options.shares()));
     }
 
-    /** The arguments of a join name tables that exist when the batch begins, so only a statement can wait for another line. */
+    /**
+     * Makes a job wait for the earlier ones that it conflicts with. Only a statement may wait: a line of join arguments
+     * opens its tables when the batch begins.
+     */
     private void order(BatchJob job, List<BatchJob> earlier) {
         job.waitFor(earlier.stream()
                 .filter(other ->

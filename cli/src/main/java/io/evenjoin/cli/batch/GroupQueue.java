@@ -6,7 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The groups that wait for one of the batch's threads. A group that runs may add others, so the queue ends only when none runs. */
+/**
+ * The groups that wait for one of the batch's threads. A group that runs may add others, so the queue ends only when
+ * none runs.
+ */
 final class GroupQueue {
     private final List<Group> waiting;
     private int running;
@@ -18,7 +21,7 @@ final class GroupQueue {
     /**
      * Waits for the next group, which the caller must {@link #finish}. Empty at the end.
      *
-     * @param singlesFirst lets single jobs pass the groups before them, which take much longer
+     * @param singlesFirst lets single jobs overtake shared joins, which take much longer
      */
     synchronized Optional<Group> take(boolean singlesFirst) throws InterruptedException {
         while (waiting.isEmpty() && running > 0) {

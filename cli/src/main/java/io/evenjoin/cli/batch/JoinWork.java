@@ -15,7 +15,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import scala.util.Either;
 
-/** A join and its commit. One that is already committed is only confirmed, even if its line says {@code --overwrite}. */
+/**
+ * A join and its commit. If its result is already committed, it does not run again, even if its line says
+ * {@code --overwrite}.
+ */
 final class JoinWork implements Work {
     private final Footprint footprint;
     private volatile JoinJob job;

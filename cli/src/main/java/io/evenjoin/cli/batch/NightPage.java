@@ -21,10 +21,15 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.text.StringSubstitutor;
 
-/** Fills night.html with a batch as it is now: each job's bar against the deadline, what was shared, and what failed. */
+/**
+ * Fills night.html with a batch as it is now: each job's bar against the deadline, what was shared, and what failed.
+ */
 record NightPage(
         String name, List<BatchJob> jobs, ZonedDateTime start, ZonedDateTime now, Optional<Deadline> deadline) {
-    /** A deadline further off than this many times the batch's length is named, and not drawn: the bars would vanish. */
+    /**
+     * The chart leaves out a deadline that is more than this many times the elapsed time away, or the bars would be too
+     * short to see.
+     */
     private static final int MAX_SCALE = 20;
 
     private static final int COLOURS = 5;

@@ -11,7 +11,10 @@ import io.evenjoin.spark.write.StagedJoin;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** An SQL statement. If it writes the rows of a join, it is a job like any other. Otherwise Spark runs it, with our extension. */
+/**
+ * An SQL statement. If it writes the rows of a join, it is a job like any other. Otherwise Spark runs it, with our
+ * extension.
+ */
 final class StatementWork implements Work {
     private final Statement statement;
     private final Session session;

@@ -7,10 +7,13 @@ import io.evenjoin.spark.write.StagedJoin;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** What one line of a batch does: {@link JoinWork} or {@link StatementWork}. The last three methods are called in their order. */
+/**
+ * What one line of a batch does: {@link JoinWork} or {@link StatementWork}. The batch calls {@link #plan},
+ * {@link #begin} and {@link #run}, in that order.
+ */
 interface Work {
     /**
-     * @param join empty if the line ran none of its own
+     * @param join the summary of its join; empty if it ran none, or if Spark ran the statement
      * @param alreadyThere whether an earlier run did the work
      */
     record Outcome(Optional<JoinSummary> join, boolean alreadyThere) {}
@@ -23,7 +26,7 @@ interface Work {
     /** Whether it only changes the catalog, and so takes no time. */
     boolean isDefinition();
 
-    /** Whether it is known by now that an earlier run did the work. */
+    /** Whether an earlier run did the work, as far as is known yet. */
     boolean wasCommitted();
 
     /** The join that it will run, once it is planned. */
@@ -35,7 +38,7 @@ interface Work {
     /** Makes every check that reads no row. It changes nothing. */
     void plan();
 
-    /** Comes before anything is written for it, by a shared join too. */
+    /** Records that the work has begun. It is called before any of its files is written, even by a shared join. */
     void begin();
 
     Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) throws Exception;

@@ -1,4 +1,5 @@
 /**
- * The {@code cluster} and {@code node} commands. They parse options and print; the module {@code cluster} does the work.
+ * The {@code cluster} and {@code node} commands. They parse options and print; the module {@code cluster} does the
+ * work.
  */
 package io.evenjoin.cli.cluster;

@@ -173,7 +173,10 @@ public final class JobOptions {
                 .collect(Collectors.joining());
     }
 
-    /** A reader takes a partition column from the folder's name, and would hide a column of that name in the files. */
+    /**
+     * Refuses an indicator or a partition column whose name the result already has. A reader takes a partition column
+     * from the folder's name, which would hide the column in the files.
+     */
     private void requireNewColumns(List<String> columns) {
         if (indicator && ColumnNames.find(INDICATOR_COLUMN, columns).isPresent()) {
             throw new EvenJoinException(

@@ -21,7 +21,7 @@ import org.apache.spark.sql.SparkSession;
 /** A join that has passed every check that reads no row, and is ready to run. */
 public final class JoinJob {
     /**
-     * What is joined, whether options or a statement said so.
+     * The join to run. It comes from the options of {@code join}, or from an SQL statement.
      *
      * @param output gives the folder or table that the request names
      * @param validation checks the inputs' rows before the join
@@ -79,7 +79,7 @@ public final class JoinJob {
         }
     }
 
-    /** The same job, whose first attempt runs this plan from its planner. */
+    /** The same job, whose first attempt uses this plan. Later attempts plan again. */
     public JoinJob withPlan(PlannedJoin join) {
         AtomicReference<PlannedJoin> ahead = new AtomicReference<>(join);
         Supplier<PlannedJoin> planner = () -> Objects.requireNonNullElseGet(ahead.getAndSet(null), source.planner());

@@ -64,7 +64,7 @@ final class JoinQuery {
         return selection.stream().anyMatch(OutputColumn.Computed.class::isInstance);
     }
 
-    /** The options that have {@code now()} or the like, with its value. */
+    /** The options that call {@code now()} or the like, with each call replaced by its value in this run. */
     Map<String, String> optionsAsRun() {
         return definition.optionsAsRun(
                 definition.where().map(fixed::where),

@@ -37,8 +37,8 @@ import scala.Tuple2;
  *   engine                join synthetic tables, so that the JVM compiles the engine -------+
  * </pre>
  *
- * Two threads deadlock if they enter a cycle of static initialisers at different classes. Spark's settings and SQL's have
- * such cycles, so each group is initialised by one thread, and awaited before anything else touches it.
+ * Two threads deadlock if they enter a cycle of static initialisers at different classes. Spark's settings and SQL's
+ * have such cycles, so each group is initialised by one thread, and awaited before anything else touches it.
  */
 public final class ClassPreloader {
     /** Optional preloading needs this many cores. With fewer, it would slow the start itself. */
@@ -63,7 +63,7 @@ public final class ClassPreloader {
             return ManagementFactory.getPlatformMBeanServer();
         });
         preload(FirstUses::labelRdd);
-        // Spark's settings and SQL's functions begin with these, which need nothing of either.
+        // Spark's settings and SQL's functions need these two first. Neither depends on those, so they cannot deadlock.
         preload(() -> Class.forName("org.apache.spark.config.ConfigRegistry$DefaultInstanceHolder"));
         preload(() -> Class.forName("com.ibm.icu.text.Collator")
                 .getMethod("getAvailableULocales")

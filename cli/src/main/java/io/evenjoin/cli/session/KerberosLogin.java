@@ -10,8 +10,8 @@ import java.util.Objects;
 import org.apache.hadoop.security.UserGroupInformation;
 
 /**
- * Logs in from a keytab, as {@code spark-submit} does before it starts an application. Spark then gives the executors new tokens
- * before the old ones expire. Without a keytab, Hadoop uses the ticket that {@code kinit} has left.
+ * Logs in from a keytab, as {@code spark-submit} does before it starts an application. Spark then gives the executors
+ * new tokens before the old ones expire. Without a keytab, Hadoop uses the ticket that {@code kinit} has left.
  */
 final class KerberosLogin {
     static final String PRINCIPAL = "spark.kerberos.principal";
@@ -38,7 +38,7 @@ final class KerberosLogin {
         UserGroupInformation.loginUserFromKeytab(principal, keytab);
     }
 
-    /** YARN's client would take the refusal for an outage, and try again for a minute. */
+    /** Fails at once without a Kerberos ticket. YARN's client would take that for an outage, and retry for a minute. */
     private static void requireTicket(SparkSettings settings) throws IOException {
         UserGroupInformation.setConfiguration(settings.hadoop());
         UserGroupInformation login = UserGroupInformation.getLoginUser();

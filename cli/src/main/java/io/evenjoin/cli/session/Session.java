@@ -60,7 +60,10 @@ public final class Session implements AutoCloseable {
         return spark.join();
     }
 
-    /** A monitor for the command's jobs. On our cluster all of them share one quorum, and so one clock. */
+    /**
+     * A monitor for the command's jobs. On our cluster all of them share one quorum, so its timeout does not start
+     * again for each job.
+     */
     public JobMonitor monitor() {
         return cluster.map(client -> new JobMonitor(spark(), client.quorum())).orElseGet(() -> new JobMonitor(spark()));
     }

@@ -14,9 +14,14 @@ import java.util.Properties;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 
-/** What the user's own Spark and Hadoop are set to, found through the same environment variables as by {@code spark-submit}. */
+/**
+ * What the user's own Spark and Hadoop are set to, found through the same environment variables as by
+ * {@code spark-submit}.
+ */
 record SiteSettings(Map<String, String> environment) {
-    /** These name the jars of the site's Spark, or classes in them. The command line runs the Spark in its own folder. */
+    /**
+     * These name the jars of the site's Spark, or classes in them. The command line runs the Spark in its own folder.
+     */
     private static final Pattern NAMES_CODE =
             Pattern.compile("spark\\.(yarn\\.(jars|archive)|(driver|executor)\\.extraClassPath"
                     + "|jars(\\..*)?|plugins|extraListeners|serializer|kryo\\.registrator|shuffle\\.(manager|sort\\.io\\.plugin\\.class)"
@@ -29,7 +34,10 @@ record SiteSettings(Map<String, String> environment) {
             "AWS_REGION", "endpoint.region",
             "AWS_ENDPOINT_URL", "endpoint");
 
-    /** The settings of {@code spark-defaults.conf}, over those for S3 in the environment, which executors do not inherit. */
+    /**
+     * The settings of {@code spark-defaults.conf}, over those for S3 in the environment, which executors do not
+     * inherit.
+     */
     Map<String, String> spark() throws IOException {
         Map<String, String> settings = new HashMap<>();
         S3_VARIABLES.forEach((name, key) ->
@@ -50,7 +58,10 @@ record SiteSettings(Map<String, String> environment) {
         return settings;
     }
 
-    /** Those of the Spark settings that {@code core-site.xml} or the like also sets. The launcher has put them on the class path. */
+    /**
+     * Those of the Spark settings that {@code core-site.xml} or the like also sets. The launcher has put them on the
+     * class path.
+     */
     List<String> keysInHadoopFiles(Map<String, String> settings) {
         if (!hasHadoop()) {
             return List.of();

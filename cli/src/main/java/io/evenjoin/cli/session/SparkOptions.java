@@ -22,7 +22,9 @@ import picocli.CommandLine.ParseResult;
 
 /** The options that say where a command runs. */
 public final class SparkOptions {
-    /** The system property that is set where YARN's cluster mode runs a command. Spark has put its settings there too. */
+    /**
+     * The system property that is set where YARN's cluster mode runs a command. Spark has put its settings there too.
+     */
     public static final String IN_CONTAINER = "evenjoin.inContainer";
 
     /** The commands that can run in YARN's cluster mode: they start Spark, and need no file of this machine. */
@@ -110,7 +112,10 @@ public final class SparkOptions {
         return Optional.empty();
     }
 
-    /** A site's default of cluster mode holds only where that is possible. */
+    /**
+     * Whether the command runs in cluster mode. If the site's default asks for it and it is impossible, the driver runs
+     * here.
+     */
     private boolean isClusterMode(String command) throws IOException {
         Map<String, String> given = given();
         boolean possible = SparkSettings.YARN.equals(given.get(SparkSettings.MASTER))

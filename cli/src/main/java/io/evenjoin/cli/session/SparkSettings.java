@@ -77,8 +77,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
-            // The workers that have room for a job's tasks are busy with other jobs of a batch, and will come to this
-            // one.
+            // In a batch, the workers that should run a task may be busy with other jobs. Wait for them.
             entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "60"));
 
     private static final Map<String, String> EMBEDDED = Map.of(
@@ -157,7 +156,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
 
     /** Adds our extension of Spark SQL to any that the user has named. */
     public SparkSettings withExtension() {
-        // The extension would make this check once Spark has started, and wait for it.
+        // Start the compatibility check now, so that the extension need not wait for it once Spark has started.
         var unused = CompletableFuture.runAsync(Compatibility::ofDropInJar);
         String others = values.getOrDefault(EXTENSIONS, "");
         String ours = EvenJoinExtensions.class.getName();
@@ -177,7 +176,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return new SparkSettings(kept, cluster);
     }
 
-    /** In cluster mode, the wait is over before the driver runs. */
+    /** Whether Spark's start waits in YARN's queue. In cluster mode, the driver starts only after that wait. */
     boolean waitsInYarnQueue() {
         return isOnYarn() && "client".equals(values.get(DEPLOY_MODE));
     }

@@ -14,8 +14,9 @@ import org.apache.hadoop.yarn.exceptions.YarnException;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes an application out of its queue. Spark does not return from its start until YARN has room, which may take hours, and if it is
- * interrupted it leaves the application there. Its id is not known by then, so it is found by a tag.
+ * Takes an application out of its queue. Spark does not return from its start until YARN has room, which may take
+ * hours, and if it is interrupted it leaves the application there. Its id is not known by then, so it is found by a
+ * tag.
  */
 final class YarnQueue {
     private static final String TAGS = "spark.yarn.tags";

@@ -138,7 +138,10 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
         }
     }
 
-    /** A value that is equal for files of one schema. A file that our reader refuses is like no other, so that Parquet's own judges it. */
+    /**
+     * A key that is equal for files with the same schema. A file that our reader refuses gets a key of its own, so that
+     * parquet-java reads its footer and reports any error.
+     */
     private static Object schemaOf(FileStatus file, FileVersions versions, FooterCache cache, Configuration hadoop) {
         Path path = file.getPath();
         InputFile input =

@@ -10,7 +10,7 @@ import java.util.Comparator;
 record Verdict(String status, int exitCode, String sentence, JsonSummary json) {
     private static final int MISMATCH = 1;
 
-    /** A wrong result is worse than one that could not be checked. */
+    /** Orders verdicts from best to worst. A wrong result is worse than one that could not be checked. */
     static final Comparator<Verdict> BY_SEVERITY = Comparator.comparing(
                     (Verdict verdict) -> verdict.exitCode() == MISMATCH)
             .thenComparingInt(Verdict::exitCode);

@@ -42,7 +42,10 @@ import picocli.CommandLine.Spec;
         description = "Compares a result, row for row, with DuckDB's join of its inputs. Exits with 1 if they differ.",
         footer = "%nExample:%n  evenjoin verify joined")
 public final class VerifyCommand implements Callable<Integer> {
-    /** One result leaves most workers idle while a few group its inputs or join its heaviest key. */
+    /**
+     * How many results the workers check at once. A single check leaves most of them idle, while a few group its inputs
+     * or join its heaviest key.
+     */
     private static final int RESULTS_AT_ONCE = 12;
 
     private final Set<DuckDb> opened = ConcurrentHashMap.newKeySet();
@@ -153,7 +156,7 @@ public final class VerifyCommand implements Callable<Integer> {
         return worst.exitCode();
     }
 
-    /** A result that cannot be checked does not stop the rest. */
+    /** Verifies one of several results. An error becomes its verdict, so that the others are still checked. */
     private Verdict verifyAmongOthers(String folder, Configuration hadoop, Optional<DistributedDuckDb> workers) {
         try {
             return verify(folder, hadoop, workers, JoinProgress.NONE);

@@ -20,10 +20,12 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 
 /**
- * Carries a command's output and exit code from its container to the user, since YARN passes on neither. Each file is written once.
+ * Carries a command's output and exit code from its container to the user, since YARN passes on neither. Each file is
+ * written once.
  *
- * <p>An attempt that YARN has given up may still be running, and must not say "nothing was committed" while a later one commits. So
- * a later attempt first fills the first one's file with "unknown", and does not run if the first has answered.
+ * <p>An attempt that YARN has given up may still be running, and must not say "nothing was committed" while a later one
+ * commits. So a later attempt first fills the first one's file with "unknown", and does not run if the first has
+ * answered.
  *
  * <pre>
  *   attempt 1   run ---------------------------------> first
@@ -61,7 +63,10 @@ public record OutcomeFiles(Configuration hadoop, Path first) {
         return ofRetry.isPresent() ? ofRetry : read(first);
     }
 
-    /** Only once no attempt can start any more: a new one would run the command again. */
+    /**
+     * Deletes both files. Call it only once no attempt can start any more: without them, it would run the command
+     * again.
+     */
     void delete() throws IOException {
         files().delete(retry(), false);
         files().delete(first, false);

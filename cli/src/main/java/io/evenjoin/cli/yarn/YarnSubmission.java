@@ -46,7 +46,7 @@ public final class YarnSubmission {
         Configuration hadoop = settings.hadoop();
         OutcomeFiles files = new OutcomeFiles(hadoop, new Path(stagingFolder(hadoop), "evenjoin-" + UUID.randomUUID()));
         InProcessLauncher launcher = new InProcessLauncher()
-                // Or Spark would read spark-defaults.conf again, with the settings that we leave out.
+                // An empty file keeps Spark from reading spark-defaults.conf, some of whose settings we leave out.
                 .setPropertiesFile(emptyFile())
                 .setMainClass(driver.getName())
                 .setAppResource(SparkLauncher.NO_RESOURCE)
@@ -111,7 +111,10 @@ public final class YarnSubmission {
                 "Run the same command again, which settles it. `yarn logs -applicationId` may say more."));
     }
 
-    /** Spark also says FAILED if it has only lost contact with YARN. */
+    /**
+     * Whether the application has certainly ended. Spark's state FAILED may only mean that it has lost contact with
+     * YARN.
+     */
     private static boolean hasEnded(SparkAppHandle application) {
         return application.getState() == SparkAppHandle.State.FINISHED
                 || application

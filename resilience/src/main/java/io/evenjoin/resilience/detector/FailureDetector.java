@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Decides from heartbeats which executors have failed. Time passes only by {@link #tick}, so a pause of the driver counts
- * against no executor.
+ * Decides from heartbeats which executors have failed. Time passes only by {@link #tick}, so a pause of the driver
+ * counts against no executor.
  *
  * <pre>
  *   healthy --&gt; suspect --------------&gt; excluded -------------&gt; dead
@@ -25,8 +25,8 @@ import java.util.stream.Stream;
  * Any of these is healthy again as soon as the cause is gone. Its grace period then doubles, so that long garbage
  * collections or a flapping link cannot keep a job from finishing.
  *
- * <p>The two ends of a broken link blame each other. The executor with the most broken links becomes a suspect, and so on
- * until the rest can all reach each other: a greedy vertex cover. With A and B cut from C, D and E, that is A and B:
+ * <p>The two ends of a broken link blame each other. The executor with the most broken links becomes a suspect, and so
+ * on until the rest can all reach each other: a greedy vertex cover. With A and B cut from C, D and E, that is A and B:
  *
  * <pre>
  *   broken   C D E

@@ -15,7 +15,9 @@ public final class HealthCoordinator {
     /** Each executor probes only a few healthy peers, so the cost is linear in the size of the cluster. */
     private static final int RANDOM_PEERS = 2;
 
-    /** How many executors probe each target. If all did, a failing machine would get hundreds of connections a second. */
+    /**
+     * How many executors probe each target. If all did, a failing machine would get hundreds of connections a second.
+     */
     private static final double PROBES_PER_TARGET = 16;
 
     private final FailureDetector detector = new FailureDetector();
@@ -77,7 +79,10 @@ public final class HealthCoordinator {
         return detector.dead();
     }
 
-    /** The executors that Spark once had and has removed. The port of one whose disk hangs may stay open, and never answer. */
+    /**
+     * The executors that Spark once had and has removed. The port of one whose disk hangs may stay open, and never
+     * answer.
+     */
     public synchronized Set<String> removed() {
         return Set.copyOf(removed);
     }

@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Probes several peers at once by opening a TCP connection to each. The kernels do that by themselves, so a peer answers
- * however busy its one core is, and in the middle of a garbage collection.
+ * Probes several peers at once by opening a TCP connection to each. The kernels do that by themselves, so a peer
+ * answers however busy its one core is, and in the middle of a garbage collection.
  */
 public final class PortProbe {
-    /** TCP sends a lost first packet again after a second. */
+    /** Long enough for TCP to resend a lost SYN, which it does after a second. */
     private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
     private final Set<String> unanswered = new HashSet<>();
@@ -62,7 +62,7 @@ public final class PortProbe {
         while (pending > 0 && System.nanoTime() - deadlineNanos < 0) {
             selector.select(this::finish, Math.max(1, (deadlineNanos - System.nanoTime()) / 1_000_000));
         }
-        // This thread may have been the one that was held up.
+        // Look once more, in case this thread was itself paused past the deadline.
         selector.selectNow(this::finish);
     }
 

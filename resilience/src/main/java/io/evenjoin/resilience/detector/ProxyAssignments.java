@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses the fetch proxies for each executor. Assignments are sticky, because a change makes every reader reconnect. */
+/**
+ * Chooses the fetch proxies for each executor. Assignments are sticky, because a change makes every reader reconnect.
+ */
 final class ProxyAssignments {
     private static final int PROXIES_EACH = 3;
 

@@ -12,8 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Checks a worker's disks by forcing a byte to each. A busy disk is slow at that too, so the probe runs and is timed only
- * while the worker is idle, as it is once its tasks are stuck.
+ * Checks a worker's disks by forcing a byte to each. A busy disk is slow at that too, so the probe runs and is timed
+ * only while the worker is idle, as it is once its tasks are stuck.
  */
 public final class DiskProbe implements AutoCloseable {
     static final String FILE = "evenjoin-probe";

@@ -3,8 +3,8 @@ package io.evenjoin.resilience.fetch;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A request for some shuffle blocks of one executor. Several attempts may run at once, and each block is delivered by the
- * first that brings it. No call blocks, and each attempt ends within Spark's network time-outs.
+ * A request for some shuffle blocks of one executor. Several attempts may run at once, and each block is delivered by
+ * the first that brings it. No call blocks, and each attempt ends within Spark's network time-outs.
  */
 public interface FetchRequest {
     /** The id of the executor that has the blocks. */

@@ -19,7 +19,7 @@ import org.apache.hadoop.ipc.RemoteException;
  * new process a whole time-out.
  *
  * <pre>
- *   "is / there?" --+--&gt; frozen    ...         the question stays open, and is not put twice
+ *   "is / there?" --+--&gt; frozen    ...         the call stays open, and is not repeated
  *                   +--&gt; standby   refuses     is chosen if nobody has answered a second later
  *                   +--&gt; active    answers     is chosen
  * </pre>

@@ -9,20 +9,24 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 
 /**
- * The data nodes that this process has just failed to reach. The failure detector probes only a few peers a second, so on a large cluster it
- * may never find one broken link. A kernel accepts a connection however busy its machine is, so a probe tells a broken link from a slow node.
+ * The data nodes that this process has just failed to reach. The failure detector probes only a few peers a second, so
+ * on a large cluster it may never find one broken link. A kernel accepts a connection however busy its machine is, so a
+ * probe tells a broken link from a slow node.
  */
 final class BrokenLinks {
-    /** TCP sends a lost first packet again after a second. */
+    /** Long enough for TCP to resend a lost SYN, which it does after a second. */
     static final Duration CONNECT_TIMEOUT = Duration.ofMillis(1500);
 
-    /** A data node logs an error for an empty connection to its data port, so its control port gets a short chance first. */
+    /**
+     * A probe tries the control port first, for this long. A data node logs an error for each empty connection to its
+     * data port.
+     */
     private static final Duration CONTROL_PORT_TIMEOUT = Duration.ofMillis(200);
 
     private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
     private static final Duration A_MOMENT = Duration.ofMillis(200);
 
-    /** When each last failed, by address and port. */
+    /** When each data node last failed to answer, by its address and port. */
     private static final Map<String, Long> FAILED_NANOS = new ConcurrentHashMap<>();
 
     private BrokenLinks() {}

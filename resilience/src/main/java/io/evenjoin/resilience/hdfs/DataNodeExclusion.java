@@ -20,11 +20,12 @@ import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
 
 /**
- * Keeps this process's HDFS reads and writes away from some machines, by intercepting the client's calls to the name node.
- * The name node offers a data node for as long as it hears from it, and a client finds out only by a time-out for each file.
+ * Keeps this process's HDFS reads and writes away from some machines, by intercepting the client's calls to the name
+ * node. The name node offers a data node for as long as it hears from it, and a client finds out only by a time-out for
+ * each file.
  *
- * <p>It is only a preference. An avoided machine is still read if it has the only copy, and written if too few others are
- * left; so a wrong list costs balance and nothing else.
+ * <p>It is only a preference. An avoided machine is still read if it has the only copy, and written if too few others
+ * are left; so a wrong list costs balance and nothing else.
  */
 public final class DataNodeExclusion implements InvocationHandler {
     private static final int FEWEST_COPIES = 2;
@@ -35,7 +36,7 @@ public final class DataNodeExclusion implements InvocationHandler {
     private static final int EXCLUDED = 3;
     private static final int FILE_ID = 4;
 
-    /** For the whole process, since Hadoop makes its clients by reflection and caches them. */
+    /** The IP addresses to avoid. They are static because Hadoop makes its clients by reflection and caches them. */
     private static volatile Set<String> avoidedAddresses = Set.of();
 
     private final ClientProtocol nameNode;
@@ -43,7 +44,10 @@ public final class DataNodeExclusion implements InvocationHandler {
     /** Only a superuser may list the data nodes, so we learn the avoided ones from the pipelines that we reject. */
     private final Set<DatanodeInfo> rejected = ConcurrentHashMap.newKeySet();
 
-    /** @param offers is told of each new pipeline, with its file's id, and may find that its first node does not answer */
+    /**
+     * @param offers is called with the file id and the nodes of each new pipeline. It may probe the first node, and
+     *     record the outcome in {@link BrokenLinks}.
+     */
     DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> offers) {
         this.nameNode = nameNode;
         this.offers = offers;

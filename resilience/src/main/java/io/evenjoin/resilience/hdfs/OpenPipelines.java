@@ -21,8 +21,9 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.net.NetUtils;
 
 /**
- * The write pipelines of one HDFS client. HDFS finds a silent data node in a pipeline only by a time-out, to which it adds 5 s for each
- * node. Once we know that one has failed, we name it to the client as the time-out would, and close the connection.
+ * The write pipelines of one HDFS client. HDFS finds a silent data node in a pipeline only by a time-out, to which it
+ * adds 5 s for each node. Once we know that a node has failed, we mark it as bad in the client, as the time-out would,
+ * and close the connection.
  *
  * <pre>
  *   client --x-- A ---- B ---- C      B is silent: HDFS's own recovery goes on with A and C, and sends again what was not acknowledged
@@ -31,7 +32,10 @@ import org.apache.hadoop.net.NetUtils;
  * The client has no method for this, so its private fields are used.
  */
 final class OpenPipelines {
-    /** A shorter pipeline would be left with one copy, and its task would have to run again. So it first waits a little for the node. */
+    /**
+     * A pipeline of this many nodes drops a failed one at once. A shorter one first waits for the node, because with a
+     * single copy its task would have to run again.
+     */
     private static final int MIN_NODES = 3;
 
     private static final Duration WAIT_IF_SHORTER = Duration.ofMillis(2500);
@@ -41,12 +45,12 @@ final class OpenPipelines {
     /** By file id. */
     private final Map<Long, Pipeline> pipelines = new ConcurrentHashMap<>();
 
-    /** That of one HDFS block. */
+    /** The write pipeline of one HDFS block. */
     private static final class Pipeline {
-        /** A stream itself knows its nodes only once all have answered. */
+        /** The nodes that the name node chose. The stream itself knows them only once all have answered. */
         final DatanodeInfo[] offered;
 
-        /** The last packet that was acknowledged, if a later one was not; and since when. */
+        /** While it waits for an acknowledgement: the number of the last packet that got one. Otherwise null. */
         Object waitingAfter;
 
         long sinceNanos;
@@ -66,7 +70,7 @@ final class OpenPipelines {
             return field("nodes") instanceof DatanodeInfo[] established ? established : pipeline.offered;
         }
 
-        /** Null if the file waits for nothing. */
+        /** The number of the last acknowledged packet, or null if the file waits for no answer. */
         Object waitingAfter() throws ReflectiveOperationException {
             return field("nodes") == null || !((List<?>) field("ackQueue")).isEmpty() ? field("lastAckedSeqno") : null;
         }
@@ -80,7 +84,10 @@ final class OpenPipelines {
         this.client = client;
     }
 
-    /** Probes a first node on another machine, since nothing can end the client's wait for a connection to it. */
+    /**
+     * Records a new pipeline, and probes its first node unless that is local. Once the client is connecting to that
+     * node, nothing can cut its wait short.
+     */
     void offered(long fileId, DatanodeInfo[] nodes) {
         pipelines.put(fileId, new Pipeline(nodes));
         if (!NetUtils.isLocalAddress(new InetSocketAddress(nodes[0].getIpAddr(), 0).getAddress())) {
@@ -119,7 +126,7 @@ final class OpenPipelines {
         }
     }
 
-    /** Closing alone would not wake a thread that waits to read. */
+    /** Shuts the input down first, because closing alone would not wake a thread that waits to read. */
     private static void close(Socket connection) {
         try (connection) {
             connection.shutdownInput();

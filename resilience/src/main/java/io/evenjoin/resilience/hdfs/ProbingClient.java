@@ -25,8 +25,8 @@ import org.apache.hadoop.net.StandardSocketFactory;
 import org.apache.hadoop.security.token.Token;
 
 /**
- * An HDFS client whose reads leave a data node as soon as the link to it is known to be broken. HDFS has one time-out for connecting and
- * for reading, which must be long enough for a busy disk.
+ * An HDFS client whose reads leave a data node as soon as the link to it is known to be broken. HDFS has one time-out
+ * for connecting and for reading, which must be long enough for a busy disk.
  *
  * <pre>
  *   connect --- 1.5 s without an answer ---------------------------------+--&gt; HDFS turns to the next replica

@@ -21,7 +21,10 @@ import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 
-/** HDFS with {@link DataNodeExclusion}, {@link ProbingClient}, {@link OpenPipelines} and {@link ActiveNameNodeProvider}. Name it in {@code fs.hdfs.impl}. */
+/**
+ * HDFS with {@link DataNodeExclusion}, {@link ProbingClient}, {@link OpenPipelines} and {@link ActiveNameNodeProvider}.
+ * Name it in {@code fs.hdfs.impl}.
+ */
 public final class ResilientFileSystem extends DistributedFileSystem {
     private static final Map<ResilientFileSystem, OpenPipelines> OPEN = new ConcurrentHashMap<>();
 
@@ -31,7 +34,10 @@ public final class ResilientFileSystem extends DistributedFileSystem {
                         () -> OPEN.keySet().forEach(ResilientFileSystem::probeStalled), 1, 1, TimeUnit.SECONDS);
     }
 
-    /** Keeps this process's reads and writes away from these IP addresses, the writes that have begun too. Call it every second or so. */
+    /**
+     * Keeps this process's reads and writes away from these IP addresses, including writes that are under way. Call it
+     * every second or so.
+     */
     public static void avoid(Set<String> addresses) {
         DataNodeExclusion.avoid(addresses);
         OPEN.keySet().forEach(hdfs -> hdfs.leave(DataNodeExclusion::isAvoided));
@@ -41,7 +47,10 @@ public final class ResilientFileSystem extends DistributedFileSystem {
         withPipelines(pipelines -> pipelines.remove(failed));
     }
 
-    /** This finds a break in a pipeline's first link between machines. The failure detector must find the others. */
+    /**
+     * Probes the nodes of stalled pipelines, and drops those that do not answer. That finds a broken link from this
+     * machine; the failure detector must find those between data nodes.
+     */
     private void probeStalled() {
         withPipelines(pipelines -> {
             if (!pipelines.stalledNodes().stream().allMatch(BrokenLinks::probe)) {
@@ -77,7 +86,7 @@ public final class ResilientFileSystem extends DistributedFileSystem {
     public void initialize(URI uri, Configuration conf) throws IOException {
         Configuration adapted = adaptedToStandbys(uri, conf);
         boolean probes = ProbingClient.suits(conf);
-        // A client that is about to be replaced need not look for the active name node.
+        // If Hadoop's client is replaced below, spare it the search for the active name node.
         super.initialize(uri, probes ? conf : adapted);
         try {
             if (probes) {

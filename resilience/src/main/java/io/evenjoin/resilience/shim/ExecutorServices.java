@@ -40,7 +40,7 @@ public final class ExecutorServices {
         return Stream.of(spark.blockManager().getLocalDiskDirs()).map(Path::of).toList();
     }
 
-    /** Also connects to the proxies, before there is need. */
+    /** Gives the fetcher new routes, and connects to their proxies in advance. */
     public void use(FetchRoutes routes) {
         fetcher.use(routes);
         routes.proxies().filter(other -> !other.equals(proxy)).forEach(fetchProxy::prepare);

@@ -19,8 +19,8 @@ import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
 
 /**
- * Fetches shuffle blocks on behalf of executors that cannot reach their holder, and asks other proxies to. It runs on Spark's
- * RPC, so it authenticates and encrypts as Spark is set to.
+ * Fetches shuffle blocks on behalf of executors that cannot reach their holder, and asks other proxies to. It runs on
+ * Spark's RPC, so it authenticates and encrypts as Spark is set to.
  */
 final class FetchProxy implements RpcEndpoint {
     private static final String NAME = "evenjoin-fetch-proxy";
@@ -44,7 +44,7 @@ final class FetchProxy implements RpcEndpoint {
         return new Proxy(spark.executorId(), address.host(), address.port());
     }
 
-    /** Connects before there is need. */
+    /** Connects to a proxy in advance, so that a request need not wait for that. */
     void prepare(Proxy other) {
         var unused = connect(other);
     }

@@ -34,8 +34,8 @@ import scala.collection.Iterator;
 import scala.collection.Seq;
 
 /**
- * Does what Spark's {@code BlockStoreShuffleReader} does, which cannot be given another client. It uses Spark's own block
- * fetcher, so Spark's limits on the bytes in flight, its corruption checks and its metrics all apply.
+ * Does what Spark's {@code BlockStoreShuffleReader} does, which cannot be given another client. It uses Spark's own
+ * block fetcher, so Spark's limits on the bytes in flight, its corruption checks and its metrics all apply.
  *
  * @param inBatches whether the query allows adjacent blocks to be fetched as one
  */
@@ -155,8 +155,9 @@ record HedgedShuffleReader<K, C>(
         }
 
         /**
-         * A fetch failure that names an excluded executor makes Spark end it, and its replacement would get tasks on the same bad
-         * machine. The driver has already unregistered a dead executor's output, so the failure need name nobody.
+         * A fetch failure that names an excluded executor makes Spark end it, and its replacement would get tasks on
+         * the same bad machine. The driver has already unregistered a dead executor's output, so the failure need name
+         * nobody.
          */
         private Exception withoutAddressIfDead(Exception failure) {
             return failure.getCause() instanceof DeadExecutorException dead

@@ -54,7 +54,10 @@ public final class SchedulerControl {
         return excluded;
     }
 
-    /** To be repeated while they are dead: a task's success may still have been on its way to the scheduler. */
+    /**
+     * Unregisters the map output of these executors. Repeat it while they are dead, since a task's success may reach
+     * the scheduler late.
+     */
     public void unregisterMapOutput(Set<String> executors) {
         executors.forEach(((MapOutputTrackerMaster) spark.env().mapOutputTracker())::removeOutputsOnExecutor);
     }
@@ -71,7 +74,10 @@ public final class SchedulerControl {
                 .collect(toSet());
     }
 
-    /** Spark offers nothing to an executor whose loss it is still looking into, and otherwise leaves it alone. */
+    /**
+     * Stops task offers by marking each executor as "pending loss reason". Spark offers such an executor nothing, but
+     * does not remove it.
+     */
     private void stopOffers(Set<String> excluded) {
         synchronized (backend) {
             marked.stream().filter(id -> !excluded.contains(id)).forEach(backend.executorsPendingLossReason()::remove);

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a class declares and what it refers to, read from its bytes as chapter 4 of the JVM specification lays them out. Reflection
- * would load every class that any of its methods names, and fail on the optional libraries that Spark's classes name.
+ * What a class declares and what it refers to, read from its bytes as chapter 4 of the JVM specification lays them out.
+ * Reflection would load every class that any of its methods names, and fail on the optional libraries that Spark's
+ * classes name.
  */
 final class ClassFile {
     private static final int UTF8 = 1;
@@ -69,7 +70,7 @@ final class ClassFile {
         return Modifier.isInterface(modifiers);
     }
 
-    /** Of an array, the class of its elements. */
+    /** The classes that it refers to. An array counts as the class of its elements. */
     List<String> usedClasses() {
         List<String> used = new ArrayList<>();
         for (int index = 1; index < constants.length; index++) {

@@ -16,7 +16,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Says why this jar, or its support of a table format, cannot be used with the libraries that are on the class path. */
+/**
+ * Says why this jar, or its support of a table format, cannot be used with the libraries that are on the class path.
+ */
 public final class Compatibility {
     static final String RULES = "io.evenjoin.spark.EvenJoinRules$";
 
@@ -28,7 +30,9 @@ public final class Compatibility {
     /** Most of the time goes into finding classes in jars, which more threads only contend for. */
     private static final int THREADS = 3;
 
-    /** By the first root. Some servers make a session for each query. */
+    /**
+     * The results so far, by the first root class. They are cached because some servers make a session for each query.
+     */
     private static final Map<String, Optional<String>> CHECKED = new ConcurrentHashMap<>();
 
     private Compatibility() {}

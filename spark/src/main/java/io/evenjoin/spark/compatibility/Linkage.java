@@ -19,8 +19,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 
 /**
- * Finds now the linkage errors that the JVM would throw later, each when its line of code first runs: perhaps hours into a job, or
- * halfway through a commit. There is no list to keep up, since it follows the references in our own class files.
+ * Finds now the linkage errors that the JVM would throw later, each when its line of code first runs: perhaps hours
+ * into a job, or halfway through a commit. There is no list to maintain, since it follows the references in our own
+ * class files.
  *
  * <pre>
  *   root --&gt; our class --&gt; our class --&gt; ...

@@ -9,19 +9,26 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
 /**
- * The cluster that a join is planned for. The numbers of buckets and tiles follow from it, and so does the order of the rows.
- * A query that is evaluated twice must have the same order both times, although executors may have come or gone in between.
+ * The cluster that a join is planned for. The numbers of buckets and tiles follow from it, and so does the order of the
+ * rows. A query that is evaluated twice must have the same order both times, although executors may have come or gone
+ * in between.
  *
- * <p>That cluster includes executors that have yet to come. Dynamic allocation starts as many as there are tasks waiting, so a join
- * that was planned for the few of the moment would never get more.
+ * <p>That cluster includes executors that have yet to come. Dynamic allocation starts as many as there are tasks
+ * waiting, so a join that was planned for the few of the moment would never get more.
  */
 public record ClusterSize(int cores, int workers) {
     private static final int REMEMBERED_JOINS = 100_000;
 
-    /** Small tables may have a large product. If they do not, their tasks end before Spark has asked for many executors. */
+    /**
+     * Even small tables are planned for this many cores, as they may have a large product. If they do not, their tasks
+     * end before Spark has asked for many executors.
+     */
     private static final int MIN_WANTED_CORES = 32;
 
-    /** A shuffle has some blocks for each pair of cores, which must not become tiny. So 1 GB wants 32 cores, and 1 TB 1,000. */
+    /**
+     * The least input for each pair of cores. A shuffle has blocks for every pair, which must not become tiny. So 1 GB
+     * is planned for 32 cores, and 1 TB for 1,000.
+     */
     private static final double BYTES_PER_PAIR_OF_CORES = 1e6;
 
     /** By application and join, with the least recently used first. */
@@ -55,7 +62,8 @@ public record ClusterSize(int cores, int workers) {
     /**
      * Returns the size that the cluster had when this was first asked about a join.
      *
-     * @param join equal for all evaluations of one join. Another join with the same hash code only gets a less fitting plan.
+     * @param join equal for all evaluations of one join. Another join with the same hash code only gets a less fitting
+     *     plan.
      */
     public static ClusterSize firstSeen(SparkContext spark, Object join) {
         return now(spark).orFirstSeen(spark, join);

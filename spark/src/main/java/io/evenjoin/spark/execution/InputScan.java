@@ -26,7 +26,10 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
-/** The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its {@link Rows}. */
+/**
+ * The scans of both inputs as one stage, so that neither waits for the other. Each partition has one element: its
+ * {@link Rows}.
+ */
 record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes, Both<Boolean> filtered) {
     static InputScan of(
             SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
@@ -53,7 +56,7 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
                 Both.of(any -> input.isFiltered()));
     }
 
-    /** An input with no rows has no split, and yet Spark gives it a partition. */
+    /** The size of each partition, if known. An input with no rows has no split, and yet Spark gives it a partition. */
     private static List<Optional<Volume>> knownSizes(JoinInput input, RDD<Rows> partitions, Tuning tuning) {
         return input.sizesByPartition(tuning)
                 .filter(sizes -> !sizes.isEmpty())

@@ -15,13 +15,16 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 public interface JoinInput {
     enum Coverage {
         ALL,
-        /** An input that knows its {@link JoinInput#sizesByPartition} and is not filtered may leave out rows, evenly over each partition. */
+        /**
+         * An input that knows its {@link JoinInput#sizesByPartition} and is not filtered may leave out rows, evenly
+         * over each partition.
+         */
         SAMPLE
     }
     /**
      * These columns of every row, in batches of the tuning's size, each valid until the next is asked for. The
-     * partitions are the same whatever the columns. A partition that is computed again with the same rows has them in the
-     * same order.
+     * partitions are the same whatever the columns. A partition that is computed again with the same rows has them in
+     * the same order.
      *
      * @param dictionaries none, or what {@link #dictionaries} gave for these columns
      */

@@ -72,16 +72,17 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.LoggerFactory;
 
 /**
- * One execution of the operator, on the driver. It samples the keys, may predict the result's size, and runs the rounds with one
- * of three outputs: sinks ({@link #join}), batches for other operators ({@link #lazily}), or a partial aggregate ({@link #aggregated}).
+ * One execution of the operator, on the driver. It samples the keys, may predict the result's size, and runs the rounds
+ * with one of three outputs: sinks ({@link #join}), batches for other operators ({@link #lazily}), or a partial
+ * aggregate ({@link #aggregated}).
  */
 public final class JoinRun implements AutoCloseable {
     /** Rows take about this many times more space in memory than in Parquet. */
     private static final double MEMORY_PER_STORED_BYTE = 2.5;
 
     /**
-     * Spark evaluates a query as often as its rows are used, and each time they must come in the same order. This seed is never shown.
-     * A write names its seed in its report, so it draws one of its own.
+     * Spark evaluates a query as often as its rows are used, and each time they must come in the same order. This seed
+     * is never shown. A write names its seed in its report, so it draws one of its own.
      */
     private static final KeyHash APPLICATION_HASH = KeyHash.random();
 
@@ -163,7 +164,7 @@ public final class JoinRun implements AutoCloseable {
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         });
-        // A slow machine does not hold up the plan, if the footers say how many rows its tasks have.
+        // If the footers give every task's rows, do not wait long for the slowest tenth of the tasks.
         boolean known = IntStream.range(0, tasks.getNumPartitions())
                 .allMatch(task -> scan.sampledRows(task).isPresent());
         int dispensable = known && !spark.isLocal() ? tasks.getNumPartitions() / 10 : 0;
@@ -191,7 +192,9 @@ public final class JoinRun implements AutoCloseable {
                 .estimate(byTask.size());
     }
 
-    /** The listener is told after each routing how many pairs the tiles of the hot keys will visit in all. It may throw. */
+    /**
+     * The listener is told after each routing how many pairs the tiles of the hot keys will visit in all. It may throw.
+     */
     public void onPlannedPairs(DoubleConsumer listener) {
         pairsListener = listener;
     }
@@ -227,8 +230,8 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /**
-     * Routes the sides and plans the tasks, and ends this run. Each partition of the RDD has one element: the output of a
-     * task, which is joined as it is read.
+     * Routes the sides and plans the tasks, and ends this run. Each partition of the RDD has one element: the output of
+     * a task, which is joined as it is read.
      *
      * @param triesCondition see {@link LazyStages}
      * @param planned gets a report that has no output yet
@@ -275,7 +278,9 @@ public final class JoinRun implements AutoCloseable {
         return accounting.hotKeys();
     }
 
-    /** A run that has returned an RDD must not be closed: Spark's cleaner removes its shuffles once the RDD is unused. */
+    /**
+     * A run that has returned an RDD must not be closed: Spark's cleaner removes its shuffles once the RDD is unused.
+     */
     @Override
     public void close() {
         timeline.close();

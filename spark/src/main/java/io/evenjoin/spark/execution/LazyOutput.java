@@ -21,8 +21,8 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.AccumulatorV2;
 
 /**
- * The output of a lazy join. Its units run in the tasks of Spark's operators, whose results are not ours, so an accumulator carries
- * their outcomes to the driver, for the report. A unit that runs several times counts once.
+ * The output of a lazy join. Its units run in the tasks of Spark's operators, whose results are not ours, so an
+ * accumulator carries their outcomes to the driver, for the report. A unit that runs several times counts once.
  */
 final class LazyOutput {
     private final RowAccounting accounting;

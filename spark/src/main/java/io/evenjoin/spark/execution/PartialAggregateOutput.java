@@ -34,8 +34,8 @@ import org.apache.spark.storage.StorageLevel;
 import scala.Option;
 
 /**
- * Aggregates each task's output, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined once,
- * and again only if the cache is lost.
+ * Aggregates each task's output, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined
+ * once, and again only if the cache is lost.
  *
  * <pre>
  *   tiles --> cached: groups, groups, ..., the Attempt --+--> the Attempt --> the driver's row accounting
@@ -75,7 +75,9 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
                 cached, (values, context) -> Iterators.flatMap(values, PartialAggregateOutput::attemptIn));
     }
 
-    /** The groups, coalesced to few partitions: the next operator merges those of each partition, and shuffles the rest. */
+    /**
+     * The groups, coalesced to few partitions: the next operator merges those of each partition, and shuffles the rest.
+     */
     RDD<InternalRow> rows(SparkContext spark, List<Attribute> output, int partitions) {
         RDD<Object> all = new UnionRDD<>(spark, Expressions.seq(stages), MappedRdd.anyTag());
         return new MappedRdd<>(all.coalesce(partitions, false, Option.empty(), null), (values, context) -> {

@@ -56,8 +56,10 @@ import scala.Product2;
  * Profiles the inputs in a map stage, for the two cases in which a quick look at the files' keys will not do.
  *
  * <ul>
- *   <li>A side that Spark computes may be costly, or have effects. The map stage keeps a copy of it, which all later stages read.
- *   <li>A lazy join has no second chance for a key that its profile misses, so the samples of all tasks are counted together.
+ *   <li>A side that Spark computes may be costly, or have effects. The map stage keeps a copy of it, which all later
+ *       stages read.
+ *   <li>A lazy join has no second chance for a key that its profile misses, so the samples of all tasks are counted
+ *       together.
  * </ul>
  *
  * <pre>
@@ -65,8 +67,8 @@ import scala.Product2;
  *                                                      +--> partitions 1..n: its {@link KeySample} --> merge --> the profile
  * </pre>
  *
- * The copy is in a shuffle and not in Spark's cache. When a stage before it runs again with other rows, Spark discards all the map
- * output that depends on that stage, but would mix the old cached partitions with the new.
+ * The copy is in a shuffle and not in Spark's cache. When a stage before it runs again with other rows, Spark discards
+ * all the map output that depends on that stage, but would mix the old cached partitions with the new.
  */
 final class ProfileShuffle {
     private static final int COPY = 0;
@@ -93,7 +95,7 @@ final class ProfileShuffle {
         this.inputs = inputs;
         Both<Boolean> copied = inputs.map(JoinInput::isComputed);
         layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysAndBand());
-        // A reader that skips pages could skip all the rows of a key.
+        // A lazy join reads every row, because a reader that skips pages could skip all the rows of a key.
         scan = InputScan.of(spark, inputs, layouts, spec, spec.isLazy() ? Coverage.ALL : Coverage.SAMPLE);
         mappers = scan.partitions().getNumPartitions();
         merges = mappers / SAMPLES_PER_MERGE + 1;

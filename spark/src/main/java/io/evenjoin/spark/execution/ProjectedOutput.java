@@ -9,8 +9,9 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
 /**
- * Puts a projection in front of each task's sink, and gives it up to half of the sink's memory. The tasks are numbered through all stages of the join, or
- * {@code rand} and {@code monotonically_increasing_id} would repeat their values in each stage.
+ * Puts a projection in front of each task's sink, and gives it up to half of the sink's memory. The tasks are numbered
+ * through all stages of the join, or {@code rand} and {@code monotonically_increasing_id} would repeat their values in
+ * each stage.
  */
 public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     private final ProjectionPlan projection;

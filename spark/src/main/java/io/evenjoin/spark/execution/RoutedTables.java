@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 import scala.Product2;
 
 /**
- * Both inputs of a join as they lie in Spark's shuffle: one shuffle for each round. It runs the map stages and owns what they
- * leave on the executors, until it is closed. What is then done with the rows is the business of {@link SparkStages}.
+ * Both inputs of a join as they lie in Spark's shuffle: one shuffle for each round. It runs the map stages and owns
+ * what they leave on the executors, until it is closed. {@link SparkStages} joins the rows.
  */
 final class RoutedTables implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RoutedTables.class);
@@ -67,7 +67,10 @@ final class RoutedTables implements AutoCloseable {
         bucketCache = BucketCache.of(spark);
     }
 
-    /** No task has used the rows yet, so if a mapper ran again with other rows, it is enough to route them all again. */
+    /**
+     * Runs the first shuffle. If a mapper ran twice and gave other rows, the whole shuffle is repeated, which is safe
+     * because no task has read it yet.
+     */
     ShuffleCounts routeInput(Routes routes) {
         ShuffleCounts counts = routeScan(routes);
         for (int attempt = 1; counts.rerunDiffered() && attempt < RetryPolicy.ROUTING_ATTEMPTS; attempt++) {

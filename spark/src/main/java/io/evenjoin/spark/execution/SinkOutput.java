@@ -18,8 +18,9 @@ import org.apache.spark.rdd.RDD;
 /**
  * Gives the output of each task attempt to a sink of its own.
  *
- * <p>When a worker is lost, every running task misses some of its shuffle blocks. A task that has finished some units then ends
- * successfully with those, and the driver plans the rest anew. So the loss costs the other workers none of their work.
+ * <p>When a worker is lost, every running task misses some of its shuffle blocks. A task that has finished some units
+ * then ends successfully with those, and the driver plans the rest anew. So the loss costs the other workers none of
+ * their work.
  */
 record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
     @Override

@@ -111,7 +111,10 @@ final class SparkScans implements Scans {
         return InputScan.of(side, inputs.on(side), operands.layouts().on(side), sizes);
     }
 
-    /** A scan makes at least one split for each core. */
+    /**
+     * A spec for which a scan makes at least this many splits. It raises the number of cores, since each core gets a
+     * split.
+     */
     private JoinSpec withSplits(int atLeast) {
         return spec.with(spec.tuning().withCores(Math.max(atLeast, spec.tuning().cores())));
     }

@@ -30,7 +30,10 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final List<R> taskResults = new ArrayList<>();
     private long shuffledBytes;
 
-    /** Whether the last stage finished any unit. If not, the next runs to its end, so that Spark's limit on failures applies. */
+    /**
+     * Whether the last stage finished any unit. If not, the next one skips no task, so that Spark's limit on failures
+     * applies and the retries end.
+     */
     private boolean advanced = true;
 
     record Setup<R>(TaskOutput<R> taskOutput, DoubleConsumer expectedPairs, Supplier<List<HotKey>> hotKeys) {}
@@ -63,8 +66,8 @@ final class SparkStages<R extends Serializable> implements Stages {
         }
         MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
                 .attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
-        // After a loss, the tasks that are left would run whole on a few cores, while the other tasks' unfinished units
-        // waited.
+        // After a worker is lost, skip the tasks that have not run, and let the round repack their units for all cores.
+        // Otherwise a few cores would run them whole, while the other tasks' unfinished units waited.
         boolean packsAnew = advanced
                 && setup.taskOutput().mayPackAnew()
                 && tasks.stream().anyMatch(task -> task.units().size() > 1);

@@ -10,12 +10,15 @@ import java.util.List;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
-/** Where the output of a stage's tiles goes. */
+/** Where the output of a stage's units goes. */
 interface TaskOutput<R> {
-    /** An RDD that joins the tiles of each task, and has one {@link Attempt} in each partition. */
+    /** An RDD that joins the units of each task, and has one {@link Attempt} in each partition. */
     MappedRdd<?, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work);
 
-    /** Whether a task may be skipped, and its units given to others. That is wrong if Spark would compute its partition later. */
+    /**
+     * Whether a task may be skipped, and its units given to other tasks. That is not so if Spark may compute its
+     * partition again later, as for a cached RDD.
+     */
     default boolean mayPackAnew() {
         return false;
     }

@@ -45,7 +45,8 @@ import scala.Product2;
 /**
  * What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle.
  *
- * @param unrouted the large side of a broadcast join, and otherwise null. It travels with the spec, so that both have the same dictionaries.
+ * @param unrouted the large side of a broadcast join, and otherwise null. It is serialised together with the spec, so
+ *     that in a task both refer to the same dictionary objects.
  */
 record TaskWork(
         JoinSpec spec,
@@ -134,7 +135,7 @@ record TaskWork(
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
             TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
             Iterator<Frame> frames = reader.next();
-            // If the tile got all the memory that it wanted, its frames fit until it ends, and can then be cached.
+            // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()
                     && tile instanceof WorkUnit.Bucket
@@ -157,7 +158,10 @@ record TaskWork(
         });
     }
 
-    /** Counts pairs for the progress report as the plan did: the candidates, or the output if that was known and has no budget. */
+    /**
+     * Wraps the condition so that it counts pairs for the progress report, in the plan's terms. Those are the candidate
+     * pairs, except in a tile without a budget, which was planned by its output.
+     */
     private PairFilter counting(PairFilter condition, WorkUnit tile) {
         boolean byOutput =
                 tile instanceof WorkUnit.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);

@@ -6,8 +6,9 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Decides between commit and abort, for a job's thread and its {@link JobMonitor}. Either the monitor aborts first, and the job
- * can never commit however long its thread lives; or the job passes first, and nobody may report that it failed.
+ * Decides between commit and abort, for a job's thread and its {@link JobMonitor}. Either the monitor aborts first, and
+ * the job can never commit however long its thread lives; or the job passes first, and nobody may report that it
+ * failed.
  */
 public final class CommitLatch<T> {
     private boolean aborted;

@@ -12,8 +12,8 @@ import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 
 /**
- * Listens for the failed task attempts of some Spark jobs, among all the jobs of the application. A local property marks those
- * jobs, and threads inherit it.
+ * Listens for the failed task attempts of some Spark jobs, among all the jobs of the application. A local property
+ * marks those jobs, and threads inherit it.
  */
 public final class FailedAttempts extends SparkListener implements AutoCloseable {
     private final SparkContext spark;

@@ -16,8 +16,8 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * Makes sure that a job ends, where Spark would wait for workers for ever, and HDFS for many minutes. The job runs on a thread
- * of its own, and the caller's thread polls the health checks.
+ * Makes sure that a job ends, where Spark would wait for workers for ever, and HDFS for many minutes. The job runs on a
+ * thread of its own, and the caller's thread polls the health checks.
  *
  * <pre>
  *   job's thread      attempt --X  wait for workers  attempt ----- commit latch -- commit      as often as RetryPolicy allows

@@ -11,7 +11,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
-/** A job on a thread of its own. Neither Spark nor HDFS can always be interrupted, so the thread may have to be abandoned. */
+/**
+ * A job on a thread of its own. Neither Spark nor HDFS can always be interrupted, so the thread may have to be
+ * abandoned.
+ */
 final class JobThread<T> {
     /** How long a stopped job may take to clean up, or to finish a commit that is under way. */
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
@@ -52,7 +55,9 @@ final class JobThread<T> {
         }
     }
 
-    /** Throws the reason, unless the job has passed its commit latch: then it has committed, or its outcome is unknown. */
+    /**
+     * Throws the reason, unless the job has passed its commit latch: then it has committed, or its outcome is unknown.
+     */
     T stop(EvenJoinException reason) {
         if (latch.abort()) {
             thread.interrupt();

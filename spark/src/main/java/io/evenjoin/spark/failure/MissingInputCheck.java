@@ -9,8 +9,9 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.TaskInfo;
 
 /**
- * Fails a job whose tasks have kept failing with {@code BlockMissingException} for the timeout, and for as long again as it had worked. A gap as long as the timeout
- * between two such failures starts the count again. It ignores the other jobs of a batch.
+ * Fails a job whose tasks have kept failing with {@code BlockMissingException} for the time that
+ * {@link RetryPolicy#afterWorking} allows. A gap as long as the timeout between two such failures starts the count
+ * again. It ignores the other jobs of a batch.
  */
 final class MissingInputCheck implements HealthCheck {
     private final long timeoutMillis;

@@ -10,9 +10,9 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * How many workers a job needs: a majority of the most that it has had, unless the user has named a number. A command keeps one
- * quorum from its start to its end, and gives it to the {@link JobMonitor} of each of its jobs. So no phase forgets how many
- * workers there were, or how long they have been gone.
+ * How many workers a job needs: a majority of the most that it has had, unless the user has named a number. A command
+ * keeps one quorum from its start to its end, and gives it to the {@link JobMonitor} of each of its jobs. So no phase
+ * forgets how many workers there were, or how long they have been gone.
  *
  * <pre>
  *   the command    |-- finds the cluster --|-- waits for resources --|-- attempt --|-- attempt --
@@ -25,7 +25,10 @@ public final class Quorum {
 
     private static final String NONE = "none";
     private static final Duration POLL = Duration.ofMillis(200);
-    /** The local property that carries a monitor's {@link #minWorkers} and {@link #mostWorkers} to the stages of its job. */
+    /**
+     * The local property that carries a monitor's {@link #minWorkers} and {@link #mostWorkers} to the stages of its
+     * job.
+     */
     private static final String PROPERTY = "evenjoin.quorum";
 
     private final long minWorkers;
@@ -39,8 +42,8 @@ public final class Quorum {
     }
 
     /**
-     * Within a monitored job, a copy of its monitor's quorum. Otherwise the quorum that the settings ask for: by default none,
-     * because workers come and go in a user's own application.
+     * Within a monitored job, a copy of its monitor's quorum. Otherwise the quorum that the settings ask for: by
+     * default none, because workers come and go in a user's own application.
      */
     public static Optional<Quorum> of(SparkContext spark, SQLConf conf) {
         String monitored = spark.getLocalProperty(PROPERTY);
@@ -65,8 +68,8 @@ public final class Quorum {
     }
 
     /**
-     * Tells the stages that this thread will run how many workers they need, so that they give a minority no tasks. Spark's planner
-     * lies between a job and its stages, and passes nothing on but local properties.
+     * Tells the stages that this thread will run how many workers they need, so that they give a minority no tasks.
+     * Spark's planner lies between a job and its stages, and passes nothing on but local properties.
      */
     synchronized void passToStages(SparkContext spark) {
         spark.setLocalProperty(PROPERTY, minWorkers + " " + mostWorkers);
@@ -84,7 +87,9 @@ public final class Quorum {
         }
     }
 
-    /** Returns the error once the workers have been too few for the timeout. To be called at least every few seconds. */
+    /**
+     * Returns the error once the workers have been too few for the timeout. To be called at least every few seconds.
+     */
     public synchronized Optional<EvenJoinException> check(int workers) {
         if (isMetBy(workers)) {
             outage.end();

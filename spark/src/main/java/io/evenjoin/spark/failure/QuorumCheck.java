@@ -16,7 +16,10 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
         return enforced().flatMap(needed -> needed.check(workers()));
     }
 
-    /** Waits until there are enough workers, and those that have registered can take tasks. To be called on the job's thread. */
+    /**
+     * Waits until there are enough workers, and those that have registered can take tasks. To be called on the job's
+     * thread.
+     */
     void awaitEnough() {
         while (enforced().filter(needed -> !needed.isMetBy(workers())).isPresent()) {
             JobThread.pause(POLL);

@@ -21,10 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that evenjoin tries again, on top of Spark's own retries of tasks and lost map output. A failure that one level gives
- * up on goes to the next. "Timeout" is {@link Setting#TIMEOUT_SECONDS}; "input timeout" is {@link #inputTimeout}.
- * "Input with no copy in reach" is an HDFS block of which no replica can be read. A monitored job is one that runs under a
- * {@link JobMonitor}, as our write does.
+ * All that evenjoin tries again, on top of Spark's own retries of tasks and lost map output. A failure that one level
+ * gives up on goes to the next. "Timeout" is {@link Setting#TIMEOUT_SECONDS}; "input timeout" is {@link #inputTimeout}.
+ * "Input with no copy in reach" is an HDFS block of which no replica can be read. A monitored job is one that runs
+ * under a {@link JobMonitor}, as our write does.
  *
  * <pre>
  *   what is tried again      after                          how often, or for how long
@@ -65,7 +65,9 @@ public final class RetryPolicy {
     private static final int JOB_ATTEMPTS = 3;
     private static final int START_ATTEMPTS = 10;
 
-    /** Each of these attempts follows the loss of some map output, and Spark by default survives four such losses in a row. */
+    /**
+     * Generous, because each attempt follows a loss of map output, and Spark itself survives four of those in a row.
+     */
     private static final int NOT_REPEATABLE_ATTEMPTS = 10;
 
     private static final Duration JOB_DELAY = Duration.ofSeconds(3);
@@ -82,16 +84,19 @@ public final class RetryPolicy {
     private RetryPolicy() {}
 
     /**
-     * How long a job waits for input that has no copy in reach: the timeout, and as long again for every 100 workers. When a
-     * tenth of hundreds of workers are away, some HDFS block is sure to have all its copies on them, so a large cluster must
-     * wait for machines to restart.
+     * How long a job waits for input that has no copy in reach: the timeout, and as long again for every 100 workers.
+     * When a tenth of hundreds of workers are away, some HDFS block is sure to have all its copies on them, so a large
+     * cluster must wait for machines to restart.
      */
     public static Duration inputTimeout(SparkContext spark, SQLConf conf) {
         int workers = spark.isLocal() ? 1 : ExecutorState.registered(spark);
         return Setting.TIMEOUT_SECONDS.seconds(conf).multipliedBy(1L + workers / WORKERS_PER_EXTRA_TIMEOUT);
     }
 
-    /** Giving up discards a job's work. So a job waits for input as much longer as it has worked, up to ten more timeouts. */
+    /**
+     * The input timeout plus the time that the job has worked so far, which counts for at most ten timeouts. The more
+     * work giving up would discard, the longer a job waits.
+     */
     static Duration afterWorking(Duration inputTimeout, Duration worked) {
         return inputTimeout.plus(Collections.min(List.of(worked, inputTimeout.multipliedBy(MAX_EXTRA_TIMEOUTS))));
     }
@@ -104,7 +109,10 @@ public final class RetryPolicy {
         });
     }
 
-    /** Runs a step of a command's start. Spark gives up on its own threads if the machine is too busy to run them. */
+    /**
+     * Runs a step of a command's start, and retries after a timeout. On an overloaded machine, Spark's calls to its own
+     * threads can time out.
+     */
     public static <T> T runStarting(Callable<T> step) throws Exception {
         for (int attempt = 1; ; attempt++) {
             try {
@@ -138,7 +146,9 @@ public final class RetryPolicy {
         return System.nanoTime() - sinceNanos < timeout.toNanos();
     }
 
-    /** The retries of one stage that Spark has given up. Starting the job over would discard the stage's finished tasks. */
+    /**
+     * The retries of one stage that Spark has given up. Starting the job over would discard the stage's finished tasks.
+     */
     public static final class ForStage {
         private final String stage;
         private final Duration inputTimeout;
@@ -205,7 +215,10 @@ public final class RetryPolicy {
             }
         }
 
-        /** A stage that ends with a refusal has waited for the store already. With all workers up, a new shuffle cannot help. */
+        /**
+         * The error for a failed attempt. If HDFS refused a stage's files while all workers were up, the error is
+         * final: the stage has already waited for HDFS, and a new shuffle cannot help.
+         */
         private EvenJoinException errorOf(Exception thrown) {
             EvenJoinException failure = JobFailures.of(thrown);
             return thrown instanceof SparkException && workers.missing() == 0
@@ -213,7 +226,7 @@ public final class RetryPolicy {
                     : failure;
         }
 
-        /** Under a local master there is no other machine to try. */
+        /** Applies the table above. A local master gets fewer retries, since it has no other machine to try. */
         private boolean shouldRetry(EvenJoinException failure, int attempt, boolean withinTimeout) {
             return switch (failure.code()) {
                 case NOT_REPEATABLE -> attempt < NOT_REPEATABLE_ATTEMPTS;

@@ -14,8 +14,8 @@ import java.util.function.Function;
 import org.apache.spark.SparkContext;
 
 /**
- * The driver's metrics source {@code evenjoin}, which every sink of Spark's reports, Prometheus' included. It has counts since the
- * application began, and gauges of the last join that ended. No key's value is in it.
+ * The driver's metrics source {@code evenjoin}, which every sink of Spark's reports, Prometheus' included. It has
+ * counts since the application began, and gauges of the last join that ended. No key's value is in it.
  */
 public final class ApplicationMetrics {
     private static final List<String> OUTCOMES =
@@ -35,7 +35,10 @@ public final class ApplicationMetrics {
         this.registry = registry;
     }
 
-    /** The first join registers the source. All its metrics exist from then on, so that an alert can see a count's first step. */
+    /**
+     * The first join registers the source. All its metrics exist from then on, so that an alert can see a count's first
+     * step.
+     */
     public static ApplicationMetrics of(SparkContext spark) {
         return new ApplicationMetrics(MetricsSource.registry(spark, "evenjoin", registry -> {
             List.of("joins.ended", "joins.uneven").forEach(registry::counter);

@@ -15,15 +15,16 @@ import java.util.stream.IntStream;
 import scala.Tuple2;
 
 /**
- * Proves that ids are unique by shuffling eight bytes for each. Equal ids have equal hashes, so if no hash repeats, no id does. A second
- * hash chooses the partition, which makes a repeat by chance unlikely even among billions; it would only cost time.
+ * Proves that ids are unique by shuffling eight bytes for each. Equal ids have equal hashes, so if no hash repeats, no
+ * id does. A second hash chooses the partition, which makes a collision unlikely even among billions of ids. A
+ * collision only costs time: the caller then assumes that ids repeat.
  *
  * <pre>
  *   id --+--> first hash ---> chunks of hashes --> Spark's shuffle --> a hash set for each partition
  *        +--> second hash --> their partition
  * </pre>
  *
- * @param slots of each set: a power of two
+ * @param slots the size of each hash set: a power of two
  */
 record IdHashes(Key id, KeyHash first, KeyHash second, int partitions, int slots) implements Serializable {
     private static final int BUFFERED_HASHES = 1 << 19;
@@ -81,7 +82,7 @@ record IdHashes(Key id, KeyHash first, KeyHash second, int partitions, int slots
         return true;
     }
 
-    /** Zero marks an empty slot, so a hash of zero counts as one. */
+    /** Returns false if a hash is in the set already. Zero marks an empty slot, so a hash of 0 is stored as 1. */
     private static boolean addAll(LongBuffer hashes, long[] set) {
         while (hashes.hasRemaining()) {
             long hash = hashes.get();

@@ -77,13 +77,16 @@ public final class OnClause {
         return !bands().candidates().get(0).isEmpty();
     }
 
-    /** Whether it reads both sides in a way that no band narrows, so that each pair of a key must be tested. */
+    /** Whether it has a two-sided predicate but no band, so that each pair of a key must be tested. */
     boolean testsEveryPair() {
         BandFinder bands = bands();
         return bands.candidates().get(0).isEmpty() && !bands.residual(List.of()).isEmpty();
     }
 
-    /** Whether it is only keys, tests of one side, and the one band that it could have. */
+    /**
+     * Whether it has keys, and otherwise only one-sided predicates and a single candidate band, so that no residual is
+     * left.
+     */
     public boolean isKeysAndBand() {
         BandFinder bands = bands();
         return hasKeys()
@@ -139,7 +142,7 @@ public final class OnClause {
         return new BandFinder(ofPairs, asOf.map(AsOf::inequality), sides);
     }
 
-    /** The sides' columns, with the values of these inequalities as their required ones, in order. */
+    /** The sides' layouts. The operands of these inequalities become the key's required columns, in order. */
     Both<SideLayout> layouts(List<Inequality> inequalities, Both<LongAccumulator> errors) {
         boolean hasOneSided = !oneSided.left().isEmpty() || !oneSided.right().isEmpty();
         return Both.of(side -> layout(
@@ -161,7 +164,9 @@ public final class OnClause {
                 .toList();
     }
 
-    /** An inner join that evaluates what Spark's does: the keys on rows, and all else on pairs, in the clause's order. */
+    /**
+     * An inner join that evaluates what Spark's does: the keys on rows, and all else on pairs, in the clause's order.
+     */
     Operands asWritten(LongAccumulator errors) {
         return new Operands(
                 JoinType.INNER,

@@ -25,19 +25,22 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
  *                                                    +-- another: evaluate, fill the slot --+
  * </pre>
  *
- * A position holds one result at most, with its texts as ids. The first result that does not fit hands this output batch
- * and all later ones to the {@link RowMapper}.
+ * The cache is direct-mapped. It holds at most one result for a row, and texts only as dictionary ids. Once a result
+ * breaks either limit, this output batch and all later ones go to the {@link RowMapper}.
  */
 final class CachedResults implements Projection {
     private static final int SLOTS = 1 << 16;
 
-    /** After the slots of values come one for null, and one for any text that has no id. */
+    /** Two more slots follow those of the values: one for null, and one for any text that has no dictionary id. */
     private static final int NULL_SLOT = SLOTS;
 
     private static final int UNKEYED_SLOT = SLOTS + 1;
     private static final long MAX_POSITION_BYTES = 2 * MappedRows.MAX_BYTES;
 
-    /** @param rowByRow serves padding, a batch too long for its results' memory, and any function that does not suit a cache */
+    /**
+     * @param rowByRow the fallback for padding, for a batch whose results would not fit in memory, and for a function
+     *     that cannot be cached
+     */
     record Spec(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {
@@ -155,7 +158,7 @@ final class CachedResults implements Projection {
         return UNKEYED_SLOT;
     }
 
-    /** A key has only one slot, and empties it if another key had it. So a collision costs an evaluation. */
+    /** Returns the key's slot, after evicting any other key from it. */
     private int claim(long key) {
         int slot = (int) (key ^ key >>> 16 ^ key >>> 32 ^ key >>> 48) & (SLOTS - 1);
         if (keys[slot] != key) {

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * Appends {@code coalesce(left.key, right.key)} to the left side without computing it, as a full join with USING needs.
- * Wherever there is a left row, that is its key. An unmatched right row gets a left side that is null except for its own key.
+ * Wherever there is a left row, that is its key. An unmatched right row gets a left side that is null except for its
+ * own key.
  *
  * @param keys where each pair of equal keys is in the sides' batches
  */

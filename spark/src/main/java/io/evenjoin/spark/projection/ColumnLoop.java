@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 
 /**
- * Appends columns of fixed width that one side decides, without copying that side's rows. The new columns are as long as
- * the side's batch, and get a value only at the positions that the result has.
+ * Appends fixed-width columns that are computed from one side alone, without copying that side's rows. The new columns
+ * are as long as the side's batch, and get a value only at the positions that the result has.
  *
  * <pre>
  *   position   0    1    2    3         listed   3 0 3 0 2
@@ -30,7 +30,7 @@ import org.apache.spark.TaskContext;
  * </pre>
  */
 final class ColumnLoop implements Projection {
-    /** @param rowByRow serves padding, and a batch so long that its new columns would not fit in memory */
+    /** @param rowByRow the fallback for padding, and for a batch whose new columns would not fit in memory */
     record Spec(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {

@@ -14,7 +14,7 @@ import org.apache.spark.sql.catalyst.InternalRow;
 final class Constants implements Projection {
     private static final long MAX_BYTES = 8 << 20;
 
-    /** @param rowByRow serves padding, and a batch too long to fill */
+    /** @param rowByRow the fallback for padding, and for a batch whose constants would not fit in memory */
     record Spec(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         @Override
         public Projection open(ProjectionPlan.Task task) {

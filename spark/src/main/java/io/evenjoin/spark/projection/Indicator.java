@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Appends pandas' indicator to the right side, as a constant. Where that side is padding, a row of nulls carries it. */
+/**
+ * Appends pandas' indicator to the right side, as a constant. Where that side is padding, a row of nulls carries it.
+ */
 record Indicator(List<ColumnType> rightTypes) implements ProjectionPlan.Step {
     @Override
     public Projection open(ProjectionPlan.Task task) {

@@ -47,7 +47,7 @@ record Lookup(
         private final InternalRow nulls = new GenericInternalRow(output.size());
         private final JoinedRow joined = new JoinedRow();
 
-        /** Spark then computes none, and so meets none of their errors. */
+        /** If the table is empty, Spark evaluates no key, and so raises no key's error. We do the same. */
         private final boolean needsNoKey = type != JoinType.LEFT && table.isEmpty();
 
         private final UnsafeProjection keyOf;

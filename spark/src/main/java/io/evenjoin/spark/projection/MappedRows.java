@@ -8,11 +8,16 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
-/** The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, with new columns. */
+/**
+ * The rows that a {@link RowMapper} has made and not yet handed on: each is a row of a source batch, with new columns.
+ */
 final class MappedRows {
     static final long MAX_BYTES = 2 << 20;
 
-    /** Measuring each row would cost more than copying it. The first few are measured sooner, in case all are huge. */
+    /**
+     * Sizes are measured for this many rows at a time, since measuring each row would cost more than copying it. The
+     * first few are measured sooner, in case all are huge.
+     */
     private static final int MAX_UNMEASURED_ROWS = 64;
 
     private final long maxBytes;

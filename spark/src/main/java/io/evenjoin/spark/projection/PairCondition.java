@@ -17,7 +17,7 @@ record PairCondition(RowMapper.Spec rowByRow) implements ProjectionPlan.Step {
         return PairLoop.withText(rowByRow.function().expressions(), rowByRow.input())
                 .<Projection>map(loop -> (rows, next) -> {
                     if (rows instanceof RowPairs pairs) {
-                        // The lists are the join's own, and may be used again.
+                        // Filter copies of the lists, because the join may use its own again.
                         int[] left = Arrays.copyOf(pairs.leftRows(), pairs.count());
                         int[] right = Arrays.copyOf(pairs.rightRows(), pairs.count());
                         filter(loop, new RowPairs(pairs.left(), left, pairs.right(), right, pairs.count()), task, next);

@@ -72,7 +72,9 @@ public record ProjectionPlan(
     public <R> OutputSink<Projected<R>> before(OutputSink<R> sink, int taskIndex, int batchRows, long grantedBytes) {
         Task task = new Task(taskIndex, batchRows, (double) grantedBytes / Math.max(1, memoryBytes()));
         return new OutputSink<>() {
-            /** Compiled for the first rows, so that a failure finds a sink to close. */
+            /**
+             * Compiled when the first rows arrive. If that fails, the caller already holds this sink, and closes it.
+             */
             private Projection projection;
 
             @Override

@@ -22,8 +22,9 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Appends the results of Python UDFs to one side. A {@link RowMapper} just before it has computed their arguments, and so
- * has made a batch of exactly the rows to evaluate. A call to Python takes milliseconds, so output batches wait for a common one.
+ * Appends the results of Python UDFs to one side. A {@link RowMapper} just before it has computed their arguments, and
+ * so has made a batch of exactly the rows to evaluate. A call to Python takes milliseconds, so output batches are
+ * buffered, and many share one call.
  *
  * <pre>
  *   output batches --> copies, up to 32 MB --+-- the arguments --> Python --> results --+--> output batches

@@ -15,7 +15,10 @@ import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.types.DataType;
 
-/** A function's results, which can be set in any order because all have a fixed width: a text is an id of {@link TextIds}. */
+/**
+ * A function's results, in an array for each column. They can be set in any order, because all have a fixed width: a
+ * text is stored as its id in {@link TextIds}.
+ */
 final class ResultArrays {
     /** @param texts null for a column of numbers */
     private record Field(DataType type, ValueEncoding encoding, TextIds texts) {
@@ -68,7 +71,7 @@ final class ResultArrays {
                         * columns.stream().filter(ResultArrays::isText).count();
     }
 
-    /** Empty arrays in which each text has the same id. */
+    /** New, empty arrays that share these dictionaries, so that results can be copied between the two. */
     ResultArrays another(int capacity) {
         return new ResultArrays(fields, capacity);
     }

@@ -19,7 +19,9 @@ interface RowFunction extends Serializable {
     /** Compiles it, with Spark's own code generation, for rows with the columns {@code input}. */
     Results open(List<Attribute> input, int taskIndex);
 
-    /** The values of the new columns. Each is valid until the next is asked for, and null means that there are no more. */
+    /**
+     * The values of the new columns. Each is valid until the next is asked for, and null means that there are no more.
+     */
     interface Results {
         InternalRow first(InternalRow input);
 

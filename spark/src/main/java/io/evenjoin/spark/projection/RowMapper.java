@@ -34,10 +34,14 @@ import org.apache.spark.sql.catalyst.expressions.JoinedRow;
  *     d      in no pair: never evaluated, so it raises no error that Spark would not
  * </pre>
  *
- * <p>Padding is evaluated as a row of nulls. A filter has no new columns, so it copies nothing and only drops positions.
+ * <p>Padding is evaluated as a row of nulls. A filter has no new columns, so it copies nothing and only drops
+ * positions.
  */
 final class RowMapper implements Projection {
-    /** A longer chunk is mapped in pieces. Each is still far longer than a side of one row group. */
+    /**
+     * A chunk of more than this many batches is mapped in pieces. A piece still has far more rows than one side of a
+     * row group.
+     */
     private static final int PIECE_BATCHES = 8;
 
     /**
@@ -134,7 +138,7 @@ final class RowMapper implements Projection {
         return first(views.on(side).at(batch, row));
     }
 
-    /** Whether that row has a second result. The first is no longer valid. */
+    /** Whether the row of the last {@link #firstResult} has a second result. Asking invalidates the first. */
     boolean hasFurtherResult() {
         return results.next() != null;
     }

@@ -27,7 +27,8 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
 /**
  * A filter and computed columns under the join, applied to the batches of our own reader. Only the columns that an
- * expression reads are seen row by row. The others are gathered a column at a time, or not copied at all if every row passes.
+ * expression reads are seen row by row. The others are gathered a column at a time, or not copied at all if every row
+ * passes.
  *
  * @param stored the columns of the batches that come in
  * @param values the columns of those that go out: each a stored one, or an expression

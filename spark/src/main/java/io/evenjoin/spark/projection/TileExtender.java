@@ -19,7 +19,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 
-/** The last step of a projection, if that adds columns from both sides. It leaves a tile's to the writer. */
+/**
+ * The last step of a projection, if it computes columns from both sides. It does not expand a tile: the writer gets an
+ * {@link ExtendedTile}, and asks for the computed columns as it needs them.
+ */
 final class TileExtender implements Projection, ExtendedTile.PairColumns {
     record Spec(RowMapper.Spec step) implements ProjectionPlan.Step {
         @Override
@@ -98,7 +101,7 @@ final class TileExtender implements Projection, ExtendedTile.PairColumns {
             TaskKill.throwIfKilled(TaskContext.get());
             return loop.get().evaluate(pairs);
         }
-        // With the mapper's compiled expressions, so that a random one continues its sequence.
+        // Use the mapper's compiled expressions, so that a random one continues its sequence.
         values.begin();
         mapper.forEachResult(pairs, row -> {
             values.append(row);

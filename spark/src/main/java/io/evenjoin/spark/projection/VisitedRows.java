@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The rows of a batch that a {@link RowMapper} has evaluated, and where their results are. It is a sparse set: an entry
- * of {@code visitByRow} counts only if that visit names the same row, so clearing takes no time, however long the batch.
+ * of {@code visitByRow} counts only if that visit names the same row, so clearing takes no time, however long the
+ * batch.
  */
 final class VisitedRows {
     private int[] visitByRow = {};

@@ -6,7 +6,10 @@ import org.apache.spark.util.LongAccumulator;
 
 /** A condition on pairs that is false where it throws, and counts those pairs. For use in one task. */
 final class FalseOnError implements Predicate<InternalRow> {
-    /** Limits consecutive errors. An exception costs as much as a thousand pairs, too much for a condition that fails on a whole hot key. */
+    /**
+     * Limits consecutive errors. An exception costs as much as a thousand pairs, too much for a condition that fails on
+     * a whole hot key.
+     */
     private static final int MAX_ERRORS_WITHOUT_MATCH = 100_000;
 
     private final Predicate<InternalRow> condition;

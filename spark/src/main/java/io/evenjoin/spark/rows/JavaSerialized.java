@@ -8,7 +8,9 @@ import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 
-/** A value as Java serialises it. Spark may be set to carry partitions and results with Kryo, which fails on records. */
+/**
+ * A value as Java serialises it. Spark may be set to carry partitions and results with Kryo, which fails on records.
+ */
 public final class JavaSerialized<T> implements Serializable {
     private static final long serialVersionUID = 1;
 

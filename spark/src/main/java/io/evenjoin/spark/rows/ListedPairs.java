@@ -12,7 +12,8 @@ import java.util.NoSuchElementException;
 import org.apache.spark.TaskContext;
 
 /**
- * The join's output with its tiles expanded into positions, a batch at a time. Each is valid until {@link #hasNext} is called.
+ * The join's output with its tiles expanded into positions, a batch at a time. Each is valid until {@link #hasNext} is
+ * called.
  *
  * <pre>
  *   tile   a b x p q r      left positions   0 0 0 1 1 1

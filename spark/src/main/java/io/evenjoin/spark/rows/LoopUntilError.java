@@ -4,8 +4,8 @@ import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.result.RowPairs;
 
 /**
- * The condition of a semi or anti join. Such a join goes on after an error, so it must then see the pairs one by one. Until the
- * first error it can use the quicker loop. For use in one task.
+ * The condition of a semi or anti join. Such a join goes on after an error, so it must then see the pairs one by one.
+ * Until the first error it can use the quicker loop. For use in one task.
  */
 final class LoopUntilError implements PairFilter {
     private final PairLoop loop;

@@ -10,7 +10,10 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.JoinedRow;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
-/** Expands the join's output batches into rows, for a result that {@link OutputVectors} cannot hold. For use in one task. */
+/**
+ * Expands the join's output batches into rows, for a result that {@link OutputVectors} cannot hold. For use in one
+ * task.
+ */
 public final class OutputRows {
     private OutputRows() {}
 

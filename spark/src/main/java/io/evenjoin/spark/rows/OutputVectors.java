@@ -25,8 +25,8 @@ import org.apache.spark.sql.vectorized.ColumnarMap;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /**
- * Presents the join's output to Spark's operators as columnar batches. No value is copied: a vector looks each up in its side's batch
- * when Spark's generated code asks for it. For use in one task.
+ * Presents the join's output to Spark's operators as columnar batches. No value is copied: a vector looks each up in
+ * its side's batch when Spark's generated code asks for it. For use in one task.
  */
 public final class OutputVectors {
     private OutputVectors() {}

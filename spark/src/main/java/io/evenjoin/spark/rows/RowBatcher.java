@@ -51,7 +51,9 @@ public final class RowBatcher {
         };
     }
 
-    /** Takes at least one row, and fewer than {@code maxRows} only if the rows end or the batch is full by its bytes. */
+    /**
+     * Takes at least one row, and fewer than {@code maxRows} only if the rows end or the batch is full by its bytes.
+     */
     public Batch take(Iterator<InternalRow> rows, int maxRows) {
         begin();
         do {

@@ -23,7 +23,8 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
  * The columns of one side's batches: those scanned, then those computed from them. A key that is a plain column is used
  * where it is, so the common join computes and carries nothing extra.
  *
- * @param namedParts how many parts of the key a person would recognise; any others are of our own making
+ * @param namedParts how many leading parts of the key come from the query, and are shown in reports. We added any
+ *     others.
  */
 public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key key, int namedParts)
         implements Serializable {

@@ -6,8 +6,8 @@ import org.apache.spark.unsafe.Platform;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /**
- * Numbers the texts that an expression gives in one task. The writer then translates an id by one array, where it would
- * copy, hash and compare the text.
+ * A dictionary of the texts that an expression gives in one task. The writer translates an id by one array lookup,
+ * whereas it must copy, hash and compare a plain text.
  */
 public final class TextIds {
     public static final long MEMORY_BYTES = 2 << 20;

@@ -10,7 +10,10 @@ import java.util.List;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.unsafe.types.UTF8String;
 
-/** Collects the texts that a {@link PairLoop} gives: as ids, until the first that can get none, and plain from then on. */
+/**
+ * Collects the texts that a {@link PairLoop} gives. They are stored as dictionary ids until one does not fit in the
+ * dictionary, and as plain bytes from then on.
+ */
 public final class TextResults {
     private final TextIds numbering = new TextIds();
     private final BatchBuilder builder = new BatchBuilder(List.of(ColumnType.BYTES), 0);
@@ -20,7 +23,7 @@ public final class TextResults {
     private int[] ids = {};
     private int rows;
 
-    // A CASE gives the same two objects again and again, a literal and the outer row's text. Those need no hashing.
+    // The last two texts and their ids. A CASE often returns the same two objects again, which then need no hashing.
     private UTF8String latest;
     private UTF8String earlier;
     private int latestId;

@@ -88,7 +88,7 @@ public final class ParquetScan {
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
     private final Map<InputFile, PrunedFile> pruned = new HashMap<>();
-    /** The rows of the same files that are not pruned, with the sizes of their largest row groups refined by page. */
+    /** The cached results of {@link #measuredFiles}, by the number of cores. */
     private final Map<Integer, List<FileRows>> measuredByCores = new ConcurrentHashMap<>();
 
     private final List<String> fields;
@@ -221,7 +221,10 @@ public final class ParquetScan {
         return flatByName.containsKey(column);
     }
 
-    /** Where a file lies may change between two evaluations of a query, so a fixed order must not depend on it. */
+    /**
+     * Cuts the files into even splits. They are grouped by host, unless the row order must be fixed: a file's hosts may
+     * change between two evaluations of a query.
+     */
     private List<List<RowRange>> splits(Tuning tuning) {
         List<FileRows> files = tuning.fixedOrder()
                 ? measuredFiles(tuning)
@@ -235,7 +238,10 @@ public final class ParquetScan {
                 .toList();
     }
 
-    /** Measures the pages of the row groups that have more than a core's part of the table. */
+    /**
+     * The files' rows that are left after pruning, with their sizes. A row group with more than one core's share of the
+     * table is measured page by page.
+     */
     private List<FileRows> measuredFiles(Tuning tuning) {
         return measuredByCores.computeIfAbsent(tuning.cores(), cores -> {
             long bytes = readableFiles.stream()

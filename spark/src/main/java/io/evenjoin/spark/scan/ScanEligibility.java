@@ -119,13 +119,19 @@ record ScanEligibility(
         };
     }
 
-    /** EXCEPTION is Spark 3.5's default for the files of other writers. It refuses ancient values, and reads all others as they are. */
+    /**
+     * EXCEPTION is Spark 3.5's default for the files of other writers. It refuses ancient values, and reads all others
+     * as they are.
+     */
     private static boolean rebases(RebaseSpec spec, ScanColumn column, Footer footer) {
         String mode = spec.mode().toString();
         return !mode.equals("CORRECTED") && !(mode.equals("EXCEPTION") && hasNoAncientValue(column, footer));
     }
 
-    /** The least day that needs no rebase is a safe bound for milliseconds and microseconds too. INT96 has no statistics. */
+    /**
+     * Whether the statistics show no value from before the switch to the Gregorian calendar. That day's number is also
+     * a safe bound for milliseconds and microseconds. INT96 has no statistics, and so never passes.
+     */
     private static boolean hasNoAncientValue(ScanColumn column, Footer footer) {
         return footer.withStatistics()
                 .filter(file -> file.getBlocks().stream()

@@ -26,7 +26,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** The files that Spark listed for a scan, in the order of their paths. */
 final class ScanListing {
-    /** A host that has this part of what the best host has of a split is as good. */
+    /** A host is preferred for a split if it holds at least this fraction of the bytes that the best host holds. */
     private static final double NEARLY_ALL = 0.9;
 
     private final List<InputFile> files;

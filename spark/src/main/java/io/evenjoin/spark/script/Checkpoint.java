@@ -12,8 +12,8 @@ import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * The durable record of how far one batch's statements have got. A statement's text cannot tell a second run from the next night's,
- * so the user does: each night has a folder of its own.
+ * Records durably which statements of a batch have begun, and which are done. A rerun and the next night's batch have
+ * the same text, so the user tells them apart: a rerun gets the same folder, and each night a new one.
  *
  * <pre>
  *   KEY.begun/STATE-CONTEXT-ID/    the statement may have changed its target, which had that state before
@@ -30,17 +30,17 @@ public final class Checkpoint {
         store = Store.at(TableFiles.qualified(hadoop, folder).toUri(), () -> hadoop);
     }
 
-    /** The state that the first run of the statement found, if there was one. */
+    /** The state in which the statement's first run found its target. Empty if no run has begun. */
     Optional<String> begun(String key) throws IOException {
         return beginning(key).map(parts -> parts[0]);
     }
 
-    /** What the statement meant then, beside its text. */
+    /** The {@code Statement.context} of that first run: a hash of all that decides its meaning, besides its text. */
     Optional<String> context(String key) throws IOException {
         return beginning(key).map(parts -> parts[1]);
     }
 
-    /** Equal for all runs of a statement that has begun here, and for no other. */
+    /** An id that all runs of this statement with this checkpoint share. The statement must have begun. */
     String identity(String key) throws IOException {
         return beginning(key).orElseThrow()[2].replace("-", "");
     }
@@ -60,7 +60,7 @@ public final class Checkpoint {
         store.force("");
     }
 
-    /** The path of the statement's marks, without their endings. */
+    /** The path of the statement's two folders, without ".begun" or ".done". */
     String pathOf(String key) {
         return store.root().toString().replaceFirst("/?$", "/") + key;
     }
@@ -73,7 +73,7 @@ public final class Checkpoint {
         return store.read(key + ".done" + DEFINITION).map(bytes -> new String(bytes, UTF_8));
     }
 
-    /** May be called again. */
+    /** Marks the statement as done, by one rename. A second call changes nothing. */
     void finish(String key, Optional<String> definition) throws IOException {
         String draft = "." + UUID.randomUUID();
         store.makeFolder(draft);

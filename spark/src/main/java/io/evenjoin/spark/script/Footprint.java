@@ -7,8 +7,8 @@ import java.util.Map;
 import org.apache.commons.lang3.math.NumberUtils;
 
 /**
- * What a job reads and writes, as far as its text says. Two jobs keep their order if one writes what the other reads or writes. But
- * appends to one table may run at once, and so may writes to different partitions of it.
+ * The read set and the write set of a job, as far as its text shows them. Two jobs keep their order if one writes what
+ * the other reads or writes. But appends to one table may run at once, and so may writes to different partitions of it.
  *
  * @param reads folders, each with all that is in it, and names of tables
  * @param partition the values in its PARTITION clause, by column
@@ -39,7 +39,10 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
                                 .anyMatch(column -> differ(partition.get(column), other.partition.get(column))));
     }
 
-    /** The column's type is not known yet, so 1 may be 1.0, and 2027-1-5 may be 2027-01-05 or its midnight. */
+    /**
+     * Whether two partition values differ, whatever the column's type, which is not known yet. So 1 equals 1.0, and
+     * 2027-1-5 equals 2027-01-05 00:00:00.
+     */
     private static boolean differ(String one, String other) {
         if (NumberUtils.isParsable(one) && NumberUtils.isParsable(other)) {
             return new BigDecimal(one).compareTo(new BigDecimal(other)) != 0;

@@ -34,7 +34,8 @@ final class BandPairs {
     }
 
     /**
-     * Lists a tile's pairs within the band. A large tile goes through the join's own kernel, which sorts it and skips the others.
+     * Lists a tile's pairs within the band. A large tile goes through the join's own kernel, which sorts it and skips
+     * the others.
      *
      * @param lists may change the lists that it is given
      */

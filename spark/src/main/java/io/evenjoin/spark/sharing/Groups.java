@@ -10,7 +10,10 @@ import java.util.stream.Collectors;
 
 /** Chooses the jobs that share a join. */
 public final class Groups {
-    /** Each task has a file open for each job, and on HDFS each file takes threads and reserves a block on three machines. */
+    /**
+     * Each task has a file open for each job, and on HDFS each file takes threads and reserves a block on three
+     * machines.
+     */
     private static final int MAX_JOBS = 40;
 
     /** The least memory with which a writer's row groups are still of a useful size. */
@@ -53,7 +56,10 @@ public final class Groups {
                                 : job.shape().joinType()));
     }
 
-    /** Keeps jobs with the same rows together, since they gain most. */
+    /**
+     * Splits jobs into groups within the limits on jobs and writers. Those with the same rows stay together, since they
+     * gain most from sharing.
+     */
     private static List<List<Job>> withinLimits(List<Job> jobs) {
         long maxWriters = Math.min(MAX_WRITERS, jobs.get(0).join().tuning().sinkMemoryBytes() / WRITER_BYTES);
         List<List<Job>> groups = new ArrayList<>(List.of(new ArrayList<>()));

@@ -37,7 +37,10 @@ final class Isolation implements Executor {
         }
     }
 
-    /** HDFS reports a folder that is gone, forbidden or over its quota through the same calls as a lost machine. */
+    /**
+     * Whether a machine is to blame, and not the job's own folder. HDFS reports a folder that is gone, forbidden or
+     * over its quota through the same calls as a lost machine.
+     */
     private static boolean isOfMachines(Exception failure) {
         boolean ofTheFolder = StorageFailure.isOverQuota(failure)
                 || ExceptionUtils.indexOfType(failure, FileNotFoundException.class) >= 0

@@ -16,8 +16,9 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 
 /**
- * Writes the rows of the widest join, or of one narrower join, for all the jobs that have them. Those that only choose columns share one
- * {@link SharedWriter}. A job that computes columns, or writes partitions, has its own projection and writer. For use in one task.
+ * Writes the rows of the widest join, or of one narrower join, for all the jobs that have them. Those that only choose
+ * columns share one {@link SharedWriter}. A job that computes columns, or writes partitions, has its own projection and
+ * writer. For use in one task.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 final class JobWriters implements AutoCloseable {
@@ -98,7 +99,7 @@ final class JobWriters implements AutoCloseable {
                 && jobs.stream().allMatch(writer -> writer.job.sinks().staging().isLocal())) {
             shared.close();
         } else if (shared != null) {
-            // A lost data node would block the task's core.
+            // Close in the background, because a lost data node would block the task's core.
             DaemonThreads.closeInBackground(shared);
         }
     }

@@ -40,8 +40,8 @@ import org.apache.spark.util.LongAccumulator;
  *                                                                                     +--> marked: MATCHED_LEFT
  * </pre>
  *
- * Expressions of one side are evaluated on all its rows, even on those that the join by itself would never have looked at. So an
- * error here proves nothing, and only makes the jobs run by themselves.
+ * Expressions of one side are evaluated on all its rows, even on those that the join by itself would never have looked
+ * at. So an error here proves nothing, and only makes the jobs run by themselves.
  */
 public final class NarrowerJoin {
     /**
@@ -53,7 +53,10 @@ public final class NarrowerJoin {
      */
     public record Spec(Both<List<Expression>> filters, Operands on, LongAccumulator errors) implements Serializable {}
 
-    /** A side's batch with the columns that the condition computes, and the rows of it that can have no partner, or null. */
+    /**
+     * A side's batch with the columns that the condition computes, and the rows of it that can have no partner, or
+     * null.
+     */
     private record Matchable(Batch batch, boolean[] excluded) {}
 
     private final Operands on;
@@ -66,7 +69,7 @@ public final class NarrowerJoin {
     private final Both<PerBatch<Matchable>> matchable;
     private final Both<IntArray> kept = Both.of(side -> new IntArray());
 
-    /** @param kinds those that are wanted; it may give others too */
+    /** @param kinds the kinds of rows that are wanted; it may emit others too */
     NarrowerJoin(Spec spec, int index, Tuning tuning, Set<RowKind> kinds, BiConsumer<RowKind, OutputBatch> output) {
         this.on = spec.on();
         this.index = index;
@@ -190,7 +193,10 @@ public final class NarrowerJoin {
         };
     }
 
-    /** Returns a function that gives the rows of a batch that fail these conjuncts of its side, or null if there are none. */
+    /**
+     * Returns a function that gives the rows of a batch that fail these conjuncts of its side, or null if there are
+     * none.
+     */
     private Function<Batch, boolean[]> failing(List<Expression> conjuncts) {
         if (conjuncts.isEmpty()) {
             return batch -> null;

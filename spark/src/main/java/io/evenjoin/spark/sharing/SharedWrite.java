@@ -37,21 +37,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the files of several jobs by one join. It commits nothing: each job then checks and publishes its own files, as if it had
- * joined by itself. Nor does it report any job's error. A job for which it has no files must run again, and finds its error then.
+ * Writes the files of several jobs by one join. It commits nothing: each job then checks and publishes its own files,
+ * as if it had joined by itself. Nor does it report any job's error. A job for which it has no files must run again,
+ * and finds its error then.
  */
 public final class SharedWrite {
     private static final Logger LOG = LoggerFactory.getLogger(SharedWrite.class);
 
     /**
-     * Above so many pairs of frequent keys for each input row, a job that needs only some of them is faster by itself, or at least
-     * should not wait for the others.
+     * Jobs with different conditions do not share a join whose frequent keys have more than this many pairs for each
+     * input row. A job that needs few of the pairs is then faster by itself.
      */
     private static final double MAX_PAIRS_PER_ROW = 256;
 
     /** @param join as the write's request asks for it */
     public record Job(CommittedJoin write, PlannedJoin join, JoinShape shape) {
-        /** Whether it only chooses columns, into files of our usual kind, so that its column chunks can be copies of those of other jobs. */
+        /**
+         * Whether its column chunks can be encoded once and copied between jobs: it only selects columns, is not
+         * partitioned, and has the default file options.
+         */
         public boolean isCopied() {
             return join.projection().steps().isEmpty()
                     && !write.request().partitioning().exists()
@@ -95,7 +99,10 @@ public final class SharedWrite {
         }
     }
 
-    /** Returns a failure that the machines are to blame for. It is thrown only once all jobs have begun, so that all are closed. */
+    /**
+     * Begins a job's commit. A machine's failure is returned and not thrown, so that the caller can wait for the other
+     * jobs, and close them all.
+     */
     private Optional<RuntimeException> begin(Job job) {
         try {
             job.write().begin(job.join()).ifPresent(commit -> begun.put(job, commit));
@@ -108,7 +115,7 @@ public final class SharedWrite {
         return Optional.empty();
     }
 
-    /** On HDFS, each job waits for several calls and a disk. */
+    /** Makes a call for all jobs in parallel, because on HDFS each takes several round trips and a disk sync. */
     private static <T> List<T> atOnce(List<Job> jobs, Concurrently.FileTask<Job, T> call) {
         return Uncheck.get(() -> Concurrently.map(jobs, call));
     }
@@ -153,7 +160,10 @@ public final class SharedWrite {
                 new StagingSinks(sinks.staging().among(openFiles), sinks.format()));
     }
 
-    /** The widest join is refused only by the laxest of the jobs' limits. A job that is over its own is refused when it runs again. */
+    /**
+     * Puts the widest join under the highest of the jobs' size limits. A job that exceeds its own limit is refused when
+     * it runs again by itself.
+     */
     private BoundedJoin bounded(PlannedJoin widest, List<Job> jobs) {
         List<Long> room = atOnce(jobs, job -> job.write().output().freeBytes(0));
         Job laxest = Collections.max(
@@ -183,8 +193,9 @@ public final class SharedWrite {
     }
 
     /**
-     * Empty if the job failed in any task. Its report is the widest join's, with the difference counted as the work of a projection.
-     * So the commit's comparison of rows and files still reaches back to the routing.
+     * One job's files and report, or empty if it failed in any task. The report is the widest join's, with the
+     * difference in rows counted as added by a projection. So the commit can still reconcile the rows routed with the
+     * rows written.
      */
     private static Optional<JoinOutcome<List<DataFile>>> outcomeOf(int job, JoinOutcome<SharedSink.Result> all) {
         List<List<DataFile>> files = new ArrayList<>();

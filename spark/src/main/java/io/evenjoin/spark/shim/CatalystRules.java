@@ -11,7 +11,10 @@ import org.apache.spark.sql.types.DecimalType$;
 import org.apache.spark.sql.types.IntegralType;
 import org.apache.spark.sql.types.StructType;
 
-/** Rules of Catalyst that Spark keeps private. A copy of them could drift from Spark's, and we must give Spark's answers. */
+/**
+ * Rules of Catalyst that Spark keeps private. A copy of them could drift from Spark's, and we must give Spark's
+ * answers.
+ */
 public final class CatalystRules {
     private CatalystRules() {}
 

@@ -3,7 +3,10 @@ package io.evenjoin.spark.shim;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
 
-/** What Spark promises about an RDD's partitions when it computes them again. Its scheduler knows, but the public API does not say. */
+/**
+ * What Spark promises about an RDD's partitions when it computes them again. Its scheduler knows, but the public API
+ * does not say.
+ */
 public final class Determinism {
     private Determinism() {}
 

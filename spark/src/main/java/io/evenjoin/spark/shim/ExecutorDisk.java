@@ -13,8 +13,8 @@ import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.serializer.SerializerManager;
 
 /**
- * Spill files in Spark's local folders, encrypted with Spark's own key if {@code spark.io.encryption.enabled} is set. Neither
- * the folders nor the key are public. For use in one task.
+ * Spill files in Spark's local folders, encrypted with Spark's own key if {@code spark.io.encryption.enabled} is set.
+ * Neither the folders nor the key are public. For use in one task.
  */
 public final class ExecutorDisk implements SpillFile.Disk {
     private static final int IV_BYTES = 16;

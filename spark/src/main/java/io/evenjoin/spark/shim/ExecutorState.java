@@ -31,8 +31,8 @@ public final class ExecutorState {
     }
 
     /**
-     * How many tasks the executors can run at once. {@code spark.default.parallelism}, the public figure, is often set to many
-     * times that. A cluster that has no executor yet counts as two cores, as it does for Spark.
+     * How many tasks the executors can run at once. {@code spark.default.parallelism}, the public figure, is often set
+     * to many times that. A cluster that has no executor yet counts as two cores, as it does for Spark.
      */
     public static int cores(SparkContext spark) {
         int slots = spark.maxNumConcurrentTasks(spark.resourceProfileManager().defaultResourceProfile());

@@ -11,7 +11,10 @@ import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.TaskSetManager;
 import scala.Option;
 
-/** An attempt as Spark's scheduler has it. The public API tells of one only after its launch, through the listener bus. */
+/**
+ * A task attempt, read from Spark's scheduler while it is being launched. The public API reports an attempt only
+ * afterwards, through the listener bus.
+ */
 public final class LaunchedAttempt implements TaskAttempt {
     private final int partition;
     private final TaskInfo info;
@@ -24,8 +27,8 @@ public final class LaunchedAttempt implements TaskAttempt {
     }
 
     /**
-     * Returns the attempt that the scheduler is launching on this thread, if its job has this local property. Several stages of such a job
-     * may have that partition, and the attempt is then the newest.
+     * Returns the attempt that the scheduler is launching on this thread, if its job has this local property. Several
+     * stages of such a job may have that partition, and the attempt is then the newest.
      */
     public static Optional<TaskAttempt> of(SparkContext spark, String property, int partition) {
         if (!Thread.holdsLock(spark.taskScheduler())) {

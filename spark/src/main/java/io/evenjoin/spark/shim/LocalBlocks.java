@@ -13,10 +13,11 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * Numbered blocks on the disk of the executor that wrote them. The public API caches only whole partitions of an RDD, and a
- * task cannot decide whether to cache its own.
+ * Numbered blocks on the disk of the executor that wrote them. The public API caches only whole partitions of an RDD,
+ * and a task cannot decide whether to cache its own.
  *
- * @param rddId of an RDD that does not exist. The blocks are stored as its partitions, so that Spark can remove them all at once.
+ * @param rddId of an RDD that does not exist. The blocks are stored as its partitions, so that Spark can remove them
+ *     all at once.
  */
 public record LocalBlocks(int rddId) implements Serializable {
     public static LocalBlocks create(SparkContext spark) {

@@ -16,13 +16,15 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * The map side of a shuffle. The public API runs it only as the parent of a stage that reads it. We plan that stage from
- * the mappers' counts, so they must run first, as under adaptive query execution.
+ * The map side of a shuffle. The public API runs it only as the parent of a stage that reads it. We plan that stage
+ * from the mappers' counts, so they must run first, as under adaptive query execution.
  */
 public final class MapStage {
     private MapStage() {}
 
-    /** A shuffle that neither sorts nor combines. Each record's key is its partition: a small integer hashes to itself. */
+    /**
+     * A shuffle that neither sorts nor combines. Each record's key is its partition: a small integer hashes to itself.
+     */
     @SuppressWarnings("unchecked")
     public static <V> ShuffleDependency<Integer, V, V> shuffle(
             RDD<Product2<Integer, V>> records, int partitions, Serializer serializer) {
@@ -50,7 +52,9 @@ public final class MapStage {
         return CollectionConverters.asJava(tracker(shuffle).getMapLocation(shuffle, mapper, mapper + 1));
     }
 
-    /** Whether such a shuffle's writer is known to serialise each record before it asks for the next, as Spark's own do. */
+    /**
+     * Whether such a shuffle's writer is known to serialise each record before it asks for the next, as Spark's own do.
+     */
     public static boolean serializesAtOnce() {
         return SparkEnv.get().shuffleManager() instanceof SortShuffleManager;
     }

@@ -7,11 +7,17 @@ import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
 import org.apache.spark.metrics.source.Source;
 
-/** A source of Spark's metrics system. The public way to add one is a plugin, which every user would have to name in a setting. */
+/**
+ * A source of Spark's metrics system. The public way to add one is a plugin, which every user would have to name in a
+ * setting.
+ */
 public record MetricsSource(String sourceName, MetricRegistry metricRegistry) implements Source {
     private static final Map<SparkContext, MetricRegistry> REGISTERED = new WeakHashMap<>();
 
-    /** Returns our one source in an application. Spark sees only the metrics that {@code declare} adds, at the first call. */
+    /**
+     * Returns our one source in an application. Spark sees only the metrics that {@code declare} adds, at the first
+     * call.
+     */
     public static synchronized MetricRegistry registry(
             SparkContext spark, String name, Consumer<MetricRegistry> declare) {
         return REGISTERED.computeIfAbsent(spark, any -> {

@@ -29,7 +29,10 @@ public final class PythonFunctions implements Serializable {
         runner = new PythonRunner(operator, arguments, schema);
     }
 
-    /** Whether it takes an iterator of batches. Such a UDF often loads a model first, and expects to do so once for a task. */
+    /**
+     * Whether it takes an iterator of batches. Such a UDF often loads a model first, and expects to do so once for a
+     * task.
+     */
     public static boolean takesIterator(PythonUDF udf) {
         return PythonEvalType.toString(udf.evalType()).endsWith("_ITER_UDF");
     }

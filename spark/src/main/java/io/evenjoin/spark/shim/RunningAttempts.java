@@ -10,14 +10,17 @@ import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskSetManager;
 
 /**
- * The task attempts of some jobs that were running at one moment, as Spark's scheduler has them. The public API learns of attempts
- * through the listener bus, which any slow listener of the application delays without limit.
+ * The task attempts of some jobs that were running at one moment, as Spark's scheduler has them. The public API learns
+ * of attempts through the listener bus, which any slow listener of the application delays without limit.
  */
 public final class RunningAttempts {
     private final Object scheduler;
     private final List<TaskInfo> attempts;
 
-    /** Takes those of the jobs that have this local property, unless they have been given up or have lost to another attempt. */
+    /**
+     * Takes the running attempts of the jobs that have this local property. It leaves out those of an abandoned stage,
+     * and those whose task has already succeeded.
+     */
     public RunningAttempts(SparkContext spark, String property) {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
@@ -36,7 +39,7 @@ public final class RunningAttempts {
                         && stage.taskSet().properties().getProperty(property) != null);
     }
 
-    /** Spark's own list of a pool's stages leaves out those that have no task left to start. */
+    /** All stages in a pool. Spark's own list leaves out those that have no task left to start. */
     private static Stream<TaskSetManager> stagesIn(Schedulable pool) {
         return pool instanceof TaskSetManager stage
                 ? Stream.of(stage)

@@ -7,8 +7,8 @@ import org.apache.spark.SparkContext;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Removes the shuffles of a finished join. The public API waits for a garbage collection, or blocks. Files that go early are
- * never flushed to the disk that the result needs.
+ * Removes the shuffles of a finished join. The public API waits for a garbage collection, or blocks. Files that go
+ * early are never flushed to the disk that the result needs.
  */
 public final class ShuffleFiles {
     private ShuffleFiles() {}

@@ -17,8 +17,8 @@ import org.apache.spark.unsafe.Platform;
 import scala.Product2;
 
 /**
- * The shuffle blocks that a range of mappers wrote for one partition. The public API reads only whole partitions, and has
- * no way to report a damaged block. Adaptive query execution reads the same ranges for its skew joins.
+ * The shuffle blocks that a range of mappers wrote for one partition. The public API reads only whole partitions, and
+ * has no way to report a damaged block. Adaptive query execution reads the same ranges for its skew joins.
  */
 public final class ShuffleRange<V> {
     private final ShuffleHandle shuffle;

@@ -7,7 +7,10 @@ import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlanInfo$;
 import org.apache.spark.sql.execution.ui.SparkListenerSQLAdaptiveExecutionUpdate;
 
-/** Spark's SQL tab. No public API adds metrics to a query that is running, so this posts the event that adaptive execution would. */
+/**
+ * Spark's SQL tab. No public API adds metrics to a query that is running, so this posts the event that adaptive
+ * execution would.
+ */
 public final class SqlTab {
     private SqlTab() {}
 

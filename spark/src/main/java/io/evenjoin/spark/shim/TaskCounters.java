@@ -9,7 +9,9 @@ import org.apache.spark.executor.InputMetrics;
 import org.apache.spark.executor.OutputMetrics;
 import scala.Function0;
 
-/** A task's standard metrics, as Spark's UI and listeners show them. The public API can read them, but not add to them. */
+/**
+ * A task's standard metrics, as Spark's UI and listeners show them. The public API can read them, but not add to them.
+ */
 public final class TaskCounters {
     /** The names of the accumulators that count the rows which a task has read, received or shuffled. */
     public static final List<String> ROWS_MOVED = List.of(
@@ -22,7 +24,10 @@ public final class TaskCounters {
 
     private TaskCounters() {}
 
-    /** Returns what to tell of each batch's rows. It also counts the bytes that this thread reads through Hadoop from now on. */
+    /**
+     * Returns what to tell of each batch's rows. It also counts the bytes that this thread reads through Hadoop from
+     * now on.
+     */
     public static LongConsumer inputCounter(TaskContext task) {
         InputMetrics metrics = task.taskMetrics().inputMetrics();
         long earlierBytes = metrics.bytesRead();

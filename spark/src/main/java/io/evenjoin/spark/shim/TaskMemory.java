@@ -9,8 +9,9 @@ import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
 
 /**
- * Heap that is charged to Spark's memory manager until it is closed or the task ends. A task's memory manager is not public.
- * Our buffers are sized to what was granted and spill beyond it, so they have nothing to give back when Spark asks.
+ * Heap that is charged to Spark's memory manager until it is closed or the task ends. A task's memory manager is not
+ * public. Our buffers are sized to what was granted and spill beyond it, so they have nothing to give back when Spark
+ * asks.
  */
 public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
     /** By task attempt, since one task runs many partitions under a coalesce. */
@@ -53,7 +54,9 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
         return memory.getUsed();
     }
 
-    /** For buffers whose size the data decides. Spark makes room by spilling other operators and evicting cached blocks. */
+    /**
+     * For buffers whose size the data decides. Spark makes room by spilling other operators and evicting cached blocks.
+     */
     public void growTo(long bytes) {
         if (bytes > askedBytes) {
             acquireMemory(bytes - getUsed());

@@ -19,8 +19,8 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.util.LongAccumulator;
 
 /**
- * A cache of the buckets that defer keys to the next round, which reads them again. If every bucket had such a key, that would
- * double the shuffle; so the worker keeps the bucket's frames on its own disk.
+ * A cache of the buckets that defer keys to the next round, which reads them again. If every bucket had such a key,
+ * that would double the shuffle; so the worker keeps the bucket's frames on its own disk.
  *
  * <pre>
  *   every mapper --> bucket --+--> the pairs of its light keys

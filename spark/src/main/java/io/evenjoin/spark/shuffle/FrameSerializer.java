@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 import scala.reflect.ClassTag;
 
 /**
- * Writes frames to Spark's shuffle as they are. The key is left out, because the frame's header has its partition. Spark
- * recognises the end of a stream and a failed fetch by their IOException, so those are thrown unwrapped.
+ * Writes frames to Spark's shuffle as they are. The key is left out, because the frame's header has its partition.
+ * Spark recognises the end of a stream and a failed fetch by their IOException, so those are thrown unwrapped.
  */
 final class FrameSerializer extends Serializer implements Serializable {
     private static final long serialVersionUID = 1;
@@ -113,7 +113,10 @@ final class FrameSerializer extends Serializer implements Serializable {
             }
         }
 
-        /** Ends the stream, so that {@link ShuffleBlockReader} misses an end marker. Only it knows whose output is damaged. */
+        /**
+         * Ends the stream, so that {@link ShuffleBlockReader} misses an end marker. Only it knows whose output is
+         * damaged.
+         */
         private static EOFException endAt(IOException damage) {
             LoggerFactory.getLogger(FrameSerializer.class).warn("A shuffle block cannot be read", damage);
             return new EOFException();

@@ -22,17 +22,17 @@ import org.apache.spark.shuffle.ShuffleHandle;
 import scala.Product2;
 
 /**
- * Reads shuffle blocks with Spark's shuffle reader, and checks that each is whole. Spark takes a truncated block for the end of its
- * stream, and a corrupt one for a failure of the task, which reading it again would not mend. So every block has an end marker,
- * and a missing one is reported as a fetch failure: Spark then runs that mapper again.
+ * Reads shuffle blocks with Spark's shuffle reader, and checks that each is whole. Spark takes a truncated block for
+ * the end of its stream, and a corrupt one for a failure of the task, which reading it again would not mend. So every
+ * block has an end marker, and a missing one is reported as a fetch failure: Spark then runs that mapper again.
  *
  * <pre>
  *   frame frame frame end | frame fr#me frame end | frame fra
  *   whole                   stops at the damage     stops short
  * </pre>
  *
- * A reader serves all the fetches of a task, and reads ahead. Spark's client receives in the background once a span is opened, so
- * the next unit's blocks arrive while the task joins this one, with no thread of ours.
+ * A reader serves all the fetches of a task, and reads ahead. Spark's client receives in the background once a span is
+ * opened, so the next unit's blocks arrive while the task joins this one, with no thread of ours.
  */
 public final class ShuffleBlockReader {
     private static final int MAX_OPEN_SPANS = 8;
@@ -52,7 +52,10 @@ public final class ShuffleBlockReader {
         fetches.forEach(fetch -> fetch.spans().forEach(span -> unopened.add(new SpanReader(fetch.round(), span))));
     }
 
-    /** One mapper's frames, and then an end marker for each partition that it has used. The shuffle keeps their order in a partition. */
+    /**
+     * One mapper's frames, and then an end marker for each partition that it has used. The shuffle keeps their order in
+     * a partition.
+     */
     public static Iterator<Frame> withEndMarkers(Iterator<Frame> frames, int mapper) {
         BitSet partitions = new BitSet();
         Supplier<Iterator<Frame>> recorded = () -> Iterators.map(frames, frame -> {
@@ -65,7 +68,9 @@ public final class ShuffleBlockReader {
         return Iterators.flatMap(List.of(recorded, markers).iterator(), Supplier::get);
     }
 
-    /** The frames of the next fetch, in no fixed order and without the end markers. Read them all before asking again. */
+    /**
+     * The frames of the next fetch, in no fixed order and without the end markers. Read them all before asking again.
+     */
     public Iterator<Frame> next() {
         return Iterators.thenRun(
                 Iterators.flatMap(unread.remove().spans().iterator(), span -> {
@@ -78,7 +83,9 @@ public final class ShuffleBlockReader {
                 this::openAhead);
     }
 
-    /** Opens spans up to Spark's limit on a reader's bytes in flight. A single larger one keeps to that limit by itself. */
+    /**
+     * Opens spans up to Spark's limit on a reader's bytes in flight. A single larger one keeps to that limit by itself.
+     */
     private void openAhead() {
         try {
             while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {

@@ -21,7 +21,8 @@ import java.util.function.BiConsumer;
 import org.apache.spark.SparkContext;
 
 /**
- * Runs a join, and refuses it as soon as it is certain to be too large. An estimate only decides whether to look closer.
+ * Runs a join, and refuses it as soon as it is certain to be too large. An estimate only decides whether to look
+ * closer.
  *
  * <pre>
  *   profile --> near the ResultLimit? --no-------------------------> join --+--> more rows than the limit (RowLimitCheck)

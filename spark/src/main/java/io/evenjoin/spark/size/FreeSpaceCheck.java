@@ -27,7 +27,10 @@ public final class FreeSpaceCheck {
     private final LongSupplier writtenBytes;
     private volatile long freeBeforeWriting = -1;
 
-    /** @param freeBytes given the bytes that are needed, returns those that are free. It is exact only if they are too few. */
+    /**
+     * @param freeBytes given the bytes that are needed, returns those that are free. It is exact only if they are too
+     *     few.
+     */
     public FreeSpaceCheck(LongUnaryOperator freeBytes, LongSupplier writtenBytes) {
         this.freeBytes = freeBytes;
         this.writtenBytes = writtenBytes;
@@ -59,7 +62,7 @@ public final class FreeSpaceCheck {
             double written = (double) writtenBytes.getAsLong();
             double free = (double) freeBeforeWriting;
             if (written > SHARE_TO_BLAME * free) {
-                // That was a quick estimate too. Whatever is still free was free then.
+                // The free space was only estimated. It was at least what has been written plus what is still free.
                 free = Math.max(free, written + (double) freeBytes.applyAsLong((long) written));
             }
             return written > SHARE_TO_BLAME * free

@@ -47,7 +47,10 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
         requireWithin(maxRows, rows);
     }
 
-    /** Says how the result was too large, if this check is why the join failed. Only its errors have no remedy. */
+    /**
+     * Says how the result was too large, if this check is why the join failed. Its errors are recognised by their empty
+     * remedy.
+     */
     Optional<String> explain(Exception failure) {
         return EvenJoinException.within(failure)
                 .filter(error -> error.code() == ErrorCode.RESULT_TOO_LARGE

@@ -13,7 +13,10 @@ import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** An RDD whose partitions hold given lists of work. It depends on the shuffles that the work reads, so Spark recomputes what is lost. */
+/**
+ * An RDD whose partitions hold given lists of work. It depends on the shuffles that the work reads, so Spark recomputes
+ * what is lost.
+ */
 public final class ListRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 

@@ -29,7 +29,7 @@ public final class LiveWorkers {
         return history;
     }
 
-    /** That is what a standalone master gives, unless it is asked for executors of a certain size. */
+    /** A standalone master starts one executor on each machine, unless {@code spark.executor.cores} is set. */
     private static boolean hasOneExecutorPerMachine(SparkContext spark) {
         return spark.master().startsWith("spark://") && !spark.getConf().contains("spark.executor.cores");
     }

@@ -21,9 +21,10 @@ import scala.jdk.javaapi.CollectionConverters;
 /**
  * The last RDD of a stage whose load must be even. It has its parent's rows.
  *
- * <p>Spark has preferred locations, but no forbidden ones, and no hook between choosing an executor and launching the task. But it
- * serialises the task's partition for each attempt, so the partition asks the {@link StagePlacement} then, and carries its answer.
- * A declined attempt ends as killed, which Spark does not count as a failure, and its task is offered again.
+ * <p>Spark has preferred locations, but no forbidden ones, and no hook between choosing an executor and launching the
+ * task. But it serialises the task's partition for each attempt, so the partition asks the {@link StagePlacement} then,
+ * and carries its answer. A declined attempt ends as killed, which Spark does not count as a failure, and its task is
+ * offered again.
  *
  * <pre>
  *   driver     Spark chooses an executor --> under the cap? --yes--+--no--+
@@ -72,7 +73,10 @@ final class PlacedRdd<T> extends RDD<T> {
         return placement;
     }
 
-    /** Once Spark has made lost shuffle blocks again, a task that is not still running ends at once, with no rows. */
+    /**
+     * Makes the tasks that Spark retries after a loss of shuffle blocks end at once, with no rows, unless an earlier
+     * attempt is still running.
+     */
     void skipAfterLoss() {
         skipsAfterLoss = true;
     }
@@ -96,8 +100,8 @@ final class PlacedRdd<T> extends RDD<T> {
 
     @Override
     public Seq<String> getPreferredLocations(Partition partition) {
-        // Spark may know a local executor by another name than its blocks. It would then run last the tasks that prefer
-        // it, which are the largest.
+        // No preference under a local master. Spark may know the executor by another host name than its blocks have,
+        // and would then run the tasks with a preference last, although they are the largest.
         return Expressions.seq(context().isLocal() ? List.of() : hosts.get(partition.index()));
     }
 

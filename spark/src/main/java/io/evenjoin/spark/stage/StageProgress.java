@@ -17,8 +17,8 @@ public final class StageProgress {
     public static final String PAIRS_TRIED = "pairs joined";
 
     /**
-     * A task's progress is reported as it is up to this share of its planned work. Beyond it, progress only approaches 1, because
-     * the plan may have been too low.
+     * A task's progress is reported as it is up to this share of its planned work. Beyond it, progress only approaches
+     * 1, because the plan may have been too low.
      */
     private static final double TRUSTED_SHARE = 0.95;
 

@@ -34,14 +34,15 @@ import scala.concurrent.ExecutionContext;
 import scala.runtime.BoxedUnit;
 
 /**
- * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is set
- * to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
+ * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is
+ * set to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
  *
- * <p>A stage has <i>stalled</i> if all its running attempts are declined: the workers that have room for its tasks are lost, or busy
- * with other jobs. It is then cancelled, which loses no work, and after a pause submitted again for the workers that are live. The pause
- * lets jobs exchange their workers, since Spark's fair scheduler gives a free core back to the job that had it. If a stage has stalled
- * for {@link Setting#PLACEMENT_WAIT_SECONDS} with no task finishing, the cap is lifted for the rest of the join.
- * From half of that time on, {@link LoadCap#admitsOnBalance} applies too, so a stage whose workers are all free never comes to that.
+ * <p>A stage has <i>stalled</i> if all its running attempts are declined: the workers that have room for its tasks are
+ * lost, or busy with other jobs. It is then cancelled, which loses no work, and after a pause submitted again for the
+ * workers that are live. The pause lets jobs exchange their workers, since Spark's fair scheduler gives a free core
+ * back to the job that had it. If a stage has stalled for {@link Setting#PLACEMENT_WAIT_SECONDS} with no task
+ * finishing, the cap is lifted for the rest of the join. From half of that time on, {@link LoadCap#admitsOnBalance}
+ * admits tasks too, so the cap is never lifted for a stage whose workers are all free.
  */
 public final class StageRunner {
     private static final Duration POLL = Duration.ofMillis(200);
@@ -72,14 +73,16 @@ public final class StageRunner {
         return timeline.clock();
     }
 
-    /** Runs a result stage that is no part of the load, and returns the one value of each partition. */
+    /**
+     * Runs a result stage that does not count towards the workers' load, and returns the one value of each partition.
+     */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
         return collect(name, place(tasks, costs), costs, false, costs.size()).values();
     }
 
     /**
-     * Like {@link #collect}, for a stage that only samples. Once enough tasks have finished, it waits for the rest only as long again.
-     * Returns the values by partition.
+     * Like {@link #collect}, for a stage that only samples. Once enough tasks have finished, it waits for the rest only
+     * as long again. Returns the values by partition.
      */
     public <T> Map<Integer, T> collectAtLeast(int enough, String name, RDD<T> tasks, List<TaskCost> costs) {
         return collect(name, place(tasks, costs), costs, false, enough).byPartition();
@@ -88,7 +91,8 @@ public final class StageRunner {
     /**
      * Like {@link #collect}, under the load cap.
      *
-     * @param skipsAfterLoss whether the stage ends as soon as lost shuffle blocks have been made again. A task that had not run by then has no value.
+     * @param skipsAfterLoss whether the stage ends as soon as lost shuffle blocks have been made again. A task that had
+     *     not run by then has no value.
      */
     public <T> List<Optional<T>> collectEvenly(
             String name, RDD<T> tasks, List<TaskCost> costs, boolean skipsAfterLoss) {
@@ -173,7 +177,10 @@ public final class StageRunner {
             timeline.end();
         }
 
-        /** Makes Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone, and must give up its core. */
+        /**
+         * Submits the unfinished tasks, and has Spark interrupt those that it cancels. One may be waiting for a machine
+         * that is gone, and must give up its core.
+         */
         private SimpleFutureAction<?> submit() {
             awaitQuorum();
             placed.placement().submit(rule());
@@ -205,7 +212,10 @@ public final class StageRunner {
             checkQuorum(live.size());
         }
 
-        /** Returns false if the stage has stalled, or throws the job's failure as Spark would. However this ends, the job no longer runs. */
+        /**
+         * Returns false if the stage has stalled, or throws the job's failure as Spark would. However this ends, the
+         * job no longer runs.
+         */
         private boolean await(SimpleFutureAction<?> job) throws InterruptedException {
             CountDownLatch ended = new CountDownLatch(1);
             job.onComplete(
@@ -268,7 +278,9 @@ public final class StageRunner {
         }
     }
 
-    /** Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout. */
+    /**
+     * Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout.
+     */
     private void awaitQuorum() {
         quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
     }

@@ -8,7 +8,10 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.LongAccumulator;
 
-/** Adds up the nanoseconds of the attempts that succeed. Accumulators reach the driver with the tasks' results, unlike events. */
+/**
+ * Adds up the nanoseconds of the attempts that succeed. Accumulators reach the driver with the tasks' results, unlike
+ * events.
+ */
 public record TaskClock(LongAccumulator running, LongAccumulator fetching, LongAccumulator writing)
         implements Serializable {
     static TaskClock of(SparkContext spark) {

@@ -14,7 +14,9 @@ import scala.collection.Iterator;
 import scala.runtime.AbstractFunction1;
 import scala.runtime.BoxedUnit;
 
-/** Collects the one value of each partition of an RDD, over as many Spark jobs as that takes. A task's first value wins. */
+/**
+ * Collects the one value of each partition of an RDD, over as many Spark jobs as that takes. A task's first value wins.
+ */
 public final class TaskResults<T> {
     private final RDD<T> tasks;
     private final Map<Integer, JavaSerialized<T>> results = new ConcurrentSkipListMap<>();

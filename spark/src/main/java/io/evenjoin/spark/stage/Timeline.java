@@ -14,7 +14,10 @@ import org.apache.spark.SparkContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Records and logs the stages of a join with their failed attempts, and turns their progress into that of the whole join. */
+/**
+ * Records and logs the stages of a join with their failed attempts, and turns their progress into that of the whole
+ * join.
+ */
 public final class Timeline implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
 
@@ -72,8 +75,8 @@ public final class Timeline implements AutoCloseable {
         // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
         running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
-        // The tiles of a "spread" stage were counted in the stage before, which did not join them.
-        // Nor did a stage of the same name join these units.
+        // A "spread" stage, or a repeated one, does work that the stage before had planned but did not do. So it starts
+        // from the progress that was shown, and not from that stage's planned end.
         boolean again = !spans.isEmpty() && spans.get(spans.size() - 1).name().equals(stage);
         doneAfter = spread || again ? shown : doneAfter;
         doneBefore = doneAfter;
@@ -112,7 +115,10 @@ public final class Timeline implements AutoCloseable {
         failedAttempts.close();
     }
 
-    /** The share of the whole job that a stage stands for. A stage of a round leaves some for the pairs that later rounds will join. */
+    /**
+     * The share of the whole job that a stage stands for. A stage of a round leaves some for the pairs that later
+     * rounds will join.
+     */
     private double shareOfJob(String stage) {
         if (!stage.contains(" ")) {
             return stage.equals("profile") ? 0.1 : 0.02;

@@ -26,7 +26,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** Rows that take the usual branches: hot and cold keys, numbers of small and large ranges, long and short text, and nulls. */
+/**
+ * Rows that take the usual branches: hot and cold keys, numbers of small and large ranges, long and short text, and
+ * nulls.
+ */
 final class SyntheticTable {
     static final int ROWS = 40_000;
     static final List<ScanColumn> COLUMNS = List.of(

@@ -51,9 +51,9 @@ import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * Joins two small synthetic tables on one thread, from Parquet to Parquet that is thrown away, so that the JVM compiles the
- * engine while its cores are idle. Otherwise every task begins in the interpreter, and then in profiling code whose counters
- * all cores contend for, while the compiler waits for a core. It affects speed only.
+ * Joins two small synthetic tables on one thread, from Parquet to Parquet that is thrown away, so that the JVM compiles
+ * the engine while its cores are idle. Otherwise every task begins in the interpreter, and then in profiling code whose
+ * counters all cores contend for, while the compiler waits for a core. It affects speed only.
  */
 public final class WarmUp implements Stages {
     /** Small batches make for many calls, and the compiler picks methods by their number of calls. */
@@ -88,7 +88,9 @@ public final class WarmUp implements Stages {
         this.hadoop = hadoop;
     }
 
-    /** Starts the warm-up in the background, in a process that will run tasks itself. Only the first call does anything. */
+    /**
+     * Starts the warm-up in the background, in a process that will run tasks itself. Only the first call does anything.
+     */
     public static void begin() {
         if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
             DaemonThreads.named("evenjoin-warm-up")

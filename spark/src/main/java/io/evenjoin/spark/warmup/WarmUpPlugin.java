@@ -35,8 +35,8 @@ public final class WarmUpPlugin implements SparkPlugin {
     }
 
     /**
-     * Loads the file system's client while Spark still loads the first task. Hadoop would keep a shared instance with the settings of
-     * its first user, so this one is private.
+     * Loads the file system's client while Spark still loads the first task. It uses an instance of its own, because
+     * Hadoop's cached instance would keep these settings for all later users.
      */
     private static Object useFileSystem(SparkConf conf) throws IOException {
         Configuration hadoop = new Configuration();

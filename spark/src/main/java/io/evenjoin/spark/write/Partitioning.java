@@ -7,8 +7,9 @@ import java.util.List;
 /**
  * The partition columns of a result: their values name its folders, and are left out of its files.
  *
- * @param constantFolder the folders of the outermost columns, if these are the same for all rows, such as {@code day=5}.
- *     They are not among the written columns, so a result that is one partition costs no more than a flat one.
+ * @param constantFolder the folders of the outermost columns, if these are the same for all rows, such as
+ *     {@code day=5}. They are not among the written columns, so a result that is one partition costs no more than a
+ *     flat one.
  * @param fields the outermost folder's first
  * @param timeZone in which a timestamp is formatted
  */

@@ -52,7 +52,10 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
     PartialResult.of(rest.filtered(partial), rest.groups, weighted)
   }
 
-  /** The physical plan of a [[PartialAggregation]], unless the optimizer has left it something that the operator cannot do. */
+  /**
+   * The physical plan of a [[PartialAggregation]], unless the optimizer has left it something that the operator cannot
+   * do.
+   */
   def physical(node: PartialAggregation): Option[SparkPlan] =
     singleGroupSide.filter(_ => query.isSupported && afterwards.isEmpty && spec.groups.forall(isColumn)).map { single =>
       val calls = inOperator.flatMap(callFor)

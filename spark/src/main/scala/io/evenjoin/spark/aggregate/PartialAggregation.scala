@@ -5,11 +5,11 @@ import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Project, 
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
 
 /**
- * Our only logical operator. It emits a count and aggregation buffers for each group of its child's rows, and may emit a
- * group in any number of parts, down to one for each row. An `Aggregate` above it merges them.
+ * Our only logical operator. It emits a count and aggregation buffers for each group of its child's rows, and may emit
+ * a group in any number of parts, down to one for each row. An `Aggregate` above it merges them.
  *
- * That meaning holds over any child, so it survives whatever Spark's optimizer does below it. The join stays Spark's own
- * `Join`, since many rules must know a join's two sides. Only the planner, after the last rule, fuses the two:
+ * That meaning holds over any child, so it survives whatever Spark's optimizer does below it. The join stays Spark's
+ * own `Join`, since many rules must know a join's two sides. Only the planner, after the last rule, fuses the two:
  *
  * {{{
  *   logical                  physical, if the child is still a suitable join        otherwise
@@ -40,7 +40,9 @@ private final case class PartialAggregation(
   override protected def withNewChildInternal(newChild: LogicalPlan): PartialAggregation = copy(child = newChild)
 }
 
-/** Plans a [[PartialAggregation]]. It checks again all that the fusion needs, on the plan that the optimizer has left. */
+/**
+ * Plans a [[PartialAggregation]]. It checks again all that the fusion needs, on the plan that the optimizer has left.
+ */
 object PartialAggregationStrategy extends SparkStrategy with AliasHelper {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case node: PartialAggregation =>

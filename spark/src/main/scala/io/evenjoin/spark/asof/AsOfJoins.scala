@@ -10,7 +10,10 @@ import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRela
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.types.{DoubleType, FloatType, IntegerType, LongType, StringType}
 
-/** Plans the as-of joins that feed Spark's operators, and tells our write which queries are as-of joins and nothing more. */
+/**
+ * Plans the as-of joins that feed Spark's operators, and tells our write which queries are as-of joins and nothing
+ * more.
+ */
 object AsOfJoins extends SparkStrategy {
   private val MaxTriedColumns = 3
 
@@ -23,7 +26,10 @@ object AsOfJoins extends SparkStrategy {
       for (join <- SparksAsOfJoin.of(plan).toSeq; reason <- SparksAsOfJoin.reasonToTake(plan, join)) yield operator(join, reason)
   }
 
-  /** Matches a query that is an as-of join, as the same query over a marked `Join`. That must not meet the optimizer. */
+  /**
+   * Matches a query that is an as-of join, and gives the same query over a `Join` with an `AsOf` marker. The result
+   * must not be optimized again.
+   */
   def unapply(query: LogicalPlan): Option[LogicalPlan] = SparksAsOfJoin.of(query).orElse {
     for {
       first <- FirstRows.of(query)
@@ -37,7 +43,10 @@ object AsOfJoins extends SparkStrategy {
     }
   }
 
-  /** `max_by` is null where its time is. A partner's time never is, and in padding the value is null too, so it can be written as it is. */
+  /**
+   * Removes the null test that `max_by` leaves: `IF(time IS NULL, NULL, value)`. A partner's time is never null, and in
+   * a padded row the value is null anyway.
+   */
   private def withoutNullTests(result: LogicalPlan, found: NearestJoin): LogicalPlan = result.transformExpressions {
     case If(IsNull(time: Attribute), Literal(null, _), value: Attribute)
         if time.semanticEquals(found.order.head.child) && Seq(time, value).forall(found.join.right.outputSet.contains) && value.nullable => value
@@ -54,7 +63,10 @@ object AsOfJoins extends SparkStrategy {
     case _ => None
   }
 
-  /** One column of the groups, or else all of them, of which a sample shows no repeat. */
+  /**
+   * Grouping columns that are likely to be unique, since a sample shows no repeat: one of the first few, or else all
+   * together.
+   */
   private def likelyIds(found: NearestJoin): Option[Seq[Expression]] = {
     val columns = found.groups.filter(group => Seq(IntegerType, LongType, StringType).contains(group.dataType))
     (columns.take(MaxTriedColumns).map(Seq(_)) :+ found.groups).find(TableSamples.showsNoRepeat(found.join.left, _))

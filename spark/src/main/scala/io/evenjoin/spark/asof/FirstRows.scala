@@ -9,9 +9,9 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{JOIN, OUTER_REFERENCE}
 import org.apache.spark.sql.types.{IntegerType, StructType}
 
 /**
- * Says that the operator above needs only the first row of each group, in an order. It may drop any other row, or none. That
- * meaning holds over any child, so it survives whatever Spark's optimizer does below it. If the child is still a suitable join
- * after the last rule, the planner makes the two an as-of join; see [[NearestJoin]].
+ * Says that the operator above needs only the first row of each group, in an order. It may drop any other row, or none.
+ * That meaning holds over any child, so it survives whatever Spark's optimizer does below it. If the child is still a
+ * suitable join after the last rule, the planner makes the two an as-of join; see [[NearestJoin]].
  */
 final case class PartialFirstRows(groups: Seq[Expression], order: Seq[SortOrder], child: LogicalPlan) extends UnaryNode {
   override def output: Seq[Attribute] = child.output
@@ -40,7 +40,7 @@ private object FirstRows extends PredicateHelper {
     case _ => None
   }
 
-  /** Any other function of the same window would see the rows that are dropped. */
+  /** Matches only a window with `row_number()` alone. Any other function in it would need the rows that are dropped. */
   private def ofWindow(condition: Expression, window: Window): Option[FirstRows] = window.windowExpressions match {
     case Seq(number @ Alias(WindowExpression(_: RowNumber, _), _)) =>
       val (first, others) = splitConjunctivePredicates(condition).partition(isFirst(_, number.toAttribute))
@@ -98,7 +98,9 @@ object FindAsOfJoins extends Rule[LogicalPlan] {
   private def withInput(node: LogicalPlan, marked: PartialFirstRows): LogicalPlan =
     node.mapChildren(child => if (child eq marked.child) marked else withInput(child, marked))
 
-  /** A correlated subquery is not yet decorrelated, and Spark could not follow its outer references through our node. */
+  /**
+   * A correlated subquery is not yet decorrelated, and Spark could not follow its outer references through our node.
+   */
   private def isWorthwhile(node: PartialFirstRows): Boolean =
     !node.containsPattern(OUTER_REFERENCE) && !node.exists(_.isInstanceOf[DomainJoin]) && NearestJoin.of(node).exists(found => JoinPolicy.mayTake(found.join))
 }

@@ -8,19 +8,23 @@ import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LogicalPlan, Project}
 
 /**
- * An as-of join under projections, which is a right plan for a [[PartialFirstRows]]. A group is made of whole left rows with
- * all their partners. So a pair that is not first among those of its left row is not first in its group either.
+ * An as-of join under projections, which is a correct plan for a [[PartialFirstRows]]. A group is made of whole left
+ * rows with all their partners. So a pair that is not first among those of its left row is not first in its group
+ * either.
  *
- * @param join has an [[AsOf]] in its condition, and so must not meet the optimizer
+ * @param join has an [[AsOf]] in its condition, and so must not be optimized again
  * @param projections over the join, the lowest first
- * @param groups like `order`, the node's own, in terms of the join's columns
+ * @param groups the node's grouping expressions in terms of the join's columns; likewise `order`
  */
 private final case class NearestJoin(join: Join, projections: Seq[Seq[NamedExpression]], groups: Seq[Expression], order: Seq[SortOrder])
 
 private object NearestJoin extends PredicateHelper {
   def of(node: PartialFirstRows): Option[NearestJoin] = under(node.child, node.groups, node.order, Nil)
 
-  /** The marked condition, if one of its conjuncts is an inequality by which the first row in this order is the nearest. */
+  /**
+   * The condition with an [[AsOf]] around one inequality, if this order puts the partner that is nearest in that
+   * inequality first.
+   */
   def marked(condition: Expression, sides: Sides, order: SortOrder, ties: Seq[SortOrder]): Option[Expression] = {
     val conjuncts = splitConjunctivePredicates(condition)
     conjuncts.find(isNearestFirst(_, sides, order)).map(found => conjuncts.map(each => if (each eq found) AsOf(found, ties) else each).reduce(And))
@@ -74,7 +78,10 @@ private object NearestJoin extends PredicateHelper {
     case _ => false
   }
 
-  /** Whether a distance orders rows as their times do. It does not if it may wrap around, is rounded, or is taken on a clock that changes. */
+  /**
+   * Whether a distance orders rows as their times do. It does not if it may wrap around, is rounded, or is a difference
+   * of local times in a zone whose offset changes.
+   */
   private def keepsOrder(distance: Difference): Boolean =
     !distance.isFloating && (distance.minuend.number eq distance.minuend.value) && (distance.isAlwaysExact || !distance.mayWrap)
 }

@@ -10,8 +10,9 @@ import org.apache.spark.sql.types.DataType
 import scala.jdk.CollectionConverters._
 
 /**
- * Marks the conjunct by which a join is an as-of join: a left row keeps only the partner that is nearest in this inequality.
- * It is added after the optimizer, whose rules would take it for an ordinary condition, and only our operator can evaluate it.
+ * Marks the conjunct by which a join is an as-of join: a left row keeps only the partner that is nearest in this
+ * inequality. It is added after the optimizer, whose rules would take it for an ordinary condition, and only our
+ * operator can evaluate it.
  *
  * @param ties an order of right columns. After it, the partner with the greatest values wins, column by column.
  */
@@ -24,7 +25,10 @@ final case class AsOf(inequality: Expression, ties: Seq[SortOrder]) extends Pred
 
   override def sql: String = s"AS OF ${inequality.sql}"
 
-  /** The whole order of ties, over the columns of the right side's batches. Those that have no order in SQL come last, by their bytes. */
+  /**
+   * The whole order of ties, over the columns of the right side's batches. Those that have no order in SQL come last,
+   * by their bytes.
+   */
   def tieOrder(columns: java.util.List[Attribute]): TieOrder = {
     val all = columns.asScala.toList
     val greatestFirst = all.sortBy(column => !AsOf.canOrder(column.dataType)).map(SortOrder(_, Descending))

@@ -20,8 +20,8 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
   }
 
   /**
-   * The possible bands, the likeliest first: windows, which are a lower and an upper bound on the same columns, or else single
-   * bounds. Without any bound, the only one is empty.
+   * The possible bands, the likeliest first: windows, which are a lower and an upper bound on the same columns, or else
+   * single bounds. Without any bound, the only one is empty.
    */
   val candidates: java.util.List[java.util.List[Inequality]] = {
     val all = implied.map(_._2).sortBy(_.closeness.rank).flatMap(_.bounds).distinct.take(MaxBounds)

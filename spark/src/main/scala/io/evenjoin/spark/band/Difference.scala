@@ -8,8 +8,9 @@ import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
 
 /**
- * One of Spark's ways to subtract, described as the exact difference of two numbers. That holds while both operands are in
- * a safe range. Outside it, Spark's result may wrap around, be an error or be NaN, and only Spark's own expression can tell.
+ * One of Spark's ways to subtract, described as the exact difference of two numbers. That holds while both operands are
+ * in a safe range. Outside it, Spark's result may wrap around, be an error or be NaN, and only Spark's own expression
+ * can tell.
  *
  * @param limit the greatest magnitude of a difference of safe operands
  * @param result Spark's result for an exact difference. For doubles, a difference is given by its bits, and its sign.
@@ -80,8 +81,8 @@ object Difference {
   }
 
   /**
-   * Spark subtracts timestamps as times on the clock, so an hour may be missing or counted twice where the clocks change.
-   * With a fixed offset, it fails only on timestamps that are 292,000 years apart, and we compute those exactly.
+   * Spark subtracts timestamps as local times, so an hour may be missing or counted twice where the clocks change. With
+   * a fixed offset, it fails only on timestamps that are 292,000 years apart, and we compute those exactly.
    */
   private def ofTimestamps(a: Expression, b: Expression, zone: Option[String], result: Long => Literal): Option[Difference] = {
     val clocksChange = a.dataType == TimestampType && !zone.exists(DateTimeUtils.getZoneId(_).getRules.isFixedOffset)
@@ -91,7 +92,10 @@ object Difference {
       .filter(_ => a.dataType == b.dataType && (a.dataType == TimestampType || a.dataType == TimestampNTZType))
   }
 
-  /** The safe range is as wide as the limit. Most of it is positive, so that an int holds the seconds since 1970 until 2035. */
+  /**
+   * The safe range is as wide as the limit. Most of it is positive, so that an int holds the seconds since 1970 until
+   * 2035.
+   */
   private def outsideSafeRange(value: Expression, limit: Long): Expression = {
     val number = Inequality.asLong(value)
     Or(LessThan(number, Literal(-limit / 32)), GreaterThan(number, Literal(limit - limit / 32 - 1)))

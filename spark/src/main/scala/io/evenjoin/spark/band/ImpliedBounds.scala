@@ -44,7 +44,7 @@ private object ImpliedBounds extends PredicateHelper {
   private def ofAll(conjuncts: Seq[Expression], sides: Sides): ImpliedBounds =
     conjuncts.map(of(_, sides)).reduce((a, b) => ImpliedBounds(a.bounds ++ b.bounds, Seq(a.closeness, b.closeness).maxBy(_.rank)))
 
-  /** The offsets go to the right side, which is usually the smaller. */
+  /** The bounds for a range of differences. The offsets are added on the right side, which is usually the smaller. */
   private def ofRange(found: PassingRange, sides: Sides): Option[ImpliedBounds] =
     sides.ofOpposite(found.difference.minuend.value, found.difference.subtrahend.value).map { side =>
       val range = if (side == LEFT) found else found.negated
@@ -98,7 +98,10 @@ private object ImpliedBounds extends PredicateHelper {
     private def isCount(node: Expression) = node.dataType == IntegerType || node.dataType == LongType || node.dataType.isInstanceOf[DayTimeIntervalType]
   }
 
-  /** Gives a row outside the safe range an endless window.  A bound with such rows is never strict. */
+  /**
+   * A bound that gives a row outside the safe range an endless window, one with no limit. A bound with such rows is
+   * never strict.
+   */
   private def guarded(side: Side, a: Operand, lesser: Expression, b: Operand, greater: Expression, strict: Boolean): Inequality = {
     def endlessIfUnsafe(operand: Operand, value: Expression, end: Long) = operand.unsafe.fold(value)(If(_, Literal(end), asLong(value)))
     Inequality.between(side, endlessIfUnsafe(a, lesser, Long.MinValue), endlessIfUnsafe(b, greater, Long.MaxValue), strict, a.value.dataType)
@@ -123,7 +126,10 @@ private object ImpliedBounds extends PredicateHelper {
     if (hull.size > 1 || bounds.flatten.map(_.values.map[Set[Long]](_.references.map(_.exprId.id).toSet)).distinct.size == 1) hull else Nil
   }
 
-  /** The lesser and the greater value for a disjunct that tests one side: a row that passes the test gets an endless window. */
+  /**
+   * The lesser and the greater value for a disjunct that tests one side: a row that passes the test gets an endless
+   * window.
+   */
   private def ofOneSide(conjuncts: Seq[Expression], lesser: Side, sides: Sides): Option[(Expression, Expression)] = {
     val (least, greatest) = (Literal(Long.MinValue), Literal(Long.MaxValue))
     conjuncts.find(sides.of(_).nonEmpty).map { test =>
@@ -131,13 +137,19 @@ private object ImpliedBounds extends PredicateHelper {
     }
   }
 
-  /** A value that all disjuncts have is used as it is, so that a column need not travel again. If it is null, they all fail. */
+  /**
+   * The outermost of the disjuncts' values. A column that all of them share is used as it is, so that no copy of it is
+   * shuffled. Where it is null, they all fail anyway.
+   */
   private def combined(values: Seq[Expression], never: Long, outermost: Seq[Expression] => Expression): Expression = values.distinct match {
     case Seq(column: Attribute) => column
     case _ => outermostOf(values, never, outermost)
   }
 
-  /** A null fails its disjunct, but not the others. A row on which a value throws gets an endless window, so the conjunct decides. */
+  /**
+   * A null fails its disjunct, but not the others. A row on which a value throws gets an endless window, so the
+   * conjunct decides.
+   */
   private def outermostOf(values: Seq[Expression], never: Long, outermost: Seq[Expression] => Expression): Expression = {
     val ends = values.filter(_ != Literal(never)).distinct.map { value =>
       val end = Coalesce(Seq(asLong(value), Literal(never)))

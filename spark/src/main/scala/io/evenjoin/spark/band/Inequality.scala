@@ -17,7 +17,10 @@ final case class Inequality(lesser: Side, values: Both[Expression], strict: Bool
 object Inequality {
   import ValueEncoding._
 
-  /** The inequality, if the expression compares a value of one side with one of the other, of a type that sorts as longs do. */
+  /**
+   * The inequality, if the expression compares a value of one side with one of the other, of a type that sorts as longs
+   * do.
+   */
   def of(expression: Expression, sides: Sides): Option[Inequality] = expression match {
     case Ordered(lesser, greater, strict) if lesser.dataType == greater.dataType =>
       for {

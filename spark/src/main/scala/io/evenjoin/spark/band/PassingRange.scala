@@ -7,9 +7,9 @@ import scala.annotation.tailrec
 import scala.util.Try
 
 /**
- * The exact differences that pass a comparison with a constant. We do not solve for them, but have Spark evaluate its own
- * expression, so its casts and its rounding need nothing from us. That finds the range by bisection, provided that the
- * truth changes at most once on each side of zero.
+ * The exact differences that pass a comparison with a constant. We do not solve for them, but have Spark evaluate its
+ * own expression, so its casts and its rounding need nothing from us. That finds the range by bisection, provided that
+ * the truth changes at most once on each side of zero.
  *
  * {{{
  *   abs(l.t - r.t) / 60 < 2        -limit ......... -119 ... 0 ... 119 ......... limit
@@ -52,13 +52,19 @@ private object PassingRange {
     }
   }
 
-  /** These may give the least long, whose `abs` overflows, and so must come last. */
+  /**
+   * Strips an outermost `floor` or `ceil`. They are allowed nowhere else, because they may give `Long.MinValue`, whose
+   * `abs` overflows.
+   */
   private def withoutRounding(value: Expression): Expression = value match {
     case _: Floor | _: Ceil => value.children.head
     case _ => value
   }
 
-  /** Finds a difference under functions that never overflow on one, keep or flip its sign, and are monotone on each side of zero. */
+  /**
+   * Finds a difference under functions that never overflow on one, keep or flip its sign, and are monotone on each side
+   * of zero.
+   */
   @tailrec
   private def differenceIn(value: Expression): Option[(Expression, Difference)] = value match {
     case Difference(difference) => Some((value, difference))

@@ -26,7 +26,7 @@ import scala.jdk.OptionConverters._
 /**
  * The data files of one write to a Delta table: what they must hold, and their entries for the log.
  *
- * @param stored the query's columns as the files name them. Under column mapping that is not as the query does.
+ * @param stored the query's columns as the files name them. Under column mapping, those names differ from the query's.
  */
 private final class DeltaFiles(
     spark: SparkSession,
@@ -83,7 +83,10 @@ private final class DeltaFiles(
     if (column.dataType != StringType) column
     else Alias(If(EqualTo(column, Literal("")), Literal(null, StringType), column), column.name)()
 
-  /** Delta parses its values from the folders' names, where these two stand for null. */
+  /**
+   * A file's partition values. Delta parses its own from folder names, so the empty string and Hive's default partition
+   * mean null.
+   */
   private def partitionValues(file: DataFile): Map[String, String] = partitions.map(schema).zip(file.partition.asScala).map {
     case (field, null | "" | DEFAULT_PARTITION_NAME) => field.name -> null
     case (field, micros) if inUtc(field.dataType) => field.name -> DeltaFiles.Utc.format(micros.toLong)

@@ -10,10 +10,10 @@ import org.apache.spark.sql.delta.files.TransactionalWrite
 import org.apache.spark.sql.delta.schema.SchemaUtils
 import scala.collection.compat._
 
-/** Decides whether our files are what Delta's writer would have made. Whatever is not known to be falls back. */
+/** Decides whether our files are what Delta's writer would have made. If in doubt, the write falls back to Delta's. */
 private object DeltaPolicy {
 
-  /** Table features that ask nothing of a data file, or nothing that [[JoinTransaction]] does not give. */
+  /** The supported table features. Each either does not affect data files, or is handled by [[JoinTransaction]]. */
   private val Features = Set(
     "allowColumnDefaults", "appendOnly", "changeDataFeed", "checkConstraints", "checkpointProtection", "clustering", "columnMapping",
     "deletionVectors", "domainMetadata", "generatedColumns", "identityColumns", "inCommitTimestamp", "invariants",

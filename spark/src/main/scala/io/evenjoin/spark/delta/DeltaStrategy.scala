@@ -49,7 +49,10 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
     case _ => None
   }
 
-  /** Only an insert has its table and an optimized query by now. The other commands decide when they run. */
+  /**
+   * Why the write falls back, if that is known while planning. Only an insert has its table and an optimized query by
+   * now; the other commands decide when they run.
+   */
   private def knownReason(plan: LogicalPlan): Option[String] = plan match {
     case write: V2WriteCommand =>
       val snapshot = tableOf(write).get.initialSnapshot

@@ -20,7 +20,10 @@ import scala.jdk.CollectionConverters._
 private final class JoinTransaction(started: OptimisticTransaction)
     extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) {
 
-  /** The query with its generated and default columns; its stored columns; the generated ones' constraints; the identity columns. */
+  /**
+   * The query with its generated and default columns; its stored columns; the generated ones' constraints; the identity
+   * columns.
+   */
   private type Normalized = (QueryExecution, Seq[Attribute], Seq[Constraint], Set[String])
 
   /** The query that we have declined, for Delta's writer: it is planned already, and its plan has our reason. */

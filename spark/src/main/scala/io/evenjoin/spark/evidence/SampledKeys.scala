@@ -4,18 +4,19 @@ import scala.collection.compat._
 import scala.collection.mutable
 
 /**
- * The hashed keys of a sample of one side of a join. A table is read in evenly spaced slices, and some rows of each are kept:
+ * The hashed keys of a sample of one side of a join. A table is read in evenly spaced slices, and some rows of each are
+ * kept:
  *
  * {{{
  *   table     [=====..............=====..............=====..............]       = is read
  *   sample     x  x                x x                x  x                      x is kept
  * }}}
  *
- * In a sorted table, a key can fill one slice and yet be rare. So what is seen in only one slice counts for the rows that were
- * read, and only the rest is scaled up to the table.
+ * In a sorted table, a key can fill one slice and yet be rare. So what is seen in only one slice counts for the rows
+ * that were read, and only the rest is scaled up to the table.
  *
- * A side that is aggregated or deduplicated has one row for each group. Only the groups that the sample met once can stand for
- * groups that it missed (Good and Turing), so only they are entries. The others count as themselves.
+ * A side that is aggregated or deduplicated has one row for each group. Only the groups that the sample met once can
+ * stand for groups that it missed (Good and Turing), so only they are entries. The others count as themselves.
  *
  * @param entries sorted; each is a key's hash, with the number of its slice in the lowest bits
  * @param readScale the rows that were read, for each row that was kept
@@ -47,7 +48,7 @@ private final class SampledKeys private (
 
   def rows: Double = entries.length * tableScale + repeated.values.map(_.count).sum
 
-  /** Adaptive execution plans each join again after every stage of its query. */
+  /** A cache, because adaptive execution plans each join again after every stage of its query. */
   private val joined = java.util.Collections.synchronizedMap(new java.util.WeakHashMap[SampledKeys, Evidence])
 
   def joinedWith(right: SampledKeys): Evidence = joined.computeIfAbsent(right, evidenceWith)
@@ -64,8 +65,9 @@ private final class SampledKeys private (
   private def rowsOf(hash: Long): Double = frequent.getOrElse(hash, slicesOf(hash).length.max(1).toDouble)
 
   /**
-   * Scales up the pairs between the two samples, which also shows a large product of many small keys. Each slice's pairs with its
-   * most similar slice are left out: sorted tables, or the two sides of a self-join, meet there more often than by chance.
+   * Scales up the pairs between the two samples, which also shows a large product of many small keys. Each slice's
+   * pairs with its most similar slice are left out: sorted tables, or the two sides of a self-join, meet there more
+   * often than by chance.
    */
   private def pairsWith(right: SampledKeys): Double = {
     val met = Array.ofDim[Long](MaxSlices, MaxSlices)

@@ -19,8 +19,8 @@ import org.apache.spark.sql.execution.datasources.{FileStatusWithMetadata, Hadoo
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 
 /**
- * A table of which the driver can read any rows by itself. A Spark job would wait for executors, even for `EXPLAIN`, and
- * would cost more than the reading does.
+ * A table of which the driver can read any rows by itself. A Spark job would wait for executors, even for `EXPLAIN`,
+ * and would cost more than the reading does.
  *
  * @param version equal for two tables only if they have the same rows
  * @param columns those of the rows that it reads
@@ -31,8 +31,8 @@ private abstract class SampledTable(val version: Any, val columns: Seq[Attribute
   protected def open(): Rows
 
   /**
-   * Reads at most about two million rows, and keeps one row at random out of every few. Throws if the table cannot be read, or
-   * if that takes too long.
+   * Reads at most about two million rows, and keeps one row at random out of every few. Throws if the table cannot be
+   * read, or if that takes too long.
    *
    * @param newHasher makes a function for one thread, which is empty for a row that the side's filters reject
    */
@@ -112,7 +112,10 @@ private object SampledTable {
     def input = new InputFile(status.getPath.toUri, status.getLen)
   }
 
-  /** Reads the footers of as many files as there are slices. The other files are taken to have as many rows for their bytes. */
+  /**
+   * Reads the footers of as many files as there are slices. The other files are taken to have as many rows for their
+   * bytes.
+   */
   private def openParquet(table: HadoopFsRelation, files: Seq[Listed], stored: Seq[Attribute]): Rows = {
     val hadoop = table.sparkSession.sessionState.newHadoopConfWithOptions(table.options)
     val scanned: Seq[ScanColumn] = stored.map(column => ParquetScan.columnOf(column).get)
@@ -151,7 +154,9 @@ private object SampledTable {
     else (0 until SampledKeys.MaxSlices).map(slice => ends.search(ends.last / SampledKeys.MaxSlices * slice + 1).insertionPoint).distinct.map(all)
   }
 
-  /** One position at random out of every few, the same each time. A fixed step could fall in with a period of the keys. */
+  /**
+   * One position at random out of every few, the same each time. A fixed step could fall in with a period of the keys.
+   */
   private def picked(from: Long, read: Int): Seq[Long] = {
     val kept = read.min(KeptRows)
     (0 until kept).map { index =>

@@ -7,11 +7,11 @@ import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQue
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExchangeExec}
 
 /**
- * Evidence from Spark's own shuffle of a join's sides. Adaptive execution plans the join again once that has finished, and
- * knows each partition's bytes. They cost nothing, and hold for any side, however it was computed.
+ * Evidence from Spark's own shuffle of a join's sides. Adaptive execution plans the join again once that has finished,
+ * and knows each partition's bytes. They cost nothing, and hold for any side, however it was computed.
  *
- * Hashing makes partitions even, so what one has over the median is taken for one key. Bytes alone would not show a large
- * product, but the two sides' excess rows in the same partition do:
+ * Hashing makes partitions even, so what one has over the median is taken for one key. Bytes alone would not show a
+ * large product, but the two sides' excess rows in the same partition do:
  *
  * {{{
  *   partition     0       1       2       3
@@ -21,12 +21,15 @@ import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, ShuffleExch
  */
 object ShuffleSizes {
 
-  /** A smaller excess may be chance, or the rounding of the sizes that map tasks report. */
+  /**
+   * The least excess over the median that counts, as a fraction of it. A smaller one may be chance, or the rounding of
+   * the sizes that map tasks report.
+   */
   private val MinExcess = 0.25
 
   /**
-   * The shuffle by the join's key that Spark has begun for this side, if any. A side that turns out small, such as an aggregate,
-   * is broadcast from its shuffle, usually before the other side's shuffle has ended.
+   * The shuffle by the join's key that Spark has begun for this side, if any. A side that turns out small, such as an
+   * aggregate, is broadcast from its shuffle, usually before the other side's shuffle has ended.
    */
   def stageOf(side: LogicalPlan): Option[ShuffleQueryStageExec] = side match {
     case LogicalQueryStage(_, stage) => shuffleUnder(stage).filter(_.output == stage.output)
@@ -51,8 +54,8 @@ object ShuffleSizes {
   }
 
   /**
-   * A key that at least doubles its partition on one side, and would have a large product with as many rows as can go unnoticed in the
-   * other side's.
+   * Describes a key that may have a large product although it stands out on one side only. It must at least double its
+   * partition there, and is assumed to have just under `MinExcess` of a partition on the other side.
    */
   def keyWithPossibleProduct(join: Join, minPairs: Long, factor: Int): Option[String] = for {
     left <- rowsByPartition(join.left)

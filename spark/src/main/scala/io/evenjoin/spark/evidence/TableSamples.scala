@@ -17,11 +17,11 @@ import org.apache.spark.sql.execution.datasources.{DataSourceUtils, HadoopFsRela
 import org.slf4j.LoggerFactory
 
 /**
- * Evidence from a small sample of the tables under a join. It is known before the join starts, so it also covers the small
- * joins that Spark would broadcast and never shuffle.
+ * Evidence from a small sample of the tables under a join. It is known before the join starts, so it also covers the
+ * small joins that Spark would broadcast and never shuffle.
  *
- * Each step reads more than the one before, and most joins stop early. Samples are remembered for each version of a table, and
- * the first two steps ignore the query's filters, so a new query on the same tables usually reads nothing.
+ * Each step reads more than the one before, and most joins stop early. Samples are remembered for each version of a
+ * table, and the first two steps ignore the query's filters, so a new query on the same tables usually reads nothing.
  *
  * {{{
  *   the keys of the smaller table ------ none is repeated: there can be no product
@@ -54,7 +54,10 @@ object TableSamples extends PredicateHelper {
     case _ => None
   }
 
-  /** Whether the plan reads a source of which there can be no sample, such as an Iceberg table or the copy that Delta makes of a MERGE's source. */
+  /**
+   * Whether the plan reads a source of which there can be no sample, such as an Iceberg table or the copy that Delta
+   * makes of a MERGE's source.
+   */
   def readsOtherSource(plan: LogicalPlan): Boolean = plan.exists {
     case stage: LogicalQueryStage => readsOtherSource(stage.logicalPlan)
     case _: LogicalRelation | _: Range | _: LocalRelation => false
@@ -80,7 +83,10 @@ object TableSamples extends PredicateHelper {
 
     def wholeTable: Side = Side(plan, keys, partitionAndDataFilters._1)
 
-    /** Planning asks again after each stage of a query, and even a listing of the files is too much for that. */
+    /**
+     * The side's sample, cached in the plan. Adaptive execution asks again after each stage, and even listing the files
+     * each time would be too slow.
+     */
     def sample: Option[SampledKeys] = {
       val ofThisQuery = plan.getTagValue(Samples).getOrElse(new SamplesOfQuery)
       plan.setTagValue(Samples, ofThisQuery)
@@ -123,7 +129,7 @@ object TableSamples extends PredicateHelper {
     case AggregateExpression(function @ (_: First | _: Last | _: Min | _: Max | _: MaxMinBy), _, _, None, _) => function.children.head
   }
 
-  /** The driver runs no code of the user's, and no subquery. */
+  /** Whether the driver may evaluate the expression on sampled rows. It runs no code of the user's, and no subquery. */
   private def isSafeOnDriver(expression: Expression, table: LogicalPlan): Boolean =
     expression.deterministic && expression.references.subsetOf(table.outputSet) && !expression.exists {
       case _: UserDefinedExpression | _: objects.Invoke | _: PlanExpression[_] | _: AggregateExpression => true

@@ -112,7 +112,9 @@ object IcebergFiles extends SQLConfHelper {
     }
   }
 
-  /** A table that accepts any schema leaves it to the writer to convert the query's types, and to do without columns. */
+  /**
+   * A table that accepts any schema leaves it to the writer to convert the query's types, and to do without columns.
+   */
   private def unsupportedColumns(write: PlannedWrite, columns: StructType): Option[String] = {
     val sources = write.table.specs.get(write.settings.outputSpecId).fields.asScala.filterNot(_.transform.isVoid).map(_.sourceId)
     unusualType(write.schema).map(found => s"it has a column of the type $found").orElse {

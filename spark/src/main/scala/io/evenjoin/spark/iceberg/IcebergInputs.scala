@@ -42,7 +42,10 @@ final class IcebergInputs extends PlainParquetInputs {
     case _ => None
   }
 
-  /** Our reader uses Hadoop's clients, and so must the table: another client may have credentials that they lack. */
+  /**
+   * Whether the task is an unencrypted Parquet file without deletes. Our reader uses Hadoop's clients, and so must the
+   * table: another client may have credentials that they lack.
+   */
   private def isPlain(task: FileScanTask, scan: PlannedScan): Boolean =
     !task.isDataTask && task.deletes.isEmpty && task.file.format == FileFormat.PARQUET && task.file.keyMetadata == null && (scan.table.io match {
       case io: ResolvingFileIO => io.ioClass(task.file.location) == classOf[HadoopFileIO]

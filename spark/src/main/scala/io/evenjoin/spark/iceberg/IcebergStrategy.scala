@@ -42,7 +42,10 @@ final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
       }
     }
 
-  /** Spark shuffles and sorts the rows by partition for Iceberg's writer. Ours sorts each chunk instead, and expands no tile. */
+  /**
+   * Spark shuffles and sorts the rows by partition for Iceberg's writer. Ours sorts each chunk instead, and expands no
+   * tile.
+   */
   private def withoutClustering(query: LogicalPlan, write: RequiresDistributionAndOrdering): LogicalPlan = {
     val unsorted = query match {
       case sort: Sort if !sort.global && write.requiredOrdering.nonEmpty => sort.child
@@ -55,7 +58,10 @@ final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
   }
 }
 
-/** Does for these writes what [[io.evenjoin.spark.sql.PinInputVersions]] does for Spark's. Iceberg has built no write yet. */
+/**
+ * Does for these writes what [[io.evenjoin.spark.sql.PinInputVersions]] does for Spark's. Iceberg has built no write
+ * yet.
+ */
 final class PinIcebergWriteInputs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: V2WriteCommand if isIceberg(write.table) && WrittenJoin.of(write.query.output, write.query).isRight =>

@@ -13,10 +13,15 @@ import org.apache.spark.sql.{Dataset, SparkSession}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical.Join
 
-/** The Python package's `explain` and `report`. Both return text, which is all that passes well between the languages. */
+/**
+ * The Python package's `explain` and `report`. Both return text, which is all that passes well between the languages.
+ */
 object Notebook {
 
-  /** Predicts the query's last join, with the filters and columns that the optimizer has pushed into its sides. Returns JSON. */
+  /**
+   * Predicts the query's last join, with the filters and columns that the optimizer has pushed into its sides. Returns
+   * JSON.
+   */
   def explain(query: Dataset[_]): String = {
     val join = query.queryExecution.optimizedPlan
       .collectFirst { case join: Join if ExtractEquiJoinKeys.unapply(join).nonEmpty && JoinTypes.of(join.joinType).nonEmpty => join }

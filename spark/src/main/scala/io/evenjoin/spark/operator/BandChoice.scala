@@ -13,8 +13,8 @@ import org.apache.spark.util.LongAccumulator
 import scala.jdk.CollectionConverters._
 
 /**
- * Chooses the band of a condition that has several windows, by a profile of its own that samples all their bounds. A side that
- * Spark computes must not run twice, so such a join takes the likeliest band unseen.
+ * Chooses the band of a condition that has several windows, by a profile of its own that samples all their bounds. A
+ * side that Spark computes must not run twice, so such a join takes the likeliest band without a sample.
  */
 private object BandChoice {
   def of(join: EvenJoinExec, clause: OnClause): java.util.List[Inequality] = {

@@ -106,7 +106,7 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   private def postOutput(execution: String, report: JoinReport): Unit =
     neverFailing(JoinMetrics.postOutput(sparkContext, execution, counts, report))
 
-  /** The result may already be committed. */
+  /** Posts metrics and only logs a failure, because the result may already be committed. */
   private def neverFailing(post: => Unit): Unit =
     try post
     catch {
@@ -149,7 +149,10 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
 
 object EvenJoinExec {
 
-  /** A tag, since two operators that differ only in their reason have the same result. */
+  /**
+   * Why the join is ours. It is a tag and not a field, since two operators that differ only in their reason have the
+   * same result.
+   */
   private val Reason = TreeNodeTag[String]("evenjoin.reason")
 
   private val EveryPair = TreeNodeTag[String]("evenjoin.everyPair")

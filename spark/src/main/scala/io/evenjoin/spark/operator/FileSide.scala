@@ -30,7 +30,7 @@ private[spark] final class FileSide(val scan: FileSourceScanExec, nodes: Seq[Spa
     (if (keepsRows) ParquetScan.of(scan) else ParquetScan.pruned(scan)).toScala
   }
 
-  /** What gives these columns of the side. */
+  /** The filter and projection that turn the scan's batches into these columns of the side. */
   def projection(columns: Seq[Attribute]): ScanProjection = {
     val wanted = columns.map(values)
     val stored = (wanted ++ conjuncts).flatMap(_.references.toSeq).distinctBy(_.exprId)
@@ -60,7 +60,8 @@ private[spark] object FileSide {
     val conjuncts = pipeline.operations.collect { case Pipeline.Keep(conjunct) => conjunct }
     val implied = ExpressionSet(droppedIfNull.flatMap(nullIfAnyIs).map(key => IsNotNull(key.transformUp { case column: Attribute => values(column) })))
     val needless = conjuncts.forall(implied.contains) && pipeline.output.forall(Infallible(_))
-    // Spark's reader skips pages by the conjuncts that cannot fail, so those go first: the others must not see more rows than in Spark.
+    // Spark's reader skips pages by the conjuncts that cannot fail, so those go first: the others must not see more
+    // rows than in Spark.
     new FileSide(scan, nodes, if (needless) Nil else conjuncts.sortBy(!Infallible(_)), values)
   }
 

@@ -6,10 +6,14 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project, SubqueryAlias}
 import org.apache.spark.sql.execution.{FilterExec, LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
 
-/** Plans a query that is one join, perhaps under projections and filters, on our operator, whatever [[JoinPolicy]] says. */
+/**
+ * Plans a query that is one join, perhaps under projections and filters, on our operator, whatever [[JoinPolicy]] says.
+ */
 object ForcedJoin extends AliasHelper {
 
-  /** The optimizer sees each side, the condition and the projections by themselves, so that it cannot rewrite the join. */
+  /**
+   * The optimizer sees each side, the condition and the projections by themselves, so that it cannot rewrite the join.
+   */
   def of(query: QueryExecution): ProjectedJoin = query.sparkSession.withActive {
     val spark = query.sparkSession
     val join = findJoin(query.analyzed)

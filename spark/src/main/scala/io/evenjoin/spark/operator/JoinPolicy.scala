@@ -23,8 +23,8 @@ import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRela
 import scala.collection.compat._
 
 /**
- * Decides whether a join runs on our operator, and why. Unless a hint or the mode setting says otherwise, it takes a join for
- * one of two reasons, and leaves Spark's plan for any other exactly as it is:
+ * Decides whether a join runs on our operator, and why. Unless a hint or the mode setting says otherwise, it takes a
+ * join for one of two reasons, and leaves Spark's plan for any other exactly as it is:
  *
  * {{{
  *   it feeds our write, and is large ---------------------------------------------+
@@ -44,7 +44,10 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** A product is large if it has this many pairs for each input row. */
   private val LargeProduct = 4
 
-  /** The same for a join that Spark would broadcast. Taking that costs a shuffle that Spark does not need. */
+  /**
+   * The same for a join that Spark would broadcast. It is higher because we would add a shuffle that Spark does not
+   * need.
+   */
   private val LargeProductOfBroadcast = 64
 
   private val MinCoresForRepeatedTries = 16
@@ -64,7 +67,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     }
   }
 
-  /** Why an aggregate over the join should be computed without its pairs, if it should. That pays only if they are many. */
+  /**
+   * Why an aggregate over the join should be computed without its pairs, if it should. That pays only if they are many.
+   */
   def reasonToAggregateFirst(join: Join): Option[String] =
     decidedByUser(join).fold(evidence(join)(largeProduct(join, _)))(_.toOption)
 
@@ -137,7 +142,10 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     case other => other.strategy.filter(_.hintAliases.nonEmpty).map(_.displayName)
   }
 
-  /** What `finding` makes of the best evidence that there is now. */
+  /**
+   * Applies `finding` to the best evidence that there is now: Spark's shuffle if it has begun one, and otherwise a
+   * sample.
+   */
   private def evidence[A](join: Join)(finding: Evidence => Option[A]): Option[A] = {
     // Under adaptive execution, the shuffle will show a key that is hot in one side alone at no cost.
     def sampled = TableSamples.evidence(join, conf.adaptiveExecutionEnabled || broadcast(join).nonEmpty, _.couldReach(minPairs))
@@ -151,8 +159,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   }
 
   /**
-   * Without a sample, a thousand rows of a key go unnoticed in Spark's shuffle. Beside a giant key they still make a large product, all of which
-   * Spark tests and a band avoids.
+   * Finds a key that is hot in one side of a band join whose tables cannot be sampled. A thousand rows of it on the
+   * other side go unnoticed in Spark's shuffle, and yet make a large product. Spark tests all of that, and a band
+   * avoids it.
    */
   private def hotKeyUnderBand(join: Join): Option[String] =
     ShuffleSizes.keyWithPossibleProduct(join, minPairs, productFactor(join)).filter { _ =>
@@ -162,13 +171,19 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def largeProduct(join: Join, evidence: Evidence): Option[String] =
     evidence.largeProduct(minPairs, productFactor(join)).filter(_ => emitsPairs(join))
 
-  /** Spark spreads a product of many keys well too. We make and test its pairs faster, but that must repay our stages. */
+  /**
+   * Decides on a large product of many keys, which Spark spreads evenly too. We make and test pairs faster, but that
+   * repays our extra stages only if every core has many.
+   */
   private def productOnEveryCore(join: Join, evidence: Evidence): Option[Decision] =
     largeProduct(join, evidence).filter(_ => evidence.pairs / cores(join) > minPairs).map { product =>
       Either.cond(!TagReusedPartitioning.isTagged(join), product, "an operator above it needs its rows partitioned by the key")
     }
 
-  /** A join must not change hands between two evaluations because executors have come or gone. */
+  /**
+   * The cores at the join's first evaluation. The decision must stay the same in later ones, although executors have
+   * come or gone.
+   */
   private def cores(join: Join): Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse {
     ClusterSize.firstSeen(SparkSession.active.sparkContext, ("policy", EvenJoinExec.fingerprint(join))).cores.toLong
   }
@@ -180,8 +195,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   private def emitsPairs(join: Join): Boolean = JoinTypes.of(join.joinType).exists(_.emitsPairs)
 
   /**
-   * Whether a key's pairs count as work that we would do sooner. A semi or anti join is done with a row at its first match, but each
-   * tile of that row looks for one anew. Without a band, that pays only if many cores take over from one task of Spark's.
+   * Whether a key's pairs count as work that we would do sooner. A semi or anti join is done with a row at its first
+   * match, but each tile of that row looks for one anew. Without a band, that pays only if many cores take over from
+   * one task of Spark's.
    */
   private def pairsCount(join: Join): Boolean = emitsPairs(join) || clauseOf(join).exists { clause =>
     if (clause.testsEveryPair) broadcast(join).isEmpty && cores(join) >= MinCoresForRepeatedTries else clause.hasPredicates

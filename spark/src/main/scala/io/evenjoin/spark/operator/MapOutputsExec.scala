@@ -8,8 +8,8 @@ import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * Reads a side that Spark has already shuffled for a join that we then take over. Each task reads what one map task wrote,
- * on the executor that has it. Reading by partition would bring all the rows of a hot key to one task.
+ * Reads a side that Spark has already shuffled for a join that we then take over. Each task reads what one map task
+ * wrote, on the executor that has it. Reading by partition would bring all the rows of a hot key to one task.
  */
 final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
@@ -18,7 +18,10 @@ final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
     // Sites turn local reads off where a remote shuffle service makes them slow.
     if (conf.getConf(SQLConf.LOCAL_SHUFFLE_READER_ENABLED)) byMapTask else child.execute()
 
-  /** The plan of the shuffle's map tasks, as it was before code was generated for it. A reused shuffle's columns have other ids. */
+  /**
+   * The plan of the shuffle's map tasks, as it was before code was generated for it. A reused shuffle's columns have
+   * other ids.
+   */
   lazy val mapTasks: SparkPlan = {
     val plain = shuffle.child.transformUp {
       case generated: WholeStageCodegenExec => generated.child

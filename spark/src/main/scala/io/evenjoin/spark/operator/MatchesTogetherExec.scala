@@ -11,15 +11,16 @@ import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import org.roaringbitmap.longlong.Roaring64Bitmap
 
 /**
- * Brings all matches of a target row of `MERGE` into one task. `MERGE` must fail if a target row matches twice, and Spark looks for
- * that within each task. It would miss a row that matched once in each of two tiles, and write it twice.
+ * Brings all matches of a target row of `MERGE` into one task. `MERGE` must fail if a target row matches twice, and
+ * Spark looks for that within each task. It would miss a row that matched once in each of two tiles, and write it
+ * twice.
  *
  * {{{
  *   join --> fail on a row id that this task has seen --> shuffle by row id --> Spark's MergeRows, which checks again
  * }}}
  *
- * A valid `MERGE` has no more joined rows than input rows, so this shuffle is no larger than the join's own. The first check
- * keeps the product of an invalid one out of it.
+ * A valid `MERGE` has no more joined rows than input rows, so this shuffle is no larger than the join's own. The first
+ * check keeps the product of an invalid one out of it.
  *
  * @param rowId Spark's number for each target row; null beside a source row that matched nothing
  */

@@ -6,8 +6,9 @@ import org.apache.spark.sql.catalyst.plans.logical.{Project, WindowGroupLimit}
 import org.apache.spark.sql.execution.{LogicalRDD, QueryExecution, SparkPlan}
 
 /**
- * Marks an as-of join that emits only the first row of each group of left rows, as `row_number() = 1` does. Analysts group by
- * a row's id, so that each group is one row and there is nothing to drop. But no table promises that, so the data is checked:
+ * Marks an as-of join that emits only the first row of each group of left rows, as `row_number() = 1` does. Analysts
+ * group by a row's id, so that each group is one row and there is nothing to drop. But no table promises that, so the
+ * data is checked:
  *
  * {{{
  *   are the ids unique? --+-- yes ---------------------------------------------------+--> the as-of join

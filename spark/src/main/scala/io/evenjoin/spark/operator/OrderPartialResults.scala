@@ -12,17 +12,18 @@ import org.apache.spark.sql.types.DoubleType
 /**
  * Makes a side that sums doubles or picks one row of each group come out the same in a rerun.
  *
- * Each map task sends one partial result for a group, and Spark combines these as they arrive. After a lost executor they arrive in
- * another order, and the query would nearly always end in `NOT_REPEATABLE`. So we order them by their content, which is one of the
- * orders that a cluster might have given anyway. This only makes the error rarer: a rerun is compared in every byte all the same.
+ * Each map task sends one partial result for a group, and Spark combines these as they arrive. After a lost executor
+ * they arrive in another order, and the query would nearly always end in `NOT_REPEATABLE`. So we order them by their
+ * content, which is one of the orders that a cluster might have given anyway. This only makes the error rarer: a rerun
+ * is compared in every byte all the same.
  *
  * {{{
  *   shuffle --> sort by a hash of the partial results --> hash aggregate ----------------------+--> join
  *   shuffle --> Spark's sort, with its ties broken -----> sort aggregate, or row_number() = 1 -+
  * }}}
  *
- * If Spark has already shuffled such a side for the join, it combined the partial results in no order. We leave that shuffle unread,
- * and combine them again.
+ * If Spark has already shuffled such a side for the join, it combined the partial results in no order. We leave that
+ * shuffle unread, and combine them again.
  */
 object OrderPartialResults extends ColumnarRule with AdaptiveSparkPlanHelper {
 
@@ -56,8 +57,8 @@ object OrderPartialResults extends ColumnarRule with AdaptiveSparkPlanHelper {
   }
 
   /**
-   * Users count on the row that Spark picks where its blocks arrive in order, and hope for it after an ORDER BY. One process loses no
-   * executor anyway.
+   * Whether we may pick another row of a group than Spark would. Not under a local master, where Spark's choice is
+   * repeatable and no executor can be lost; nor after an ORDER BY, where users expect the first row in that order.
    */
   private def mayPickOtherRow(plan: SparkPlan): Boolean =
     !plan.session.sparkContext.isLocal && collectFirst(plan) { case sort: SortExec if sort.global => sort }.isEmpty

@@ -20,7 +20,8 @@ import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
 import org.apache.spark.sql.types.StructType
 
 /**
- * One child of the operator, read as column batches: by our Parquet reader if it is a [[FileSide]], and otherwise through Spark.
+ * One child of the operator, read as column batches: by our Parquet reader if it is a [[FileSide]], and otherwise
+ * through Spark.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
  */
@@ -62,7 +63,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def storedBytes: Long = files.map(FileScans.listedBytes).getOrElse(0L)
 
-  /** The size of the tables under this side, as far as it is known. Spark's estimates above its joins are far too high to use. */
+  /**
+   * The size of the tables under this side, as far as it is known. Spark's estimates above its joins are far too high
+   * to use.
+   */
   def sourceBytes: Long = if (files.nonEmpty) storedBytes else {
     val tables = child.collectLeaves().flatMap(_.logicalLink).flatMap(plan => ScannedFiles.withoutStages(plan).collectLeaves())
     tables.map(_.stats.sizeInBytes).filter(_ < child.conf.defaultSizeInBytes).sum.min(Long.MaxValue / 2).toLong
@@ -102,7 +106,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
       case _ => false
     }
 
-  /** Whether the order does not depend on that of the input: it is our join's, or that of sorted groups with one row each. */
+  /**
+   * Whether the order does not depend on that of the input: it is our join's, or that of sorted groups with one row
+   * each.
+   */
   private def setsOrder(plan: SparkPlan): Boolean = plan match {
     case _: EvenJoinExec | WindowGroupLimitExec(_, _, _: RowNumber, 1, _, _) => true
     case aggregate: SortAggregateExec => aggregate.requiredChildDistributionExpressions.nonEmpty

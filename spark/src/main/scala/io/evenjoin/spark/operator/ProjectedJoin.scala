@@ -10,8 +10,9 @@ import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.execution.python.EvalPythonExec
 
 /**
- * Our operator under projections, filters, Python UDFs and broadcast hash joins, for a caller that takes output batches. Spark has
- * prepared those operators, with their subqueries and broadcasts, but does not run them: a projection does their work.
+ * Our operator under projections, filters, Python UDFs and broadcast hash joins, for a caller that takes output
+ * batches. Spark has prepared those operators, with their subqueries and broadcasts, but does not run them: a
+ * projection does their work.
  *
  * @param nodes the operators over ours, the lowest first
  */

@@ -8,8 +8,9 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
- * Tags the joins whose partitioning by key may spare an operator above them its shuffle. Our join's rows are not partitioned by key,
- * so that operator would have to shuffle a whole product. A strategy cannot see the operators above a join, hence the tag.
+ * Tags the joins whose partitioning by key may spare an operator above them its shuffle. Our join's rows are not
+ * partitioned by key, so that operator would have to shuffle a whole product. A strategy cannot see the operators above
+ * a join, hence the tag.
  *
  * {{{
  *   Window PARTITION BY k, x       Join ON k       Join ON k, x      Join ON k, with a side to broadcast
@@ -39,7 +40,7 @@ object TagReusedPartitioning extends Rule[LogicalPlan] with AliasHelper with Joi
     case window: Window => Seq(Clustering(window.partitionSpec))
     case groups: FlatMapGroupsInPandas => Seq(Clustering(groups.groupingAttributes))
     case repartition: RepartitionByExpression => Seq(Clustering(repartition.partitionExpressions, needsAll = true))
-    // It becomes a join only later.
+    // Such a subquery is rewritten as a join after this rule.
     case Filter(condition, _) if SubqueryExpression.hasInOrCorrelatedExistsSubquery(condition) => Seq(Clustering(Seq(condition)))
     case join: Join if !canPlanAsBroadcastHashJoin(join, conf) => keysOf(join).map(Clustering(_, needsAll = true))
     case _ => Nil

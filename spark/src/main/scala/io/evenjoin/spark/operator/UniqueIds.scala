@@ -16,8 +16,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 /**
- * Tries to prove that no two rows have the same id. Serial numbers fit in small bitmaps, which the driver unites. Of any other ids, the
- * [[IdHashes]] are shuffled.
+ * Tries to prove that no two rows have the same id. Serial numbers fit in small bitmaps, which the driver merges. Any
+ * other ids are checked by a shuffle of their hashes; see [[IdHashes]].
  */
 private object UniqueIds {
   private val MaxBitmapBytes = 128L << 20
@@ -30,7 +30,7 @@ private object UniqueIds {
     val batches = input.scan(Expressions.list(projected.output), java.util.Collections.emptyMap(), tuning, Coverage.ALL)
     val isNumber = Seq(Seq(IntegerType), Seq(LongType)).contains(ids.map(_.dataType))
     (if (isNumber) byBitmaps(batches) else None).getOrElse {
-      // Where the rows are not known, unique ids are taken to need half a byte each.
+      // If the number of rows is unknown, assume that each takes at least half a byte in its file.
       val mostRows = input.sizesByPartition(tuning).toScala.fold(2.0 * input.sourceBytes)(_.asScala.map(_.rows).sum)
       byHashes(batches, IdHashes.of(ids.size, mostRows, tuning.cores, tuning.taskMemoryBytes))
     }

@@ -12,8 +12,9 @@ import org.apache.spark.sql.SQLContext
 import org.apache.spark.sql.sources.{BaseRelation, DataSourceRegister, RelationProvider}
 
 /**
- * `spark.read.format("evenjoin")`: the rows of a committed result, packed or not, from the files that it lists. Spark loads this class
- * whenever it looks up any format, even on a Java that is too old for ours. So the work is done in the object.
+ * `spark.read.format("evenjoin")`: the rows of a committed result, packed or not, from the files that it lists. Spark
+ * loads this class whenever it looks up any format, even on a Java that is too old for ours. So the work is done in the
+ * object.
  */
 class ResultSource extends RelationProvider with DataSourceRegister {
   override def shortName(): String = "evenjoin"

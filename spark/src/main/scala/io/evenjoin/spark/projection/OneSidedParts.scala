@@ -7,16 +7,17 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodeGenerator
 import org.apache.spark.sql.types.{TimestampNTZType, TimestampType}
 
 /**
- * Takes out of an expression over both sides the costly parts that one side decides, so that they are not computed for each pair.
+ * Takes out of an expression over both sides the costly parts that read only one side, so that they are not computed
+ * for each pair.
  *
  * {{{
  *   datediff(date(l.ts), date(r.ts))  -->  datediff(x, y)                  x = date(l.ts), y = date(r.ts)
  *   l.cost - decimal(r.bid)           -->  l.cost - coalesce(z, decimal(r.bid))     z = decimal(r.bid), or null if that fails
  * }}}
  *
- * The second form is for a part that may fail. Spark does not evaluate it beside a null `l.cost`, so its error is held back,
- * and raised by the pair that needs the value. Inside a branch such a part stays, because there an error may be the
- * usual case, and each takes as long as a thousand pairs.
+ * The second form is for a part that may fail. Spark does not evaluate it beside a null `l.cost`, so its error is held
+ * back, and raised by the pair that needs the value. Inside a branch such a part stays, because there an error may be
+ * the usual case, and each takes as long as a thousand pairs.
  *
  * @param define makes a new column for a value
  */

@@ -13,8 +13,9 @@ import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
- * Spark's projections, filters, Python UDFs and broadcast hash joins as a list of operations, in the order in which Spark's generated code would run them.
- * That order decides which rows an expression sees, and so which errors are raised.
+ * Spark's projections, filters, Python UDFs and broadcast hash joins as a list of operations, in the order in which
+ * Spark's generated code would run them. That order decides which rows an expression sees, and so which errors are
+ * raised.
  *
  * @param output the result's columns
  */
@@ -48,7 +49,7 @@ private[spark] object Pipeline extends PredicateHelper {
     val inlined = mutable.Map.empty[ExprId, Expression]
     def resolved(expression: Expression) = simplify(expression.transformUp { case column: Attribute => inlined.getOrElse(column.exprId, column) })
 
-    // Like Spark, evaluate a value with a single use only there: that may be in a branch which guards against its errors.
+    // Like Spark, evaluate a value with a single use only there. That may be in a branch which guards against errors.
     def define(column: Alias): Option[Operation] = resolved(column.child) match {
       case value if value.isInstanceOf[Attribute] || value.isInstanceOf[Literal] || (value.deterministic && uses.get(column.exprId).contains(1)) =>
         inlined(column.exprId) = value

@@ -69,7 +69,10 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
       changeRows(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
   }
 
-  /** A value that is not deterministic is computed for the rows that the query gives it, before any are dropped or repeated. */
+  /**
+   * A value that is not deterministic is computed for the rows that the query gives it, before any are dropped or
+   * repeated.
+   */
   private def changeRows(function: RowFunction): Unit = {
     computeInputs(pending.values.filterNot(_.deterministic).map(_.toAttribute).toSeq)
     add(function)
@@ -161,7 +164,10 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
     if (expressions.forall(_.deterministic)) expressions.flatMap(_.references).flatMap(locate).map(_.side).toSet
     else Side.values.toSet
 
-  /** New columns make a copy of their side's rows, so those that belong to no one side go to the cheaper. */
+  /**
+   * The side with fewer columns. It gets the new columns that belong to neither side, because adding columns copies a
+   * side's rows.
+   */
   private def narrowerSide: Side = Side.values.minBy(columns.on(_).size)
 
   private def locate(column: Attribute): Option[ResultColumn] = Side.values

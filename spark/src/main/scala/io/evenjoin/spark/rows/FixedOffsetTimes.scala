@@ -8,8 +8,9 @@ import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
 
 /**
- * Computes with timestamps as with longs, where the clocks never change. Spark takes each value through the calendar in any zone, which
- * costs more than the rest of a window's join. A value so large that a sum might overflow still goes to Spark's own expression.
+ * Rewrites arithmetic on timestamps as arithmetic on longs, in a time zone with a fixed offset. Spark takes each value
+ * through the calendar in any zone, which costs more than the rest of a window's join. A value so large that a sum
+ * might overflow still goes to Spark's own expression.
  *
  * {{{
  *   t + interval,  t - u,  CAST(t AS TIMESTAMP),  CAST(t AS TIMESTAMP_NTZ),  CAST(t AS DATE),  hour(t)
@@ -53,7 +54,7 @@ private object FixedOffsetTimes {
     And(GreaterThan(micros(value), Literal(-MaxMagnitude)), LessThan(micros(value), Literal(MaxMagnitude)))
 }
 
-/** The number that Spark holds for a value, as a value of another type that it holds as such a number. */
+/** Reinterprets a value as another type with the same physical representation, such as a timestamp as a long. */
 private final case class Relabeled(child: Expression, dataType: DataType) extends UnaryExpression {
   override def eval(input: InternalRow): Any = child.eval(input)
 

@@ -11,9 +11,9 @@ import org.apache.spark.sql.catalyst.expressions.codegen.{CodeGenerator, Codegen
 import org.apache.spark.sql.internal.SQLConf
 
 /**
- * Evaluates expressions on a list of pairs. Spark generates each expression's code, as it does for a
- * whole stage, and the loop around it reads and writes our arrays. A row between the two would cost ten times the expression.
- * For use in one task.
+ * Evaluates expressions on a list of pairs. Spark generates each expression's code, as it does for a whole stage, and
+ * the loop around it reads and writes our arrays. Going through an `InternalRow` would cost ten times as much as the
+ * expression. For use in one task.
  *
  * @param inputs the side and the index of each column that the code reads
  * @param nullInputs those columns, with one row of nulls
@@ -50,7 +50,7 @@ final class PairLoop private (code: PairLoopCode, inputs: Seq[(Side, Int)], null
     evaluate(new RowPairs(rows, inOrder, rows, inOrder, rows.rows))
   }
 
-  /** Its readers are faster if they know that there is no null. */
+  /** An output column. It has no array of nulls if no row is null, which makes its readers faster. */
   private def numbers(index: Int, rows: Int) =
     new LongColumn(values(index), if (java.util.Arrays.equals(nulls(index), 0, rows, noNulls, 0, rows)) null else nulls(index))
 
@@ -90,8 +90,8 @@ object PairLoop {
   }
 
   /**
-   * Empty if the expressions must be evaluated row by row: they have no generated code or too
-   * much of it, are random, or call a UDF, which may be so slow that a killed task must look up after each row.
+   * Empty if the expressions must be evaluated row by row: they have no generated code or too much of it, are random,
+   * or call a UDF, which may be so slow that the task must check for a kill after each row.
    */
   private def compile(all: Seq[Expression], sides: Sides, typesFit: Boolean): java.util.Optional[PairLoop] = {
     val read = readBy(all)

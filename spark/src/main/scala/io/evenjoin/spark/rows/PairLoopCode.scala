@@ -30,7 +30,7 @@ abstract class PairLoopCode {
     case _ => view(column.asInstanceOf[BytesColumn], row)
   }
 
-  /** One expression over a long text may take milliseconds. */
+  /** Called every few pairs in a loop over text, because one expression over a long text may take milliseconds. */
   final def stopIfKilled(): Unit = if (task != null) TaskKill.throwIfKilled(task)
 
   private def view(column: BytesColumn, row: Int) = UTF8String.fromBytes(column.bytes, column.offsets()(row), column.length(row))

@@ -4,14 +4,15 @@ import org.apache.spark.sql.catalyst.expressions.{Add, Attribute, BinaryArithmet
 import org.apache.spark.sql.types.{Decimal, DecimalType}
 
 /**
- * Rewrites sums, differences and products of short decimals as those of their unscaled values, as Spark itself does for `SUM`.
- * Its decimal operators go through `BigDecimal`, or allocate an object for each value.
+ * Rewrites sums, differences and products of short decimals as those of their unscaled values, as Spark itself does for
+ * `SUM`. Its decimal operators go through `BigDecimal`, or allocate an object for each value.
  *
  * {{{
  *   cost * 1.1  -->  make_decimal(unscaled(cost) * 11, 12, 5)
  * }}}
  *
- * Only a result of up to 18 digits is rewritten. Spark gives it a type that holds any operands' result, so nothing is rounded and nothing overflows.
+ * Only a result of up to 18 digits is rewritten. Spark gives it a type that holds any operands' result, so nothing is
+ * rounded and nothing overflows.
  */
 private object UnscaledArithmetic {
 

@@ -31,7 +31,7 @@ final class ScannedFiles private (
     leftToReaders: Boolean,
     hadoop: Configuration) {
 
-  /** The files' names and versions, in the same words in any application. */
+  /** The files' names and versions, as text that is the same in any application. */
   def describe(ignored: Path => Boolean): Seq[String] = files.filterNot(file => ignored(file.getPath)).map(versions.describe).sorted
 
   /** For a reader that lists the files itself, and so fails on a missing one if it needs it. */
@@ -130,7 +130,10 @@ object ScannedFiles extends PredicateHelper {
     case _ => None
   }
 
-  /** Of partitions that a subquery selects, some are not read, and may be dropped or overwritten under other names. */
+  /**
+   * The files of a scan of a Hive table. If a subquery selects its partitions, some of the files are not read, and so
+   * may go missing.
+   */
   private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): Seq[ScannedFiles] = {
     val scans = PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier).getOrElse(Seq(listHiveTable(spark, table, condition)))
     if (hivePartitionFilters(table, condition).exists(SubqueryExpression.hasSubquery)) scans.map(_.allowingMissing) else scans

@@ -19,7 +19,7 @@ import scala.util.{Failure, Try}
 /**
  * Spark's Parquet format, which also checks that each file that it opens has the expected version.
  *
- * @param footers those of these versions that have been read already
+ * @param footers the footers of these file versions that the driver has read already
  */
 final class VersionedParquet(@transient val versions: FileVersions, @transient val footers: FooterCache) extends ParquetFileFormat {
   override def buildReaderWithPartitionValues(

@@ -9,10 +9,11 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import scala.collection.mutable
 
 /**
- * Finds what the names in a script stand for, without analysing it: temporary views, folders, and tables that the catalog has or that
- * an earlier statement will make. Where it cannot be sure, it names too much, which only costs parallelism.
+ * Resolves the table names in a script, without analysing it. They may be temporary views, folders, and tables that the
+ * catalog has or that an earlier statement will make. Where a name is ambiguous, it returns all candidates, which only
+ * costs parallelism.
  *
- * @param spark has had the script's settings so far
+ * @param spark a session in which the script's settings so far have run
  */
 private final class Names(spark: ClassicSession) {
   import Names._
@@ -22,7 +23,7 @@ private final class Names(spark: ClassicSession) {
 
   private def catalog = spark.sessionState.catalog
 
-  /** @param position that of its statement among the script's definitions */
+  /** @param position the index of its statement among the script's settings and views */
   def addView(name: String, position: Int, query: Option[LogicalPlan], path: Option[String]): Unit =
     views += View(name.toLowerCase(Locale.ROOT), position, catalog.getCurrentDatabase, query, path)
 
@@ -40,7 +41,10 @@ private final class Names(spark: ClassicSession) {
     case _ => None
   }
 
-  /** A statement may not make the table that it names, if one exists. So both their folders count. */
+  /**
+   * The table's folder in the catalog, and the one that an earlier statement gives it. Both count, since CREATE TABLE
+   * IF NOT EXISTS may leave the existing table.
+   */
   def folders(table: TableIdentifier): Seq[Path] =
     (created.get(table) ++ stored(table).flatMap(_.storage.locationUri).map(new Path(_))).map(qualified).toSeq.distinct
 
@@ -50,7 +54,10 @@ private final class Names(spark: ClassicSession) {
 
   def usedBy(query: LogicalPlan): Used = usedBy(query, catalog.getCurrentDatabase, Int.MaxValue, Set.empty)
 
-  /** A view needs the views that its names meant when it was defined, and reads those that they mean now. */
+  /**
+   * A name inside a view counts twice: as the view that it meant when that was defined, which is needed to define it
+   * again, and as the one that it means now, which is read. `within` guards against cycles.
+   */
   private def usedBy(query: LogicalPlan, database: String, position: Int, within: Set[Any]): Used = sum(namesIn(query).distinct.map { name =>
     val candidates = views.filter(view => lowerCase(name) == Seq(view.name)).toSeq
     val meant = (candidates.filter(_.position < position).lastOption ++ candidates.lastOption).toSeq.distinct.filterNot(within)
@@ -87,7 +94,10 @@ private object Names {
 
   private def lowerCase(name: Seq[String]) = name.map(_.toLowerCase(Locale.ROOT))
 
-  /** With those in subqueries and WITH clauses. A name that is computed has no parts. */
+  /**
+   * The table names in a plan, its subqueries and its WITH clauses. A computed name, as by IDENTIFIER(), is returned
+   * with no parts.
+   */
   private def namesIn(plan: LogicalPlan): Seq[Seq[String]] = plan match {
     case relation: UnresolvedRelation => Seq(relation.multipartIdentifier)
     case _ if plan.nodeName.matches(".*(Identifier|TimeTravel|Changes).*") => Seq(Nil)

@@ -13,8 +13,8 @@ import org.apache.spark.sql.execution.datasources.{DataSource, DataSourceUtils}
 import org.apache.hadoop.fs.Path
 
 /**
- * `CREATE TABLE AS` in the two steps that Spark's own command takes for its tables: a write to the table's folder, and then its entry in
- * the catalog. So the table appears only with all its rows, and a caller can run the write.
+ * `CREATE TABLE AS` in the two steps that Spark's own command takes for its tables: a write to the table's folder, and
+ * then its entry in the catalog. So the table appears only with all its rows, and a caller can run the write.
  */
 private final class NewTable private (spark: ClassicSession, table: CatalogTable, query: LogicalPlan) {
   private val catalog = spark.sessionState.catalog
@@ -33,13 +33,13 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
     if (!format.exists(_.matches("(?i)parquet|.*\\.ParquetHiveSerDe"))) Left("it is not plain Parquet")
     else if (!new Path(location).isUriPathAbsolute) Left("its location is relative")
     else {
-      // The write does not know that it is for Hive. The session is this statement's own.
+      // Hive wants INT96, but the write does not know that it is for Hive. No other statement uses this session.
       if (DDLUtils.isHiveTable(table) && !spark.conf.getAll.contains(FileSettings.Timestamps)) spark.conf.set(FileSettings.Timestamps, "INT96")
       Right(spark.sessionState.executePlan(files.planForWriting(SaveMode.Overwrite, query), CommandExecutionMode.SKIP))
     }
   }
 
-  /** May be called again. */
+  /** Adds the table and its partitions to the catalog. A second call is harmless. */
   def declare(): Unit = {
     val schema = files.copy(userSpecifiedSchema = Some(query.schema)).resolveRelation(checkFilesExist = false).schema
     val stored = table.copy(storage = table.storage.copy(locationUri = Some(location)), schema = CharVarcharUtils.getRawSchema(schema))
@@ -51,7 +51,7 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
 
 private object NewTable {
 
-  /** Spark's command and Hive's have the same parts, and Hive's class may be absent. */
+  /** Matches Spark's command or Hive's. It looks only at their fields, because Hive's class may be absent. */
   def of(spark: ClassicSession, command: LogicalPlan): Option[NewTable] = for {
     table <- tableIn(command)
     query <- command.productIterator.collectFirst { case query: LogicalPlan => query }
@@ -59,7 +59,10 @@ private object NewTable {
 
   def definition(spark: ClassicSession, table: TableIdentifier): String = spark.sql(s"SHOW CREATE TABLE ${table.quotedString}").head().getString(0)
 
-  /** Makes a catalog that forgets its tables know one as it last did, or not at all. No file is touched, since only a declared folder can be dropped here. */
+  /**
+   * Restores a table in an in-memory catalog to how an earlier run left it: created with this definition, or else
+   * dropped. The drop deletes no file, since the catalog so far has only external tables.
+   */
   def restore(spark: ClassicSession, name: TableIdentifier, definition: Option[String]): Unit = spark.withActive {
     val state = spark.sessionState
     state.catalog.dropTable(name, ignoreIfNotExists = true, purge = false)

@@ -18,8 +18,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 /**
- * Reads the statements of a batch in their order. Those that write become jobs, which may run at once. So each runs in a session of its
- * own, which first repeats the settings before it, and the temporary views that it uses.
+ * Reads the statements of a batch in their order. Those that write become jobs, which may run at once. So each runs in
+ * a session of its own, which first repeats the settings before it, and the temporary views that it uses.
  */
 final class Script(base: SparkSession, private[script] val checkpoint: Checkpoint) {
   private[script] val forgetsTables = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
@@ -31,7 +31,10 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   private val settings = mutable.Set.empty[Int]
   private val statements = mutable.Buffer.empty[Statement]
 
-  /** Empty for a statement that only serves later ones. */
+  /**
+   * Adds the next statement, and returns it if it is a job. A setting or a temporary view is none: it only serves later
+   * statements.
+   */
   def add(text: String): Optional[Statement] = Script.explainingMistakes(spark.withActive {
     val found = spark.sessionState.sqlParser.parsePlan(text) match {
       case view: CreateViewCommand if view.viewType == LocalTempView => addView(text, view.name.table, Some(view.plan), None)
@@ -46,7 +49,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
     job.toJava
   })
 
-  /** Call it after the last statement. If the catalog has forgotten the tables of an earlier run, it gets them back. */
+  /**
+   * Call it after the last statement. It gives an in-memory catalog the tables that an earlier run created or dropped.
+   */
   def restoreTables(): Unit = if (forgetsTables) {
     val latest = statements.filter(each => (each.kind.createsTable || each.kind == Drop) && each.isDone).map(each => each.table.get -> each.key).toMap
     for ((table, key) <- latest) NewTable.restore(spark, table, checkpoint.definition(key).toScala)
@@ -55,7 +60,10 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   /** How many statements so far have the text of the one with this key. */
   private[script] def copiesOf(key: String): Int = statements.count(_.key.startsWith(key.takeWhile(_ != '-')))
 
-  /** A catalog that forgets its tables knows no partitions of an earlier run, so they are found by their folders. */
+  /**
+   * A new session in which the preamble has run. An in-memory catalog knows no partitions of an earlier run, so the
+   * session finds them by listing folders.
+   */
   private[script] def newSession(preamble: Seq[String]): ClassicSession = {
     val session = base.newSession()
     if (forgetsTables) session.conf.set("spark.sql.hive.manageFilesourcePartitions", "false")
@@ -63,12 +71,18 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
     session
   }
 
-  /** A setting that the script has changed, and that may change a join's rows. Tasks that several jobs share could not follow it. */
+  /**
+   * A setting that the script has changed, and that may change a join's rows. Tasks that several jobs share could not
+   * follow it.
+   */
   private[script] def ownSetting(session: SparkSession): Option[String] = session.conf.getAll.collectFirst {
     case (key, value) if key.startsWith("spark.") && !key.matches(Script.HarmlessSettings) && !base.conf.getAll.get(key).contains(value) => key
   }
 
-  /** Naming a folder in a catalog that lasts only for this run changes nothing, so it is done at once, and the statements that use it can be checked. */
+  /**
+   * Whether it is a CREATE TABLE with a LOCATION in an in-memory catalog, which waits for no other statement. That
+   * changes nothing durable, so it runs at once, and the statements that use the table can be checked.
+   */
   private def isDeclaration(statement: Statement): Boolean =
     forgetsTables && statement.kind == Create && statement.footprint.reads.size > 0 && !statements.exists(_.footprint.conflictsWith(statement.footprint))
 
@@ -126,7 +140,10 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
 
 object Script {
 
-  /** Those of a batch that has statements. The optimizer must leave a join's sides as they are written, without subqueries of its own. */
+  /**
+   * The Spark settings that a batch needs for its statements. The optimizer must leave a join's sides as they are
+   * written, without subqueries of its own.
+   */
   val Settings: java.util.Map[String, String] = Map(
     "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
     "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava

@@ -6,7 +6,8 @@ import org.apache.spark.sql.catalyst.TableIdentifier
 import scala.jdk.CollectionConverters._
 
 /**
- * A statement of a [[Script]] that changes a table or a folder. It is only parsed, since what it reads may not exist yet.
+ * A statement of a [[Script]] that changes a table or a folder. It is only parsed, since what it reads may not exist
+ * yet.
  *
  * @param key names it in the checkpoint: a hash of its text, and which of the statements with that text it is
  * @param meaning its database, and the definitions of the temporary views that it uses
@@ -37,7 +38,10 @@ final class Statement private[script] (
   /** Whether an earlier run with the same checkpoint has committed it. */
   def isDone: Boolean = script.checkpoint.isDone(key)
 
-  /** Throws if the checkpoint has the key for what may be another statement. Skipping it could lose rows, and running it could double them. */
+  /**
+   * Throws if the checkpoint has a statement with this key but another [[context]], which may be a different statement.
+   * Skipping it could lose rows, and running it could double them.
+   */
   def requireSameAsBegun(): Unit = if (script.checkpoint.context(key).orElse(context) != context) {
     throw new EvenJoinException(
       ErrorCode.BAD_QUERY,
@@ -45,6 +49,9 @@ final class Statement private[script] (
       "Undo that change, or run only what is left, with a new checkpoint.")
   }
 
+  /**
+   * A hash of what the statement depends on besides its text: its database, its views, and how often the batch has it.
+   */
   private[script] def context: String = Script.hash((script.copiesOf(key).toString +: meaning).mkString("\n"))
 
   /** Analyses it in a session of its own, on the tables as they are now. It changes nothing. */

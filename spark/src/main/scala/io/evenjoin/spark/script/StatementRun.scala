@@ -14,8 +14,8 @@ import scala.collection.concurrent.TrieMap
 import scala.jdk.OptionConverters._
 
 /**
- * Runs a statement so that its change is made once, however often the batch is run with the same checkpoint. The hard case is a statement
- * that has begun and is not done:
+ * Runs a statement so that its change is made once, however often the batch is run with the same checkpoint. The hard
+ * case is a statement that has begun and is not done:
  *
  * {{{
  *   an overwrite                               is run again
@@ -46,7 +46,10 @@ final class StatementRun private[script] (statement: Statement) {
     }
   })
 
-  /** Returns false if an earlier run had got so far that there is nothing left to join, and the statement is now done. */
+  /**
+   * Records that the statement has begun. Returns false if an earlier run had got so far that there is nothing left to
+   * join, and the statement is now done.
+   */
   def begin(): Boolean = spark.withActive {
     val resumes = checkpoint.begun(key).isPresent
     if (!resumes) checkpoint.begin(key, state, statement.context)
@@ -65,8 +68,9 @@ final class StatementRun private[script] (statement: Statement) {
   }
 
   /**
-   * Returns false if an earlier run had done it. Spark's writes to one folder all stage their files in its `_temporary`, and commit whatever
-   * they find there. So they take turns, and first remove what a dead one has left.
+   * Has Spark run the statement. Returns false if an earlier run had done it. Spark's writes to one folder all stage
+   * their files in its `_temporary`, and commit whatever they find there. So they take turns, and first remove what a
+   * dead one has left.
    */
   def runInSpark(): Boolean = turns.getOrElseUpdate(statement.folder, new Object).synchronized {
     begin() && {
@@ -84,12 +88,18 @@ final class StatementRun private[script] (statement: Statement) {
   private def mayRunAgain: Boolean =
     !kind.hasQuery || (kind == CreateAs && (join.isRight || state == Absent)) || checkpoint.begun(key).get == state
 
-  /** Hive's own CREATE TABLE AS makes the table before its rows. */
+  /**
+   * Whether the catalog shows that an earlier run did the work. It cannot show that for a CREATE TABLE AS that is not
+   * our write, since Hive's creates the table before its rows.
+   */
   private def hasHappened: Boolean =
     if (kind == Drop) !tableExists
     else (kind == Create || (kind == CreateAs && join.isRight)) && foundNothing && tableExists
 
-  /** What tells whether the statement has changed its target. */
+  /**
+   * The state of the target, which a rerun compares with the one in the checkpoint: "absent", a hash of its files'
+   * names, or "any" if a rerun is safe whatever it holds.
+   */
   private def state: String = {
     val isRepeatable = !kind.hasQuery || (kind == Insert && !footprint.appends && !footprint.changesInputOf(footprint))
     if (kind == Create && !tableExists) Absent

@@ -31,7 +31,7 @@ final class JoinShape private (
   /** Equal for joins that read the same versions of the same files, and have the same key. */
   val tablesAndKey: AnyRef = (sides.map[Any](_.version), JoinShape.meaning(keys))
 
-  /** Equal for those of them that have the same rows of each kind. */
+  /** Equal for those of them that have the same filters and predicates, and so the same pairs and unmatched rows. */
   val restriction: AnyRef = (sides.map[Any](side => JoinShape.meaning(side.filters)), JoinShape.meaning(predicates))
 
   /** Such as "clicks and impressions on device_id". */
@@ -105,7 +105,9 @@ object JoinShape extends PredicateHelper {
       column.withExprId(ids.getOrElseUpdate((side, index), NamedExpression.newExprId))
     })
 
-  /** The table's column for each of the scan's. None if the scan has metadata columns, or only some fields of a struct. */
+  /**
+   * The table's column for each of the scan's. None if the scan has metadata columns, or only some fields of a struct.
+   */
   private def wholeColumns(scan: FileSourceScanExec, table: LogicalRelation): Option[AttributeMap[Attribute]] = {
     val pairs = scan.output.flatMap(own => table.output.find(column => column.name == own.name && column.dataType == own.dataType).map(own -> _))
     Some(AttributeMap[Attribute](pairs)).filter(_ => pairs.size == scan.output.size)
@@ -121,7 +123,10 @@ object JoinShape extends PredicateHelper {
     files.map((_, relation.schema, relation.options.toMap.filter(decidesRows), relation.fileFormat.getClass))
   }
 
-  /** The files are known by now, and so is whether they have versions. */
+  /**
+   * Whether a scan's option may change its rows. Those that choose files or pin versions do not count, since the files
+   * and versions are compared themselves.
+   */
   private def decidesRows(option: (String, String)): Boolean =
     !s"${option._1}=${option._2}".matches("(?is)(paths?|mergeSchema|evenjoin\\.(versioned|pinned))=.*|ignoreMissingFiles=false")
 

@@ -11,8 +11,8 @@ import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 
 /**
- * The one join that has all the rows and columns of several joins of the same tables and key. Those that ask more of a row or a
- * pair than it does are its narrower joins.
+ * The one join that has all the rows and columns of several joins of the same tables and key. Those that ask more of a
+ * row or a pair than it does are its narrower joins.
  *
  * {{{
  *            type    columns   left filter   ON
@@ -68,7 +68,10 @@ final class WidestJoin(jobs: java.util.List[JoinShape]) {
 
   private def ownFilters(job: JoinShape, side: Side) = if (filteredAlike.on(side)) Nil else job.sides.on(side).filters
 
-  /** A semi join is one too, as its rows are none of an outer join's. */
+  /**
+   * Whether the job has filters or predicates of its own. A semi join counts as narrower too, because an outer join
+   * does not emit its rows.
+   */
   private def isNarrower(job: JoinShape): Boolean =
     ownPredicates(job).nonEmpty || Side.values.exists(ownFilters(job, _).nonEmpty) || (job.joinType == JoinType.SEMI && joinType != JoinType.SEMI)
 

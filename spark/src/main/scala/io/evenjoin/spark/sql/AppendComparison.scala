@@ -16,7 +16,8 @@ import org.apache.spark.unsafe.types.UTF8String
 import scala.jdk.CollectionConverters._
 
 /**
- * Compares two runs of an append by reading their files. Each row gets two hashes:
+ * Compares two runs of an append by reading their files. Each row gets two hashes: ''whole'' leaves out the columns
+ * that may differ by chance or by the time, and ''stable'' has only those that come from the inputs alone.
  *
  * {{{
  *                  id   cost   f(id)   now()   uuid()
@@ -43,7 +44,10 @@ private final class AppendComparison(spark: SparkSession, root: Path, write: Ins
     else overlap(Seq(arrived, pending, own, hashes(later, _ => false, isStable)))
   }
 
-  /** Other writes' files, in the folders of the pending ones, that are no older than those. */
+  /**
+   * The files that other writes have added since the interrupted run, in the folders that its pending files were meant
+   * for.
+   */
   private def writtenSince(files: Files): Seq[Path] = files.pending.asScala.headOption.toSeq.flatMap { first =>
     val store = root.getFileSystem(spark.sessionState.newHadoopConf())
     val since = store.getFileStatus(root.suffix(s"/$first")).getModificationTime
@@ -81,7 +85,10 @@ private object AppendComparison {
   private val ExactlyTheseFiles =
     Map("__globPaths__" -> "false", "recursiveFileLookup" -> "true", "ignoreMissingFiles" -> "false", "ignoreCorruptFiles" -> "false")
 
-  /** For each condition on how often each origin has a hash, whether some hash meets it. */
+  /**
+   * Counts how often each origin has each hash, and returns for each condition on those counts whether any hash meets
+   * it.
+   */
   private def any(rows: DataFrame, hash: String, conditions: String*): Seq[Boolean] = {
     val counts = Origins.zipWithIndex.map { case (name, origin) => expr(s"count_if(origin = $origin)").as(name) }
     val met = rows.groupBy(hash).agg(counts.head, counts.tail: _*).selectExpr(conditions.map(condition => s"count_if($condition) > 0"): _*).collect().head
@@ -91,7 +98,10 @@ private object AppendComparison {
   private def total(hashes: RDD[(Long, Long)]): (Long, Long) =
     hashes.aggregate((0L, 0L))((sum, row) => (sum._1 + 1, sum._2 + row._1), (one, other) => (one._1 + other._1, one._2 + other._2))
 
-  /** Hashes some stored columns of a row, and some of the partition folders in the file's path, which follows them. */
+  /**
+   * Hashes the chosen columns of a row, and the chosen partition folders of its file. The row's last field is that
+   * file's path.
+   */
   private final class RowHash(schema: StructType, columns: Seq[Boolean], folders: Seq[Boolean]) extends Serializable {
     @transient private lazy val project =
       UnsafeProjection.create(schema.indices.filter(columns).map(ordinal => BoundReference(ordinal, schema(ordinal).dataType, nullable = true)))

@@ -7,7 +7,8 @@ import org.apache.spark.sql.types.{TimestampNTZType, TimestampType}
 import scala.util.Try
 
 /**
- * What a statement makes of the current time. The optimizer folds that into constants, which a [[StatementDigest]] must tell apart.
+ * How a statement uses the current time. The optimizer folds each use into a constant, and a [[StatementDigest]] must
+ * tell two kinds of them apart:
  *
  * {{{
  *   now(), unix_timestamp()           differ in every run, and say nothing of which run this is
@@ -22,7 +23,10 @@ private final class ClockUse(written: Seq[Expression]) {
   private val (fine, coarse) = written.flatMap(foldedClocks).partition(changesEachSecond)
   private val typesOfFineOnly = fine.map(_.dataType).toSet -- coarse.map(_.dataType)
 
-  /** Whether a constant of the optimized plan may differ in every run. The user's own constants are in the statement's form. */
+  /**
+   * Whether a constant of the optimized plan may differ in every run. The user's own constants are in the statement's
+   * form.
+   */
   def mayBeNow(constant: Literal): Boolean = constant match {
     case Literal(micros: Long, TimestampType | TimestampNTZType) if micros % SecondInMicros != 0 => true
     case _ => typesOfFineOnly.contains(constant.dataType)

@@ -9,7 +9,7 @@ import org.apache.spark.sql.types.StringType
 import scala.collection.mutable
 
 /**
- * What each column of a query is made of, and so whether it may differ in another run.
+ * The lineage of each column of a query: what it depends on, and so whether it may differ in another run.
  *
  * {{{
  *   cost * 1.1, 'x'          Inputs
@@ -42,10 +42,12 @@ private final class ColumnSources(query: LogicalPlan) {
 
   def clock: Option[ClockUse] = Some(clockUses.toSeq).filter(_.nonEmpty).map(new ClockUse(_))
 
-  /** What the query reads by its use of the clock. */
+  /** How far the query's use of the clock keeps it from being repeatable. */
   def reads: Reads = found
 
-  /** Whether chance has a part in choosing its rows. */
+  /**
+   * Whether its rows are chosen partly at random, as by TABLESAMPLE, `rand()` in a filter, or a LIMIT without an order.
+   */
   def isSample: Boolean = sampled
 
   private def visit(plan: LogicalPlan): Unit = {
@@ -105,7 +107,10 @@ private final class ColumnSources(query: LogicalPlan) {
     (expression.children ++ results).flatMap(of).toSet
   }
 
-  /** The time is more than recorded once it meets other values. */
+  /**
+   * The sources of a value that is computed from these. Combined with other values, the time is no longer a plain
+   * timestamp of the run, so the result counts as `Varying`.
+   */
   private def mixed(parts: Set[Source]): Set[Source] =
     if (parts(Time) && (parts(Inputs) || parts(Varying))) noted(Reads.FUNCTIONS, Varying) ++ parts.filter(_ == Chance) else parts
 

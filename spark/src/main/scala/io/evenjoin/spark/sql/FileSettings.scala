@@ -9,8 +9,8 @@ import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, Tim
 import scala.util.Try
 
 /**
- * Reads what a write's options and the session's settings ask of Spark's Parquet writer. Only a setting that someone has
- * made counts: where Spark has a default, we use ours.
+ * Reads what a write's options and the session's settings ask of Spark's Parquet writer. Only a setting that someone
+ * has made counts: where Spark has a default, we use ours.
  */
 private[spark] object FileSettings extends SQLConfHelper {
   private val Codec = "spark.sql.parquet.compression.codec"

@@ -111,7 +111,10 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
 
   private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
 
-  /** After a crash there, a query that reads its own folder would get the old rows and the new. */
+  /**
+   * The output on an object store. It refuses an overwrite of the query's own input: after a crash, a rerun would read
+   * both the old rows and the new.
+   */
   private def throughCommitter: CommitterOutput = {
     if (root.isRoot) throw WritePolicy.refusal("it writes to the root of a file system")
     if (effect.overwrites && ownInputs.nonEmpty) throw WritePolicy.refusal("it overwrites its own input on an object store")
@@ -131,13 +134,19 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
     case _ => if (effect.overwrites) Seq("") else Nil
   }
 
-  /** An overwrite that does not read its own folder can simply be done again. */
+  /**
+   * The digest by which a rerun is recognised. An overwrite that does not read its own folder needs none, since it can
+   * simply run again.
+   */
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
     else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES, false))
     else Some(StatementDigest.of(spark, query, RunningStatement.query(spark), Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
 
-  /** Does what Spark's command does last. A commit of many steps does it before its last, so that a crash here still counts as an interruption. */
+  /**
+   * Does what Spark's command does last. A commit of many steps calls this before its last step, so that a crash here
+   * still counts as an interruption.
+   */
   private def announce(files: java.util.List[DataFile]): Unit = {
     updateCatalog(files)
     write.fileIndex.foreach(_.refresh())
@@ -153,7 +162,10 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
     if (effect == ReplaceStatic || effect == ReplacePartitioned) partitions.drop(write.staticPartitions, kept = written)
   }
 
-  /** Kept with the command, which Spark plans several times, since a table may have very many partitions. */
+  /**
+   * A partition that the write may touch and that lies outside the table's folder. The answer is cached in the command,
+   * because Spark plans that several times and a table may have very many partitions.
+   */
   private def partitionElsewhere: Option[String] = write.getTagValue(PartitionElsewhere).getOrElse {
     val found = catalog.flatMap(_.elsewhere(if (effect == Append || effect == ReplaceDynamic) command.constants.toMap else write.staticPartitions))
     write.setTagValue(PartitionElsewhere, found)
@@ -164,7 +176,8 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
 object FolderTarget extends SQLConfHelper {
 
   /**
-   * From a caller that knows a rerun when it makes one, whatever has become of the inputs.
+   * Makes a write take effect once, for a caller that recognises reruns by itself, as a batch with a checkpoint does.
+   * The inputs may have changed in between.
    *
    * @param id is equal for the runs of which only one may take effect
    * @param record is called once the files are in place, before the commit counts as complete

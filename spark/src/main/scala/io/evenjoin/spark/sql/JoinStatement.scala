@@ -21,8 +21,8 @@ import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution}
 import scala.jdk.CollectionConverters._
 
 /**
- * A statement that writes the rows of a join, for a caller that runs and commits it as it does any other job. Spark has analysed and
- * optimized the query, so the current time is fixed and filters are pushed down.
+ * A statement that writes the rows of a join, for a caller that runs and commits it as it does any other job. Spark has
+ * analysed and optimized the query, so the current time is fixed and filters are pushed down.
  */
 final class JoinStatement private (execution: QueryExecution, val target: WriteTarget, query: LogicalPlan, join: Join) {
   val spark: SparkSession = execution.sparkSession
@@ -36,7 +36,10 @@ final class JoinStatement private (execution: QueryExecution, val target: WriteT
   /** Whether its commit calls [[FolderTarget.Once.record]]. */
   def isMarkedInCommit: Boolean = Some(target).collect { case folder: FolderTarget => folder.hasManySteps }.contains(true)
 
-  /** Its options are equal in two runs only if those give the same rows. Others change a table too, so its manifest proves nothing. */
+  /**
+   * The write request. Its options are equal in two runs only if those give the same rows. For a table they are never
+   * equal: other statements change it too, so its manifest cannot show that the result is there.
+   */
   val request: WriteRequest = {
     val digest = Some(target).collect { case _: JoinStatement.Directory => StatementDigest.of(spark, query, None, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false) }
     val options = Map(WriteRequest.SQL -> s"${join.joinType.sql} JOIN", "statement" -> digest.filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text))
@@ -56,7 +59,10 @@ final class JoinStatement private (execution: QueryExecution, val target: WriteT
   }
 }
 
-/** Each method gives the reason instead, if Spark must run the statement. The statement's session must be the active one. */
+/**
+ * Each method returns the planned statement, or the reason why Spark must run it. The statement's session must be the
+ * active one.
+ */
 object JoinStatement {
 
   /** Plans a write to a table or its folder. */

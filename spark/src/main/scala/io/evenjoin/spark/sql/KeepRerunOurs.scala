@@ -10,8 +10,9 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
- * Spark's writer knows nothing of an interrupted run, and would add its rows again. So a statement that has one stays our write, even if
- * [[io.evenjoin.spark.operator.JoinPolicy]] would now choose otherwise, as on a smaller cluster. If it cannot be ours, it fails.
+ * Keeps the rerun of an interrupted statement on our write. Spark's writer knows nothing of the interrupted run, and
+ * would add its rows again. So the write is ours even if [[io.evenjoin.spark.operator.JoinPolicy]] would now choose
+ * otherwise, as on a smaller cluster. If it cannot be ours, it fails.
  */
 object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {

@@ -48,7 +48,10 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
     Nil
   }
 
-  /** Both folders lie in the database's. The catalog has made an empty one for the new table, and expects one when it drops the other. */
+  /**
+   * Renames the staged table's folder to the new table's. Both lie in the database's folder. The catalog has made an
+   * empty one for the new table, and expects one when it drops the other.
+   */
   private def move(spark: SparkSession, from: Path, to: Path): Unit = {
     val store = Store.at(to.getParent.toUri, () => spark.sessionState.newHadoopConf())
     store.deleteIfEmpty(to.getName)

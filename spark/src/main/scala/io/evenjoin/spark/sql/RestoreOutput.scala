@@ -12,9 +12,9 @@ import org.apache.spark.sql.execution.command.DataWritingCommand
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 
 /**
- * Before any write into a folder, Spark's own too, puts back what a dead overwrite of ours has set aside there. Otherwise the write
- * would make the missing folder or partition anew, and the old files could never return. A query that reads the folder has taken it
- * for empty, so it lists it again.
+ * Before any write into a folder, Spark's own too, puts back the old files that a crashed overwrite of ours has moved
+ * aside. Otherwise the write would make the missing folder or partition anew, and the old files could never return. A
+ * query that reads the folder has taken it for empty, so it lists it again.
  */
 final class RestoreOutput(spark: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = {

@@ -20,8 +20,9 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 
 /**
- * Recognises a statement when it is run again, in any application. Two statements have the same digest only if they have the same
- * plan and read the same versions of the same files. The plan's text will not do, since Spark shortens it.
+ * Recognises a statement when it is run again, in any application. Two statements have the same digest only if they
+ * have the same plan and read the same versions of the same files. The plan's text will not do, since Spark shortens
+ * it.
  *
  * {{{
  *   in the plan                           in the digest
@@ -33,8 +34,8 @@ import scala.util.Try
  *   another source, or an unknown object  only that it is there
  * }}}
  *
- * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no files, no time and no
- * function's code. Runs with the same form are runs of one statement, which may give other rows.
+ * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no
+ * files, no time and no function's code. Runs with the same form are runs of one statement, which may give other rows.
  */
 private final class StatementDigest(clock: Option[ClockUse]) {
   import StatementDigest._
@@ -42,7 +43,10 @@ private final class StatementDigest(clock: Option[ClockUse]) {
   private val digest = MessageDigest.getInstance("SHA-256")
   private var reads = Reads.FILES
 
-  /** Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that differ between runs. */
+  /**
+   * Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that
+   * differ between runs.
+   */
   private val ids = mutable.Map.empty[ExprId, Int]
 
   private def of(parts: Any*): String = {
@@ -143,7 +147,10 @@ private object StatementDigest {
     new Digest(form, inputs, text, exact.reads, sources.forall(_.isSample))
   }
 
-  /** Spark and PySpark draw a seed of 64 bits where the user gives none, and users choose small ones. */
+  /**
+   * Whether the seed was drawn at random. Spark and PySpark draw a seed of 64 bits where the user gives none, and users
+   * choose small ones.
+   */
   private def isDrawn(seed: Expression): Boolean = seed match {
     case Literal(value: Long, _) => !value.isValidInt
     case _ => false

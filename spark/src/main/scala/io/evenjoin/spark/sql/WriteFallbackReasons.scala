@@ -47,7 +47,10 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
   def noteOwnWriter(plan: LogicalPlan, why: String): Unit =
     tag(plan, FormatsReason, s"The write falls back to the table format's own writer: $why.")
 
-  /** The reason, if the operator is a write to a table format, over one of our joins, or one whose joins are not planned yet. */
+  /**
+   * The reason, if the operator is a write to a table format, over one of our joins, or one whose joins are not planned
+   * yet.
+   */
   def of(operator: SparkPlan): Option[String] =
     operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap { write =>
       write.getTagValue(FormatsReason).orElse(write.getTagValue(Reason).filter(_ => operator.children.isEmpty || runsOurJoin(operator)))

@@ -16,7 +16,8 @@ import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.types.StringType
 
 /**
- * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in broadcast tables.
+ * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in
+ * broadcast tables.
  *
  * @param query has the written columns as its output
  * @param planned plans the query, given the plan of the join
@@ -63,10 +64,15 @@ object WrittenJoin {
     case _ => None
   }
 
-  /** Spark may have broadcast the table already, by its own form of the key. Of a collation inside a struct or an array, ours differs. */
+  /**
+   * Whether we hash this key as Spark does, which may have broadcast the table already. We do not for a collated string
+   * inside a struct or an array.
+   */
   private def isHashedAsBySpark(key: Expression): Boolean = key.dataType.isInstanceOf[StringType] || SinceSpark40.isBinaryStable(key.dataType)
 
-  /** Adaptive execution plans the write again once a side has been broadcast. */
+  /**
+   * The side that Spark would broadcast, or already has: adaptive execution plans the write again after a broadcast.
+   */
   private def broadcastSide(join: Join): Option[BuildSide] = join.children match {
     case Seq(_, LogicalQueryStage(_, _: BroadcastQueryStageExec)) => Some(BuildRight)
     case Seq(LogicalQueryStage(_, _: BroadcastQueryStageExec), _) => Some(BuildLeft)

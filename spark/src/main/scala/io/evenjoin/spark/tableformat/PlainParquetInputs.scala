@@ -38,8 +38,8 @@ abstract class PlainParquetInputs extends ColumnarRule with PredicateHelper {
   }
 
   /**
-   * Lets the scan skip row groups by the filter above it. A filter finds a column in the file by its name. Floating-point
-   * columns are not used: a footer's bounds may leave NaN out, and Iceberg's own reader still finds it.
+   * Lets the scan skip row groups by the filter above it. A filter finds a column in the file by its name.
+   * Floating-point columns are not used: a footer's bounds may leave NaN out, and Iceberg's own reader still finds it.
    */
   private def skipping(condition: Expression, scan: FileSourceScanExec): FileSourceScanExec = {
     val stored = AttributeMap(scan.output.take(scan.requiredSchema.size).map(column => column -> column))

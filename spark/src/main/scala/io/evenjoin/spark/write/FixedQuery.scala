@@ -10,8 +10,9 @@ import org.apache.spark.sql.catalyst.optimizer._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, OneRowRelation, Project}
 
 /**
- * A join whose expressions are the same however often it is planned: the current time, user and the like are replaced by
- * constants. Each method takes an expression as the user wrote it, and gives it with those constants, or unchanged if it has none.
+ * A join whose expressions are the same however often it is planned: the current time, user and the like are replaced
+ * by constants. Each method takes an expression as the user wrote it, and gives it with those constants, or unchanged
+ * if it has none.
  *
  * @param query a projection of a join, whose sides may be filters
  * @param isAsOf whether the first conjunct of the join's condition makes it an as-of join

@@ -8,7 +8,10 @@ import org.apache.spark.sql.execution.{CommandExecutionMode, SparkPlan, SparkStr
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import scala.util.control.NonFatal
 
-/** The statement EXPLAIN, with a generator's text after the plan as in Spark 4. Spark 3.5 lets nothing add to `df.explain()` or to the SQL tab. */
+/**
+ * The statement EXPLAIN, with a generator's text after the plan as in Spark 4. Spark 3.5 lets nothing add to
+ * `df.explain()` or to the SQL tab.
+ */
 private final case class ExtendedExplain(explain: ExplainCommand, generator: ExplainGenerator) extends LeafRunnableCommand {
   override def output: Seq[Attribute] = explain.output
 

@@ -12,7 +12,9 @@ import org.apache.spark.sql.execution.python.EvalPythonExec;
 import org.apache.spark.sql.types.StructType;
 import scala.collection.Iterator;
 
-/** The part of {@link PythonFunctions} for Spark 3.5, where the operator itself goes to the executors and calls Python. */
+/**
+ * The part of {@link PythonFunctions} for Spark 3.5, where the operator itself goes to the executors and calls Python.
+ */
 record PythonRunner(EvalPythonExec operator, int[][] places, StructType schema) implements Serializable {
     Iterator<InternalRow> call(Iterator<InternalRow> rows) {
         List<ChainedPythonFunctions> functions = asJava(operator.udfs()).stream()

@@ -11,7 +11,9 @@ import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, PartitionDi
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{DataType, StructType}
 
-/** What Spark 4.0 added or changed, for Spark 3.5. The file of this name in `src/main/spark-4.x` says what each is for. */
+/**
+ * What Spark 4.0 added or changed, for Spark 3.5. The file of this name in `src/main/spark-4.x` says what each is for.
+ */
 object SinceSpark40 {
   type ClassicSession = SparkSession
   type ArrowMap = PythonMapInArrow

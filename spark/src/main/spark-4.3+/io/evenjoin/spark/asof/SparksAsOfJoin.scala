@@ -13,10 +13,11 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AS_OF_JOIN, CTE}
 
 /**
- * Takes over Spark's own `AsOfJoin`, which is SQL's `ASOF JOIN` and pandas' `merge_asof`. It stays Spark's node until the planner.
+ * Takes over Spark's own `AsOfJoin`, which is SQL's `ASOF JOIN` and pandas' `merge_asof`. It stays Spark's node until
+ * the planner.
  *
- * Spark mostly takes the partner with the least distance, which it computes by a subtraction. Where that may not be the nearest in
- * time, the join stays Spark's, so that its answer does not change.
+ * Spark mostly takes the partner with the least distance, which it computes by a subtraction. Where that may not be the
+ * nearest in time, the join stays Spark's, so that its answer does not change.
  */
 object SparksAsOfJoin extends PredicateHelper {
   private val Kept = TreeNodeTag[Unit]("evenjoin.keptAsOfJoin")
@@ -44,7 +45,7 @@ object SparksAsOfJoin extends PredicateHelper {
       case (first @ Ordered(earlier, _, _)) +: rest if bySorting && sides.of(earlier).contains(Side.RIGHT) && NearestJoin.canOrderBy(first, sides) =>
         rest.foldLeft[Expression](AsOf(first, Nil))(And)
     }
-    // Spark's sort stops at a row's partner, so a test that can fail must not meet other pairs than there.
+    // Spark's merge stops at a row's partner. We test other pairs too, and so could raise errors that it does not.
     val testsMayFail = node.condition.toSeq.flatMap(splitConjunctivePredicates).exists {
       case key @ EqualTo(a, b) if sides.of(key).isEmpty && sides.ofOpposite(a, b).nonEmpty => false
       case test => !Infallible(test)
@@ -54,7 +55,10 @@ object SparksAsOfJoin extends PredicateHelper {
       .map(asOf => Join(node.left, node.right, node.joinType, Some((node.condition.toSeq :+ asOf).reduce(And)), JoinHint.NONE))
   }
 
-  /** Spark's first rule would turn a `merge_asof` into a subquery that tests all pairs. This asks it to wait for the planner, as SQL's does. */
+  /**
+   * Spark's first rule would turn a `merge_asof` into a subquery that tests all pairs. This asks it to wait for the
+   * planner, as SQL's does.
+   */
   private object KeepUntilPlanner extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AS_OF_JOIN)) {
       case node: AsOfJoin if !conf.useSortMergeAsOfJoinOperator(node.requiresSortMergeAsOfJoin) && hasOwnColumns(node) && isOurs(node) =>
@@ -68,7 +72,10 @@ object SparksAsOfJoin extends PredicateHelper {
 
     private def isOurs(node: AsOfJoin): Boolean = marked(node, bySorting = false).exists(JoinPolicy.mayTake)
 
-    /** If only an alias told the sides' columns apart, the optimizer might remove it: it knows to keep it only under a `Join`. */
+    /**
+     * Whether the sides share no column id at any depth. If only an alias told them apart, the optimizer might remove
+     * it: it keeps such aliases only under a `Join`.
+     */
     private def hasOwnColumns(node: AsOfJoin): Boolean =
       !node.containsPattern(CTE) && AttributeSet(node.left.flatMap(_.output)).intersect(AttributeSet(node.right.flatMap(_.output))).isEmpty
   }

@@ -40,7 +40,10 @@ object SinceSpark40 {
   /** Whether equal values have equal bytes. Those of a string with a collation need not. */
   def isBinaryStable(dataType: DataType): Boolean = UnsafeRowUtils.isBinaryStable(dataType)
 
-  /** Replaces each string that has a collation, at any depth, by bytes that are equal if the strings are. Spark 4.1.0 has no such method. */
+  /**
+   * Replaces each string that has a collation, at any depth, by bytes that are equal if the strings are. Spark 4.1.0
+   * has no such method.
+   */
   def collationKey(key: Expression): Expression = key.dataType match {
     case plain if isBinaryStable(plain) => key
     case _: StringType => CollationKey(key)
