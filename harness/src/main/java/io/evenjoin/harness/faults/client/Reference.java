@@ -27,6 +27,10 @@ import java.util.stream.Stream;
 /** Makes the two tables, and knows from DuckDB what each query over them must give. */
 public final class Reference {
     private static final int FILES_PER_SCALE = 10;
+
+    /** Each file takes a scan of its table. */
+    private static final int MAX_FILES = 80;
+
     private static final String PLAIN_ROWS = "FROM read_parquet('DIR/**/*.parquet')";
     /** The view of docs/packed.md. */
     private static final String PACKED_ROWS = """
@@ -81,8 +85,9 @@ public final class Reference {
     static void makeTables(Statement statement, Path folder, long seed, int scale, Tables tables)
             throws IOException, SQLException {
         statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale) + tables.change());
-        export(statement, folder.resolve("clicks"), FILES_PER_SCALE * scale);
-        export(statement, folder.resolve("impressions"), FILES_PER_SCALE * scale);
+        int files = Math.min(FILES_PER_SCALE * scale, MAX_FILES);
+        export(statement, folder.resolve("clicks"), files);
+        export(statement, folder.resolve("impressions"), files);
     }
 
     static Fingerprint fingerprint(Statement statement, String rows) throws SQLException {
@@ -121,8 +126,10 @@ public final class Reference {
         }
     }
 
+    /** DuckDB takes every core, unless the cluster under test runs on this machine too. */
     static Connection connect() throws SQLException {
-        return DriverManager.getConnection("jdbc:duckdb:;threads=2");
+        return DriverManager.getConnection(
+                "jdbc:duckdb:" + (Boolean.getBoolean("evenjoin.isolated") ? ";threads=2" : ""));
     }
 
     private static String script() throws IOException {
