@@ -16,8 +16,9 @@ record SkewChart(List<Point> points) {
     private static final int BOTTOM = 330;
     private static final List<Integer> GRID_SECONDS = List.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000);
     /** One for each engine, in a palette that colour-blind readers can tell apart. */
-    private static final List<String> COLOURS =
-            List.of("#0072b2", "#56b4e9", "#000000", "#d55e00", "#cc79a7", "#009e73", "#e69f00", "#999999");
+    private static final List<String> COLOURS = List.of(
+            "#0072b2", "#56b4e9", "#000000", "#d55e00", "#cc79a7", "#009e73", "#e69f00", "#999999", "#332288",
+            "#882255", "#117733", "#999933", "#44aa99");
 
     /** A run that did not finish is drawn at its time limit. */
     record Point(Engine engine, double skew, double seconds, boolean finished) {
