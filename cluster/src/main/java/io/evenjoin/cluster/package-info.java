@@ -8,6 +8,7 @@
  *   node     one machine's process, which supervises its daemons
  *   store    a coordinator's metadata on disk, and catching up with the others
  *   daemon   how each of Spark's and HDFS's daemons is started
+ *   shim     what plugs into Spark's master, driver and executors through its private API
  *   layout   addresses, ports, folders and settings; finding the active master and name node
  * </pre>
  */

@@ -38,9 +38,9 @@ public final class ClusterClient {
         this(folder, Map.of());
     }
 
-    public ClusterClient(Path folder, Map<String, String> usersSettings) throws IOException {
+    public ClusterClient(Path folder, Map<String, String> userSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
-        this.quorumWait = QuorumWait.of(this.folder, usersSettings);
+        this.quorumWait = QuorumWait.of(this.folder, userSettings);
     }
 
     /**
@@ -56,7 +56,7 @@ public final class ClusterClient {
 
     /** Waits for enough workers, and returns the largest heap that all of them can give an executor. */
     public int awaitExecutorHeapMebibytes() {
-        for (PollTimer pace = PollTimer.endless(); ; pace.pause()) {
+        for (PollTimer timer = PollTimer.endless(); ; timer.pause()) {
             Optional<Master> master = quorumWait.master();
             if (master.isPresent()) {
                 return master.get().workers().stream()
@@ -93,7 +93,7 @@ public final class ClusterClient {
         }
     }
 
-    /** The command's one quorum. The waits here count the master's workers on it, and the jobs' monitors go on from there. */
+    /** The quorum that this client's waits share with the command's job monitors, so that one timeout covers both. */
     public Quorum quorum() {
         return quorumWait.quorum();
     }
@@ -102,7 +102,7 @@ public final class ClusterClient {
     public void awaitExecutors(SparkContext spark, Consumer<String> tell) {
 
         ResourceWait resources = new ResourceWait(folder.client().cluster(), tell);
-        for (PollTimer pace = PollTimer.endless(); !spark.isStopped(); pace.pause()) {
+        for (PollTimer timer = PollTimer.endless(); !spark.isStopped(); timer.pause()) {
             if (quorumWait
                     .master()
                     .filter(master -> resources.isOver(master, spark))

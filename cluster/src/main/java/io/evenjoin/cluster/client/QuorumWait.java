@@ -23,23 +23,23 @@ record QuorumWait(ClusterFolder folder, Quorum quorum, Duration timeout) {
      */
     private static final Duration JUST_LOST = Duration.ofMinutes(1);
 
-    static QuorumWait of(ClusterFolder folder, Map<String, String> usersSettings) {
-        Duration timeout = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(usersSettings));
+    static QuorumWait of(ClusterFolder folder, Map<String, String> userSettings) {
+        Duration timeout = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(userSettings));
         // A job that asks for only part of the cluster does not need a majority of the workers.
-        long fewest = usersSettings.containsKey("spark.cores.max") ? 1 : 0;
-        long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(usersSettings).orElse(Quorum.MAJORITY));
+        long fewest = userSettings.containsKey("spark.cores.max") ? 1 : 0;
+        long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(userSettings).orElse(Quorum.MAJORITY));
         Quorum quorum = new Quorum(Math.max(fewest, asked), timeout);
         quorum.expect(folder.client().cluster().minCopies());
         return new QuorumWait(folder, quorum, timeout);
     }
 
     void awaitNameNode() {
-        PollTimer pace = PollTimer.endless();
+        PollTimer timer = PollTimer.endless();
         while (folder.leaders().nameNode().filter(NameNode::takesWrites).isEmpty()) {
             if (quorum.check(0).isPresent()) {
                 throw unavailable("no active name node with enough data nodes");
             }
-            pace.pause();
+            timer.pause();
         }
     }
 

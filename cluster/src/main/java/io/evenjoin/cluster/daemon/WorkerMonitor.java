@@ -39,7 +39,7 @@ record WorkerMonitor(Node node, Path jobs) {
      * s.
      */
     void awaitStart() throws IOException, InterruptedException {
-        makeFolder();
+        requireWritableWorkFolder();
         while (new Leaders(node.cluster()).master().isEmpty()) {
             Thread.sleep(POLL_MILLIS);
         }
@@ -79,14 +79,14 @@ record WorkerMonitor(Node node, Path jobs) {
 
     private boolean canHaveExecutor(Process worker) {
         try {
-            makeFolder();
+            requireWritableWorkFolder();
             return true;
         } catch (IOException failure) {
             return worker.children().findAny().isPresent();
         }
     }
 
-    private void makeFolder() throws IOException {
+    private void requireWritableWorkFolder() throws IOException {
         Files.deleteIfExists(Files.createDirectories(jobs.resolve("trial")));
     }
 }

@@ -75,8 +75,8 @@ public record ClassArchive(Installation installation) {
             if (Files.exists(file()) && !isNewest(own)) {
                 Files.deleteIfExists(own);
                 FileUtil.fullyDelete(work.toFile());
-                if (evenjoin("", "generate", "nightly", "--scale=0.0005", "--out=" + work)
-                        && evenjoin(
+                if (runLauncher("", "generate", "nightly", "--scale=0.0005", "--out=" + work)
+                        && runLauncher(
                                 "-XX:ArchiveClassesAtExit=" + work.getFileName() + "/archive",
                                 "join",
                                 work + "/left",
@@ -101,7 +101,7 @@ public record ClassArchive(Installation installation) {
     }
 
     /** Runs a command without the user's settings, which might send it to a cluster. */
-    private boolean evenjoin(String javaOptions, String... arguments) throws IOException, InterruptedException {
+    private boolean runLauncher(String javaOptions, String... arguments) throws IOException, InterruptedException {
         ProcessBuilder command = new ProcessBuilder(installation.launcher().toString())
                 .directory(installation.home().toFile());
         command.command().addAll(List.of(arguments));

@@ -37,9 +37,9 @@ public enum Port {
     private static final int DRIVER_PORTS = 100;
 
     /**
-     * The offset at which a driver that starts now looks for a free port. It changes every two seconds, because the master
-     * knows an application by its driver's address: when a connection of an earlier driver on the same port closes late, as
-     * after a network cut, the master drops the new application without telling it.
+     * The offset at which a driver that starts now looks for a free port. It changes every two seconds, because the
+     * master knows an application by its driver's address: when a connection of an earlier driver on the same port
+     * closes late, as after a network cut, the master drops the new application without telling it.
      */
     static int ofDriver(Instant start) {
         return FIRST_DRIVER + Math.floorMod(start.getEpochSecond() / 2, DRIVER_PORTS);

@@ -50,18 +50,18 @@ public final class EvictingMaster {
     private void evictSilentClients() {
         MasterStateResponse state =
                 master.askSync(RequestMasterState$.MODULE$, ClassTag.apply(MasterStateResponse.class));
-        Map<String, Long> answers = new HashMap<>();
+        Map<String, Long> updated = new HashMap<>();
         for (ApplicationInfo job : state.activeApps()) {
             if (job.coresGranted() == 0 || state.activeApps().length == 1) {
                 continue;
             }
             long now = System.nanoTime();
-            answers.put(job.id(), answers(job) ? now : lastAnswerNanos.getOrDefault(job.id(), now));
-            if (System.nanoTime() - answers.get(job.id()) > TIMEOUT.toNanos()) {
+            updated.put(job.id(), answers(job) ? now : lastAnswerNanos.getOrDefault(job.id(), now));
+            if (System.nanoTime() - updated.get(job.id()) > TIMEOUT.toNanos()) {
                 master.send(new UnregisterApplication(job.id()));
             }
         }
-        lastAnswerNanos = answers;
+        lastAnswerNanos = updated;
     }
 
     private boolean answers(ApplicationInfo job) {

@@ -26,7 +26,10 @@ import org.apache.spark.sql.types.StructType;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** Runs parts of Spark that are slow the first time, while the context is still starting. The public API needs a context for each. */
+/**
+ * Warms up the parts of Spark that are slow on first use, while the context is still starting. It calls Spark's
+ * private API, because the public one would wait for the context.
+ */
 public final class FirstUses {
     /** Spark's stop waits 30 s or more for dead machines. */
     private static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);
@@ -34,8 +37,8 @@ public final class FirstUses {
     private FirstUses() {}
 
     /**
-     * Like {@code getOrCreate}, but without holding the lock for which SQL's settings would wait. A context that another thread
-     * is stopping stays the active one until that is done, so this waits for it.
+     * Like {@code getOrCreate}, but without holding the lock for which SQL's settings would wait. A context that
+     * another thread is stopping stays the active one until that is done, so this waits for it.
      */
     public static SparkContext context(SparkConf conf) {
         PollTimer timer = new PollTimer(STOP_TIMEOUT);

@@ -1,4 +1,5 @@
 /**
- * The classes that plug into Spark's master and executors through its private API. No other package of this module uses that API.
+ * The classes that plug into Spark's master, driver and executors through its private API. No other package of this
+ * module uses that API.
  */
 package io.evenjoin.cluster.shim;

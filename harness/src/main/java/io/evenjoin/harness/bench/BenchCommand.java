@@ -31,6 +31,6 @@ public final class BenchCommand implements Callable<Integer> {
             results.add(Benchmark.run(Workload.named(workload, options.scale), options));
         }
         System.out.print("\n" + Results.table(results));
-        return results.stream().allMatch(Results::isSound) ? 0 : 1;
+        return results.stream().allMatch(Results::passed) ? 0 : 1;
     }
 }

@@ -15,7 +15,7 @@ import java.util.Optional;
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
-    private static final String STATEMENT_SECONDS = "statement seconds: ";
+
     private static final String PACKAGES = "${PACKAGES}";
 
     private final BenchOptions options;
@@ -60,7 +60,7 @@ final class Benchmark {
                         answer.whatIsChecked()));
         for (int repeat = 0; repeat < options.repeats; repeat++) {
             for (Engine engine : options.engines) {
-                if (results.mishap(engine).isEmpty()) {
+                if (results.failure(engine).isEmpty()) {
                     results.add(engine, run(engine, answer, limitSeconds(engine, results)));
                 }
             }
@@ -83,13 +83,7 @@ final class Benchmark {
             script = script.replace(PACKAGES, peers.pythonPackages());
         }
         Path file = Files.writeString(scratch.root().resolve("workload.sql"), script);
-        JsonNode join = shell.json(List.of(
-                Shell.HOME + "/evenjoin",
-                "generate",
-                file.toString(),
-                "--scale=" + workload.scale().toPlainString(),
-                "--seed=" + options.seed,
-                "--out=" + scratch.root()));
+        JsonNode join = shell.generate(file.toString(), workload.scale().toPlainString(), options.seed, scratch.root());
 
         return new Job(
                 duckDb.describe(scratch.left()),
@@ -117,8 +111,7 @@ final class Benchmark {
     private Run run(Engine engine, Answer answer, long limitSeconds)
             throws IOException, InterruptedException, SQLException {
         Path result = scratch.root().resolve("result-" + engine);
-        // No engine should pay for writing back what the step before it left in the page cache.
-        shell.require(List.of("sync", "-f", scratch.root().toString()));
+        shell.sync();
         Run run = engine == Engine.FLOOR ? floor(result) : join(engine, answer, result, limitSeconds);
         System.err.println(engine + ": " + run);
         Scratch.delete(result);
@@ -170,8 +163,8 @@ final class Benchmark {
 
     private List<Double> statementSeconds() throws IOException {
         return shell.output().stream()
-                .filter(line -> line.startsWith(STATEMENT_SECONDS))
-                .map(line -> Double.parseDouble(line.substring(STATEMENT_SECONDS.length())))
+                .filter(line -> line.startsWith(WarmSession.STATEMENT_SECONDS))
+                .map(line -> Double.parseDouble(line.substring(WarmSession.STATEMENT_SECONDS.length())))
                 .toList();
     }
 

@@ -138,7 +138,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
     /** What the script spark-submit starts. */
     private static List<String> submitted(Optional<Path> checkout, List<String> where) {
         List<String> words = new ArrayList<>(List.of("org.apache.spark.deploy.SparkSubmit"));
-        // It ignores the system property, and would run on local[*].
+        // SparkSubmit ignores the system property spark.master, and would run on local[*].
         where.stream()
                 .filter(option -> option.startsWith("-Dspark.master="))
                 .forEach(option -> words.add(option.replace("-Dspark.master=", "--master=")));

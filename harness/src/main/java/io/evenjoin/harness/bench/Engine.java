@@ -23,7 +23,9 @@ enum Engine {
     /** No join: reads the input's bytes, then writes and forces as many bytes as the engine before it wrote. */
     FLOOR;
 
-    /** Whether it is another project's engine. A peer may leave its result in the page cache; the rest force it to disk. */
+    /**
+     * Whether it is another project's engine. A peer may leave its result in the page cache; the rest force it to disk.
+     */
     boolean isPeer() {
         return this != EVENJOIN && this != EVENJOIN_SQL && this != BASELINE && this != FLOOR;
     }

@@ -19,7 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** What no durable join can beat on this machine: reading the input's bytes, and writing and forcing the result's. */
+/** A lower bound on a durable join's time: reading the input's bytes, and writing and forcing the result's. */
 final class Floor {
     private static final int THREADS = Runtime.getRuntime().availableProcessors();
     private static final int BLOCK_BYTES = 1 << 20;

@@ -10,7 +10,10 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One way in which a pipeline writes the main job. The file {@code pipelines.sql} has them all, and explains the fields. */
+/**
+ * One way in which a pipeline writes the main job. The file {@code pipelines.sql} has them all, and explains the
+ * fields.
+ */
 record Form(String name, List<String> before, String write, String query) {
     private static final String JOIN = "clicks c FULL JOIN impressions i ON c.device_id = i.device_id";
     private static final String COLUMNS = "click_id, c.device_id, click_campaign, clicked_at, cost, country,"

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 public final class GiantKeysCommand implements Callable<Integer> {
     private static final String REPORT = "SELECT click_campaign, count(*), sum(cost) FROM %s GROUP BY ALL";
 
-    /** DuckDB would make the pairs, so it is told how not to. */
+    /** The report with the right side aggregated first, because DuckDB would otherwise make every pair. */
     private static final String REFERENCE = """
             SELECT concat_ws(',', coalesce(click_campaign::VARCHAR, ''), sum(coalesce(n, 1)),
                 coalesce(sum(cost::DECIMAL(28, 4) * coalesce(n, 1))::VARCHAR, ''))
@@ -83,8 +83,7 @@ public final class GiantKeysCommand implements Callable<Integer> {
 
     /** Returns the command that joins its tables. */
     private List<String> generate(String workload) throws IOException, InterruptedException {
-        JsonNode made = shell.json(evenJoin(
-                "generate", workload, "--scale=" + scale, "--seed=" + seed, "--out=" + root.resolve(workload)));
+        JsonNode made = shell.generate(workload, scale, seed, root.resolve(workload));
         List<String> join =
                 evenJoin("join", made.get("left").asText(), made.get("right").asText(), "--out=" + root.resolve("out"));
         Stream.of("on", "how", "where")
@@ -112,7 +111,7 @@ public final class GiantKeysCommand implements Callable<Integer> {
     }
 
     private void time(String name, int exitCode, List<String> command) throws IOException, InterruptedException {
-        shell.require(List.of("sync", "-f", root.toString()));
+        shell.sync();
         Shell.Exit exit = shell.time(command, Duration.ofHours(1));
         if (!exit.code().equals(OptionalInt.of(exitCode))) {
             throw new IllegalStateException(name + " failed:\n" + String.join("\n", shell.output()));
@@ -133,7 +132,7 @@ public final class GiantKeysCommand implements Callable<Integer> {
     }
 
     private static List<String> evenJoin(String... words) {
-        return with(List.of(Shell.HOME + "/evenjoin"), words);
+        return with(List.of(Shell.EVENJOIN), words);
     }
 
     private static List<String> with(List<String> command, String... more) {

@@ -28,7 +28,7 @@ final class Peers {
         this.format = format;
     }
 
-    /** The checkout whose drop-in jar fits that Spark. For Iceberg's older one, a copy of the sources is built. */
+    /** The checkout whose jar fits the stock Spark. Iceberg needs an older Spark, so for it a copy is built. */
     Path checkout() throws IOException, InterruptedException {
         if (!format.equals(Optional.of(TableFormat.ICEBERG))) {
             return Shell.HOME;

@@ -140,13 +140,11 @@ public final class PipelinesCommand implements Callable<Integer> {
 
     private void generate() throws IOException, InterruptedException, SQLException {
         if (tables.isEmpty()) {
-            shell.require(List.of(
-                    Shell.HOME + "/evenjoin",
-                    "generate",
+            shell.generate(
                     workload,
-                    "--scale=" + options.scale,
-                    "--seed=" + options.seed,
-                    "--out=" + scratch.root().resolve("data")));
+                    options.scale.toString(),
+                    options.seed,
+                    scratch.root().resolve("data"));
         }
         duckDb.rows("COPY (%s) TO '%s/1.parquet'".formatted(CAMPAIGNS, Files.createDirectories(folderOf("campaigns"))));
     }
@@ -156,7 +154,7 @@ public final class PipelinesCommand implements Callable<Integer> {
         for (String statement : form.before()) {
             spark.run(statement);
         }
-        shell.require(List.of("sync", "-f", scratch.root().toString()));
+        shell.sync();
         double cpuSecondsBefore = spark.cpuSeconds();
         double seconds = spark.run(form.statement());
         System.out.printf(Locale.ROOT, "%s: %.1f s%n", form.name(), seconds);

@@ -27,12 +27,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * What leaving the jar on costs or gains. Two applications with default settings stay up, one with the jar and a control, and take
- * turns at each query. The first round warms them up.
+ * Measures what the jar costs or gains on a suite of queries. Two applications with default settings stay up, one with
+ * the jar and a control, and take turns at each query. The first round warms them up.
  *
- * <p>Among a hundred queries, the worst ratio is mostly noise. So the worst few run again, and only those new runs count for them.
- * But two processes also differ for as long as they live, since each JVM compiles the same code in its own way. A twin of the
- * control shows by how much.
+ * <p>Among a hundred queries, the worst ratio is mostly noise. So the worst few run again, and only those new runs
+ * count for them. But two processes also differ for as long as they live, since each JVM compiles the same code in its
+ * own way. A twin of the control shows by how much.
  */
 @Command(
         name = "queries",
@@ -43,6 +43,8 @@ import picocli.CommandLine.Parameters;
 public final class QueriesCommand implements Callable<Integer> {
     /** The last digits of a sum of doubles depend on the order of its rows. */
     private static final Pattern LONG_FRACTION = Pattern.compile("\\d+\\.\\d{9,}");
+
+    private static final int REPEATS_OF_WORST = 5;
 
     private static final String HINTED_JOIN = "EXPLAIN SELECT /*+ EVENJOIN */ * FROM range(1) JOIN range(2) USING (id)";
 
@@ -84,13 +86,13 @@ public final class QueriesCommand implements Callable<Integer> {
     private Map<String, String> statements;
 
     /** One application, with all that it answered. */
-    private final class Contestant implements AutoCloseable {
+    private final class Application implements AutoCloseable {
         private final WarmSession spark;
         private final Map<String, List<Double>> seconds = new LinkedHashMap<>();
         private final Map<String, Set<List<String>>> answers = new LinkedHashMap<>();
         private final Set<String> onOurOperator = new TreeSet<>();
 
-        Contestant(String name, Optional<Path> checkout, Peers peers) throws IOException, InterruptedException {
+        Application(String name, Optional<Path> checkout, Peers peers) throws IOException, InterruptedException {
             spark = new WarmSession(
                     Commands.session(options, scratch, peers, checkout, master(peers)),
                     scratch.root().resolve(name + ".log"));
@@ -149,7 +151,7 @@ public final class QueriesCommand implements Callable<Integer> {
             duckDb = new DuckDb(scratch.spill());
             Shell shell = new Shell(scratch.root().resolve("log"));
             Peers peers = new Peers(shell);
-            shell.require(List.of(Shell.HOME + "/evenjoin", "--help")); // Builds the jar.
+            shell.require(List.of(Shell.EVENJOIN, "--help")); // Builds the jar.
             Path tables = data.orElse(scratch.root().resolve("data")).toAbsolutePath();
             if (!Files.exists(tables)) {
                 suite.generate(tables, options, shell, peers, duckDb);
@@ -159,61 +161,61 @@ public final class QueriesCommand implements Callable<Integer> {
             if (statements.isEmpty()) {
                 return 0;
             }
-            try (Contestant control = new Contestant("control", baseline, peers);
-                    Contestant ours = new Contestant("second", Optional.of(Shell.HOME), peers);
-                    Contestant same = twin ? new Contestant("twin", baseline, peers) : null) {
-                List<Contestant> contestants = twin ? List.of(control, ours, same) : List.of(control, ours);
-                time(contestants, tables);
+            try (Application control = new Application("control", baseline, peers);
+                    Application ours = new Application("second", Optional.of(Shell.HOME), peers);
+                    Application same = twin ? new Application("twin", baseline, peers) : null) {
+                List<Application> applications = twin ? List.of(control, ours, same) : List.of(control, ours);
+                time(applications, tables);
                 compareRows(control, ours);
-                timeWorstAgain(contestants);
+                timeWorstAgain(applications);
                 return compareRows(control, ours);
             }
         }
     }
 
-    /** @param contestants the control first */
-    private void time(List<Contestant> contestants, Path tables) throws IOException, SQLException {
+    /** @param applications the control first */
+    private void time(List<Application> applications, Path tables) throws IOException, SQLException {
         int rounds = 1 + options.repeats;
         List<String> queries = List.copyOf(statements.keySet());
-        for (Contestant contestant : contestants) {
-            contestant.use(warmUpData.map(Path::toAbsolutePath).orElse(tables));
+        for (Application application : applications) {
+            application.use(warmUpData.map(Path::toAbsolutePath).orElse(tables));
         }
-        takeTurns(queries, 0, 1, contestants);
+        takeTurns(queries, 0, 1, applications);
         if (warmUpData.isPresent()) {
-            for (Contestant contestant : contestants) {
-                contestant.use(tables);
+            for (Application application : applications) {
+                application.use(tables);
             }
         }
-        takeTurns(queries, 1, rounds, contestants);
+        takeTurns(queries, 1, rounds, applications);
         for (String query : queries) {
-            print(query, contestants, each -> each.median(query, 1, rounds));
+            print(query, applications, each -> each.median(query, 1, rounds));
         }
         System.out.printf(
                 "%s %s, seed %d: the control's seconds, then ours and their ratio%s%n",
                 suite, options.scale, options.seed, twin ? ", then the twin's" : "");
         for (int round = 0; round < rounds; round++) {
             int each = round;
-            print(round == 0 ? "all, cold" : "all", contestants, contestant -> contestant.total(each));
+            print(round == 0 ? "all, cold" : "all", applications, application -> application.total(each));
         }
     }
 
-    private void timeWorstAgain(List<Contestant> contestants) throws IOException, SQLException {
+    private void timeWorstAgain(List<Application> applications) throws IOException, SQLException {
         int rounds = 1 + options.repeats;
-        List<String> again = contestants.stream()
+        List<String> again = applications.stream()
                 .skip(1)
-                .flatMap(contestant -> statements.keySet().stream()
+                .flatMap(application -> statements.keySet().stream()
                         .sorted(Comparator.comparing(query ->
-                                contestants.get(0).median(query, 1, rounds) / contestant.median(query, 1, rounds)))
+                                applications.get(0).median(query, 1, rounds) / application.median(query, 1, rounds)))
                         .limit(worst))
                 .distinct()
                 .toList();
         for (String query : again) {
-            takeTurns(List.of(query), rounds, rounds + 5, contestants);
-            print(query + ", again", contestants, each -> each.median(query, rounds, rounds + 5));
+            takeTurns(List.of(query), rounds, rounds + REPEATS_OF_WORST, applications);
+            print(query + ", again", applications, each -> each.median(query, rounds, rounds + REPEATS_OF_WORST));
         }
     }
 
-    private int compareRows(Contestant control, Contestant ours) {
+    private int compareRows(Application control, Application ours) {
         Set<String> queries = statements.keySet();
         // A query with ties under its limit has several right answers, and the control itself may give more than one.
         List<String> different = queries.stream()
@@ -235,12 +237,14 @@ public final class QueriesCommand implements Callable<Integer> {
         return different.isEmpty() ? 0 : 1;
     }
 
-    private static void takeTurns(List<String> queries, int fromRound, int toRound, List<Contestant> contestants)
+    private static void takeTurns(List<String> queries, int fromRound, int toRound, List<Application> applications)
             throws IOException, SQLException {
         for (int round = fromRound; round < toRound; round++) {
             for (int query = 0; query < queries.size(); query++) {
-                for (int turn = 0; turn < contestants.size(); turn++) {
-                    contestants.get((round + query + turn) % contestants.size()).run(queries.get(query));
+                for (int turn = 0; turn < applications.size(); turn++) {
+                    applications
+                            .get((round + query + turn) % applications.size())
+                            .run(queries.get(query));
                 }
             }
         }
@@ -279,10 +283,10 @@ public final class QueriesCommand implements Callable<Integer> {
                         .toPlainString());
     }
 
-    private static void print(String name, List<Contestant> contestants, ToDoubleFunction<Contestant> seconds) {
-        double control = seconds.applyAsDouble(contestants.get(0));
+    private static void print(String name, List<Application> applications, ToDoubleFunction<Application> seconds) {
+        double control = seconds.applyAsDouble(applications.get(0));
         System.out.printf(Locale.ROOT, "%-18s %6.2f", name, control);
-        for (Contestant other : contestants.subList(1, contestants.size())) {
+        for (Application other : applications.subList(1, applications.size())) {
             double own = seconds.applyAsDouble(other);
             System.out.printf(Locale.ROOT, " %6.2f %5.3f", own, own / control);
         }

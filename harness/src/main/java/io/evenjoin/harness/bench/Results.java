@@ -30,7 +30,7 @@ final class Results {
     }
 
     /** The engine's run that did not end in the right answer, if any. */
-    Optional<Run> mishap(Engine engine) {
+    Optional<Run> failure(Engine engine) {
         return runs.getOrDefault(engine, List.of()).stream()
                 .filter(run -> !(run instanceof Finished))
                 .findFirst();
@@ -41,16 +41,16 @@ final class Results {
     }
 
     /** A peer may fail; evenjoin may not, and nobody may answer wrongly. */
-    boolean isSound() {
-        return mishap(Engine.EVENJOIN).isEmpty()
-                && mishap(Engine.EVENJOIN_SQL).isEmpty()
+    boolean passed() {
+        return failure(Engine.EVENJOIN).isEmpty()
+                && failure(Engine.EVENJOIN_SQL).isEmpty()
                 && runs.values().stream().flatMap(List::stream).noneMatch(Run.Wrong.class::isInstance);
     }
 
     /** The peer with the least median, of those that always finished. */
     Optional<Engine> fastestPeer() {
         return runs.keySet().stream()
-                .filter(engine -> engine.isPeer() && mishap(engine).isEmpty())
+                .filter(engine -> engine.isPeer() && failure(engine).isEmpty())
                 .min(Comparator.comparingDouble(this::medianSeconds));
     }
 
@@ -79,9 +79,9 @@ final class Results {
 
     private String row(Engine engine) {
         List<Finished> finished = finished(engine);
-        String mishap = mishap(engine).map(Run::toString).orElse("");
+        String failure = failure(engine).map(Run::toString).orElse("");
         if (finished.isEmpty()) {
-            return " %-12s %s%n".formatted(engine, mishap);
+            return " %-12s %s%n".formatted(engine, failure);
         }
         String row = ROW.formatted(
                 engine,
@@ -89,7 +89,7 @@ final class Results {
                 spread(finished, Finished::cpuSeconds, "%.0f"),
                 Math.round(median(finished, Finished::resultBytes) / 1e6),
                 engine.isPeer() ? "" : Math.round(median(finished, Finished::shuffleBytes) / 1e6),
-                (comparison(engine) + " " + inSession(finished) + readBack(finished) + " " + mishap).strip());
+                (comparison(engine) + " " + inSession(finished) + readBack(finished) + " " + failure).strip());
         return row.stripTrailing() + "\n";
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs whole processes, one at a time, and keeps what the latest one printed. */
 record Shell(Path log) {
     static final Path HOME = Path.of(System.getProperty("evenjoin.home", ".."));
+    static final String EVENJOIN = HOME + "/evenjoin";
     static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
@@ -57,6 +58,16 @@ record Shell(Path log) {
             throw new IOException(command.get(0) + " failed:\n" + Files.readString(log));
         }
         return exit.seconds();
+    }
+
+    /** Flushes the page cache, so that no timed step pays for writing back what the step before it left there. */
+    void sync() throws IOException, InterruptedException {
+        require(List.of("sync", "-f", log.getParent().toString()));
+    }
+
+    /** Runs {@code evenjoin generate}, whose reply says how to join the tables. */
+    JsonNode generate(String workload, String scale, long seed, Path out) throws IOException, InterruptedException {
+        return json(List.of(EVENJOIN, "generate", workload, "--scale=" + scale, "--seed=" + seed, "--out=" + out));
     }
 
     /** Runs one of evenjoin's commands, which all end with a line of JSON. */

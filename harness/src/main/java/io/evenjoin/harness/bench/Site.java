@@ -27,8 +27,7 @@ record Site(Optional<String> storeUrl, List<String> evenJoinOptions, List<String
     }
 
     private static Site ofCluster(Path folder, Shell shell, Scratch scratch) throws IOException, InterruptedException {
-        JsonNode status =
-                shell.json(List.of(Shell.HOME + "/evenjoin", "cluster", "status", "--json", "--cluster=" + folder));
+        JsonNode status = shell.json(List.of(Shell.EVENJOIN, "cluster", "status", "--json", "--cluster=" + folder));
         List<String> spark =
                 new ArrayList<>(List.of("-Dspark.master=" + status.get("master").asText()));
         Path nodeFile = folder.resolve("node.json");

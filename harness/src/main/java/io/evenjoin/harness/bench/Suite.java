@@ -19,7 +19,9 @@ enum Suite {
     TPCH_SKEWED,
     /** The workload nightly with deduplicated clicks, into a write and into a report. */
     DEDUPLICATED,
-    /** The same tables without their giant key, in queries that pay dearly if a side or a join is computed twice. */
+    /**
+     * The same tables without their giant key, in queries that are much slower if a side or a join is computed twice.
+     */
     COSTLY,
     /** Queries that may end early, over a key on 3% of both tables. */
     FIRST_ROWS;
@@ -33,13 +35,8 @@ enum Suite {
     void generate(Path data, RunOptions options, Shell shell, Peers peers, DuckDb duckDb)
             throws IOException, InterruptedException, SQLException {
         if (this == DEDUPLICATED || this == COSTLY || this == FIRST_ROWS) {
-            shell.require(List.of(
-                    Shell.HOME + "/evenjoin",
-                    "generate",
-                    this == FIRST_ROWS ? "three-percent" : "nightly",
-                    "--scale=" + options.scale,
-                    "--seed=" + options.seed,
-                    "--out=" + data));
+            shell.generate(
+                    this == FIRST_ROWS ? "three-percent" : "nightly", options.scale.toString(), options.seed, data);
             Files.move(data.resolve("left"), data.resolve("clicks"));
             Files.move(data.resolve("right"), data.resolve("impressions"));
             return;
@@ -65,37 +62,45 @@ enum Suite {
 
     /** Each statement as one line, by its name. */
     Map<String, String> statements(Peers peers) throws IOException, InterruptedException {
+        return switch (this) {
+            case TPCDS, TPCH, TPCH_SKEWED -> tpc(peers);
+            case DEDUPLICATED -> deduplicated();
+            case COSTLY -> costly();
+            case FIRST_ROWS -> firstRows();
+        };
+    }
+
+    private static Map<String, String> deduplicated() {
         Map<String, String> statements = new LinkedHashMap<>();
-        if (this == DEDUPLICATED) {
-            deduplicatedClicks().forEach((name, clicks) -> {
-                String join = " FROM (" + clicks + ") FULL JOIN impressions USING (device_id)";
-                statements.put(name + "-write", WRITE + "SELECT *" + join);
-                statements.put(
-                        name + "-report",
-                        "SELECT click_campaign, count(*), sum(cost), max(bid)" + join + " GROUP BY ALL");
-            });
-            return statements;
-        }
-        if (this == FIRST_ROWS) {
-            return firstRows();
-        }
-        if (this == COSTLY) {
-            String join =
-                    " FULL JOIN (SELECT * FROM impressions WHERE device_id <> 'unknown-device') USING (device_id)";
-            String scored = " FROM (SELECT *, costly(click_id) AS score FROM clicks)" + join;
-            String sum = "SELECT count(*), sum(hash(click_id, cost, country, bid, publisher%s))";
-            statements.put("udf-write", WRITE + "SELECT *" + scored);
+        deduplicatedClicks().forEach((name, clicks) -> {
+            String join = " FROM (" + clicks + ") FULL JOIN impressions USING (device_id)";
+            statements.put(name + "-write", WRITE + "SELECT *" + join);
             statements.put(
-                    "udf-filter-write",
-                    WRITE + "SELECT * FROM (SELECT * FROM clicks WHERE costly(click_id) % 10 > 0)" + join);
-            statements.put("udf-rows", sum.formatted(", score") + scored);
-            statements.put("rows", sum.formatted("") + " FROM clicks" + join);
-            statements.put(
-                    "chain",
-                    sum.formatted(", other") + " FROM clicks" + join
-                            + " LEFT JOIN (SELECT click_id, click_campaign AS other FROM clicks) USING (click_id)");
-            return statements;
-        }
+                    name + "-report", "SELECT click_campaign, count(*), sum(cost), max(bid)" + join + " GROUP BY ALL");
+        });
+        return statements;
+    }
+
+    private static Map<String, String> costly() {
+        Map<String, String> statements = new LinkedHashMap<>();
+        String join = " FULL JOIN (SELECT * FROM impressions WHERE device_id <> 'unknown-device') USING (device_id)";
+        String scored = " FROM (SELECT *, costly(click_id) AS score FROM clicks)" + join;
+        String sum = "SELECT count(*), sum(hash(click_id, cost, country, bid, publisher%s))";
+        statements.put("udf-write", WRITE + "SELECT *" + scored);
+        statements.put(
+                "udf-filter-write",
+                WRITE + "SELECT * FROM (SELECT * FROM clicks WHERE costly(click_id) % 10 > 0)" + join);
+        statements.put("udf-rows", sum.formatted(", score") + scored);
+        statements.put("rows", sum.formatted("") + " FROM clicks" + join);
+        statements.put(
+                "chain",
+                sum.formatted(", other") + " FROM clicks" + join
+                        + " LEFT JOIN (SELECT click_id, click_campaign AS other FROM clicks) USING (click_id)");
+        return statements;
+    }
+
+    private Map<String, String> tpc(Peers peers) throws IOException, InterruptedException {
+        Map<String, String> statements = new LinkedHashMap<>();
         try (Stream<Path> files = Files.list(peers.tpcQueries().resolve(tpcName()))) {
             for (Path file : files.sorted().toList()) {
                 // The queries know one column by its older name.

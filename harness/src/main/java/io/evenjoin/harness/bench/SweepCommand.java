@@ -27,7 +27,7 @@ public final class SweepCommand implements Callable<Integer> {
     @Mixin
     private BenchOptions options;
 
-    private boolean sound = true;
+    private boolean passed = true;
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
@@ -39,7 +39,7 @@ public final class SweepCommand implements Callable<Integer> {
                 new SkewChart(lines.stream().map(SkewChart.Point::fromCsv).toList());
         Files.writeString(Path.of(csv.toString().replaceFirst("(\\.csv)?$", ".svg")), chart.svg());
         lines.forEach(System.out::println);
-        return sound ? 0 : 1;
+        return passed ? 0 : 1;
     }
 
     private List<SkewChart.Point> measure() throws IOException, InterruptedException, SQLException {
@@ -49,9 +49,9 @@ public final class SweepCommand implements Callable<Integer> {
                     + Workload.named("zipf", options.scale).script();
             Results results = Benchmark.run(new Workload("zipf(" + skew + ")", options.scale, script), options);
             System.err.println(Results.table(List.of(results)));
-            sound &= results.isSound();
+            passed &= results.passed();
             for (Engine engine : options.engines) {
-                boolean finished = results.mishap(engine).isEmpty();
+                boolean finished = results.failure(engine).isEmpty();
                 points.add(new SkewChart.Point(
                         engine, skew, finished ? results.medianSeconds(engine) : options.timeoutSeconds, finished));
             }

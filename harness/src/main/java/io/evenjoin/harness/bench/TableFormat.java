@@ -4,7 +4,10 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 
-/** A kind of table for which a stock Spark needs more jars. It is given them by the profile of this name in {@code peers/pom.xml}. */
+/**
+ * A kind of table for which a stock Spark needs more jars. It is given them by the profile of this name in
+ * {@code peers/pom.xml}.
+ */
 enum TableFormat {
     DELTA("result"),
     ICEBERG("lake.db.result"),

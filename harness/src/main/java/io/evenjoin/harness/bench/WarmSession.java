@@ -13,7 +13,9 @@ import java.util.List;
 
 /** A Spark application that stays up, and runs one statement at a time. */
 final class WarmSession implements AutoCloseable {
-    private static final String TIME = "statement seconds: ";
+    /** Begins the line that {@code SparkStatements} prints after each statement. */
+    static final String STATEMENT_SECONDS = "statement seconds: ";
+
     private static final String USED_EVENJOIN = "the plan has EvenJoin";
 
     private final Process process;
@@ -40,9 +42,9 @@ final class WarmSession implements AutoCloseable {
         List<String> rows = new ArrayList<>();
         statements.append(statement).append('\n').flush();
         for (String line = answers.readLine(); line != null; line = answers.readLine()) {
-            if (line.startsWith(TIME)) {
+            if (line.startsWith(STATEMENT_SECONDS)) {
                 boolean usedEvenJoin = rows.remove(USED_EVENJOIN);
-                return new Reply(rows, usedEvenJoin, Double.parseDouble(line.substring(TIME.length())));
+                return new Reply(rows, usedEvenJoin, Double.parseDouble(line.substring(STATEMENT_SECONDS.length())));
             }
             rows.add(line);
         }

@@ -39,7 +39,7 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
     }
 
     void awaitStart() throws IOException, InterruptedException {
-        Inspection started = awaitWhole(0);
+        Inspection started = awaitHealthy(0);
         if (!started.found().isEmpty()) {
             throw new IOException("The cluster did not start: " + started.found());
         }
@@ -49,8 +49,8 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         store.setInputCopies(Math.min(majority() + 1, setup.workers().size()));
     }
 
-    Inspection awaitWhole() throws InterruptedException {
-        return awaitWhole(majority());
+    Inspection awaitHealthy() throws InterruptedException {
+        return awaitHealthy(majority());
     }
 
     Inspection inspectStaging() {
@@ -86,23 +86,23 @@ record Cluster(Setup setup, Machines machines, List<Client> clients, Store store
         return List.of(clients.get(0).status().activeHost(daemon).orElseThrow());
     }
 
-    Inspection awaitWhole(int inputCopies) throws InterruptedException {
+    Inspection awaitHealthy(int inputCopies) throws InterruptedException {
         long startMillis = System.currentTimeMillis();
-        Optional<String> lack = lack(inputCopies);
-        while (lack.isPresent() && Span.since(startMillis).seconds() < TIMEOUT.toSeconds()) {
+        Optional<String> problem = problem(inputCopies);
+        while (problem.isPresent() && Span.since(startMillis).seconds() < TIMEOUT.toSeconds()) {
             Thread.sleep(2000);
-            lack = lack(inputCopies);
+            problem = problem(inputCopies);
         }
         return new Inspection(
                 Inspection.Subject.MACHINES_STILL_DOWN,
                 Span.since(startMillis),
-                lack.stream().toList());
+                problem.stream().toList());
     }
 
-    private Optional<String> lack(int inputCopies) {
+    private Optional<String> problem(int inputCopies) {
         try {
             ClusterStatus status = clients.get(0).status();
-            if (!status.whole(setup.workers().size())) {
+            if (!status.isHealthy(setup.workers().size())) {
                 return Optional.of(status.json().toString());
             }
             return inputCopies > 0 && store.fewestInputCopies() < inputCopies

@@ -33,8 +33,8 @@ import java.util.stream.IntStream;
  * </pre>
  */
 record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Path logFolder, Episode episode) {
-    /** Returns whether the cluster became whole again. */
-    boolean play() throws IOException, InterruptedException {
+    /** Returns whether the cluster became healthy again. */
+    boolean run() throws IOException, InterruptedException {
         CountDownLatch over = new CountDownLatch(1);
         List<CompletableFuture<Read>> readers = episode.outs().stream()
                 .map(out -> new ResultReader(cluster.store(), out, recorder))
@@ -45,12 +45,12 @@ record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Pa
             if (episode.scenario() == Scenario.HIDDEN_INPUT) {
                 cluster.spreadInput();
             }
-            boolean whole = episode.plannedFaults().isEmpty()
-                    || recorder.record(cluster.awaitWhole()).found().isEmpty();
-            if (whole) {
+            boolean healthy = episode.plannedFaults().isEmpty()
+                    || recorder.record(cluster.awaitHealthy()).found().isEmpty();
+            if (healthy) {
                 settle(jobs);
             }
-            return whole;
+            return healthy;
         } finally {
             over.countDown();
             readers.forEach(CompletableFuture::join);
@@ -105,7 +105,7 @@ record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Pa
         return recorder.record(new Fault(planned.kind(), targets, Span.since(startMillis)));
     }
 
-    /** Does what the docs tell a user to do after a failure or an unknown outcome, and at times after a success. */
+    /** Runs a job again after a failure or an unknown outcome, as the docs advise, and sometimes after a success. */
     private void settle(List<Job> jobs) throws IOException, InterruptedException {
         for (Submission submission : episode.submissions()) {
             for (String out : submission.outs()) {

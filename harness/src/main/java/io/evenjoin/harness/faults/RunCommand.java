@@ -35,7 +35,7 @@ final class RunCommand implements Callable<Integer> {
             split = ",",
             description = "Any of ${COMPLETION-CANDIDATES}.",
             showDefaultValue = Visibility.NEVER)
-    private List<Scenario> deck = Scenario.deck();
+    private List<Scenario> scenarios = Scenario.weighted();
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
@@ -47,7 +47,7 @@ final class RunCommand implements Callable<Integer> {
             List<Client> clients = runner.clientNames().stream()
                     .map(name -> runner.client(testbed, name, nameNodes))
                     .toList();
-            runner.play(new Cluster(setup, testbed, clients, store, testbed.secret()), deck);
+            runner.run(new Cluster(setup, testbed, clients, store, testbed.secret()), scenarios);
             long startMillis = System.currentTimeMillis();
             List<String> exposed = testbed.filesWithSecret();
             runner.recorder()

@@ -67,23 +67,23 @@ final class ScheduleRunner {
         return recorder().record(new Setup(commit, seed, coordinators, workers));
     }
 
-    void play(Cluster cluster, List<Scenario> deck) throws IOException, InterruptedException, SQLException {
+    void run(Cluster cluster, List<Scenario> scenarios) throws IOException, InterruptedException, SQLException {
         long startMillis = System.currentTimeMillis();
         Reference reference = new Reference(folder().resolve("tables"), seed, scale, tables);
         cluster.load(folder().resolve("tables"));
-        Schedule schedule = new Schedule(cluster.setup(), clientNames(), deck);
+        Schedule schedule = new Schedule(cluster.setup(), clientNames(), scenarios);
 
-        boolean whole = recorder().record(cluster.awaitWhole()).found().isEmpty();
+        boolean healthy = recorder().record(cluster.awaitHealthy()).found().isEmpty();
         cluster.machines().backUp();
-        for (int i = 0; whole && mayBegin(i, startMillis); i++) {
-            whole = play(cluster, reference, schedule.next());
+        for (int i = 0; healthy && mayBegin(i, startMillis); i++) {
+            healthy = run(cluster, reference, schedule.next());
         }
-        if (whole && !cluster.inspectStaging().found().isEmpty()) {
+        if (healthy && !cluster.inspectStaging().found().isEmpty()) {
             Thread.sleep(DEAD_JOBS_LEASE.toMillis());
-            whole = play(cluster, reference, schedule.next(Scenario.CALM));
+            healthy = run(cluster, reference, schedule.next(Scenario.CALM));
         }
-        if (whole) {
-            recorder().record(cluster.awaitWhole());
+        if (healthy) {
+            recorder().record(cluster.awaitHealthy());
             recorder().record(cluster.inspectStaging());
         }
     }
@@ -136,16 +136,16 @@ final class ScheduleRunner {
         return IntStream.range(0, count).mapToObj(number -> role + "-" + number).toList();
     }
 
-    private boolean play(Cluster cluster, Reference reference, Episode episode)
+    private boolean run(Cluster cluster, Reference reference, Episode episode)
             throws IOException, InterruptedException {
         System.err.println(episode);
-        boolean whole = new EpisodeRunner(cluster, reference, recorder(), folder().resolve("jobs"), episode).play();
+        boolean healthy = new EpisodeRunner(cluster, reference, recorder(), folder().resolve("jobs"), episode).run();
         audit(cluster.store(), episode.outs());
         earlierOuts = episode.outs();
-        return whole;
+        return healthy;
     }
 
-    /** A result is kept through the next episode's faults too, and then makes room. */
+    /** Reads this episode's results and the previous one's, which have now met two episodes' faults and are deleted. */
     private void audit(Store store, List<String> outs) throws InterruptedException {
         for (String out :
                 Stream.concat(earlierOuts.stream(), outs.stream()).distinct().toList()) {

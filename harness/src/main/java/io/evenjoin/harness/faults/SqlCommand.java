@@ -116,12 +116,12 @@ final class SqlCommand implements Callable<Integer> {
             stockMachines.forEach(
                     stockMachine -> testbed.startDaemon(stockMachine, disk -> stock.worker(stockMachine, disk)));
             Client client = runner.client(testbed, Execution.CLIENT, List.of());
-            play(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
+            run(new Cluster(setup, testbed, List.of(client), store, testbed.secret()), new SqlClient(client, stock));
         }
         return FaultsCommand.check(List.of(runner.recorder().file()));
     }
 
-    private void play(Cluster cluster, SqlClient client) throws IOException, InterruptedException, SQLException {
+    private void run(Cluster cluster, SqlClient client) throws IOException, InterruptedException, SQLException {
         long startMillis = System.currentTimeMillis();
         SqlReference reference = new SqlReference(runner.folder().resolve("tables"));
         reference.makeTables(cluster.setup().seed(), runner.scale(), runner.tables());
@@ -137,17 +137,17 @@ final class SqlCommand implements Callable<Integer> {
         SqlSchedule schedule =
                 new SqlSchedule(cluster.setup(), new SqlSchedule.Choices(scenarios, sides, sinks, computed, settings));
         Path logs = runner.folder().resolve("jobs");
-        boolean whole = true;
-        for (int i = 0; whole && runner.mayBegin(i, startMillis); i++) {
+        boolean healthy = true;
+        for (int i = 0; healthy && runner.mayBegin(i, startMillis); i++) {
             SqlEpisode episode = asOf ? schedule.next().asOf() : schedule.next();
-            whole = new SqlEpisodeRunner(
+            healthy = new SqlEpisodeRunner(
                             cluster,
                             client,
                             reference,
                             runner.recorder(),
                             logs,
                             noControl ? episode.withoutControl() : episode)
-                    .play();
+                    .run();
         }
     }
 }

@@ -56,8 +56,8 @@ record SqlEpisodeRunner(
     /** Spark lists many partitions in a job of their own, which takes at least this long to start. */
     private static final Duration SLOW_LISTING = Duration.ofMillis(200);
 
-    /** Returns whether evenjoin's cluster became whole again. */
-    boolean play() throws IOException, InterruptedException, SQLException {
+    /** Returns whether evenjoin's cluster became healthy again. */
+    boolean run() throws IOException, InterruptedException, SQLException {
         System.err.println(episode);
         boolean changing = episode.scenario() == SqlScenario.CHANGING_INPUT;
         String clicks = changing ? ownClicks() : Store.CLICKS;
@@ -74,15 +74,15 @@ record SqlEpisodeRunner(
                                 cluster.setup().workers().size());
             }
             if (episode.crash().isPresent()) {
-                playCrash(run, request, episode.crash().get());
+                executeWithCrash(run, request, episode.crash().get());
             } else {
-                play(run, request, "");
+                execute(run, request, "");
             }
             if (request.sink().stores()) {
                 cluster.store().discard(request.out());
             }
             if (run.frontend() == Frontend.SQL_COMMAND
-                    && !recorder.record(cluster.awaitWhole(0)).found().isEmpty()) {
+                    && !recorder.record(cluster.awaitHealthy(0)).found().isEmpty()) {
                 return false;
             }
         }
@@ -103,15 +103,15 @@ record SqlEpisodeRunner(
     }
 
     /** As the docs say, a statement is run again unless all its rows are there. */
-    private void playCrash(Run run, SqlRequest request, Crash crash)
+    private void executeWithCrash(Run run, SqlRequest request, Crash crash)
             throws IOException, InterruptedException, SQLException {
         Runnable cancel = request.sink() == Sink.S3_APPEND
                 ? killDriverAtFirstFile(request.out())
                 : cluster.machines().insteadOfRename(crash.rename(), this::killDriver);
-        Optional<Read> left = play(run, request, "");
+        Optional<Read> left = execute(run, request, "");
         cancel.run();
         if (!left.map(Read::rows).equals(Optional.of(request.expected().get(0)))) {
-            play(
+            execute(
                     run,
                     request(
                             run,
@@ -148,7 +148,7 @@ record SqlEpisodeRunner(
     }
 
     /** Returns the audit of what the statement has stored. */
-    private Optional<Read> play(Run run, SqlRequest request, String logSuffix)
+    private Optional<Read> execute(Run run, SqlRequest request, String logSuffix)
             throws IOException, InterruptedException {
         client.stock().awaitIdle();
         ResultReader reader = new ResultReader(cluster.store(), request.out(), recorder, SLOW_LISTING);

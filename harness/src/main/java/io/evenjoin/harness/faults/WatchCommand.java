@@ -59,7 +59,7 @@ final class WatchCommand implements Callable<Void> {
                     clients,
                     store,
                     Files.readString(secretFile).strip());
-            runner.play(cluster, List.of(Scenario.OUTSIDE));
+            runner.run(cluster, List.of(Scenario.OUTSIDE));
         }
         return null;
     }

@@ -23,7 +23,7 @@ class ResultsTest {
                  duckdb      20.0             200                7         4.00x FAILED after 3 s, exit code 137
                  spark       stopped after 900 s
                 """);
-        assertThat(results.isSound()).isTrue();
+        assertThat(results.passed()).isTrue();
     }
 
     @Test
@@ -46,7 +46,7 @@ class ResultsTest {
     @Test
     void aWrongAnswerOfAnyEngineSpoilsTheBenchmark() {
         results.add(Engine.COMET, new Run.Wrong());
-        assertThat(results.isSound()).isFalse();
+        assertThat(results.passed()).isFalse();
     }
 
     private static Run finished(double seconds) {

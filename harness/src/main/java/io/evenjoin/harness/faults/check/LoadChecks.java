@@ -13,7 +13,10 @@ import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Works the load ratio out from Spark's event log, and again from each worker's counts. It never takes the job's word alone. */
+/**
+ * Works the load ratio out from Spark's event log, and again from each worker's counts. The reported ratio alone is
+ * never trusted.
+ */
 final class LoadChecks {
     private static final double MAX_RATIO = 2.0;
     private static final long MIN_AVERAGE_ROWS = 100_000;
@@ -54,34 +57,38 @@ final class LoadChecks {
     static Stream<JobUnderFaults> reports(History history) {
         return JobUnderFaults.ofEachJob(history)
                 .filter(tested -> tested.job().stored() && tested.job().mode().commandLine())
-                .map(tested -> tested.job().reply().alreadyCommitted() ? asMade(history, tested) : tested);
+                .map(tested -> tested.job().reply().alreadyCommitted() ? withOriginalFaults(history, tested) : tested);
     }
 
-    /** A repeat does no work, and tells the loads of the job that did. If that could be one of several, the least faulted counts. */
-    private static JobUnderFaults asMade(History history, JobUnderFaults repeat) {
+    /**
+     * A repeat does no work and reports the loads of the job that made the result, so it gets that job's faults. If
+     * several jobs may have made it, the least faulted one counts.
+     */
+    private static JobUnderFaults withOriginalFaults(History history, JobUnderFaults repeat) {
         return JobUnderFaults.ofEachJob(history)
-                .filter(maker -> mayHaveMade(maker.job(), repeat.job()))
+                .filter(original -> mayHaveMade(original.job(), repeat.job()))
                 .max(Comparator.comparingLong(JobUnderFaults::workersUpThroughout))
-                .map(maker -> new JobUnderFaults(repeat.setup(), repeat.job(), maker.faults()))
+                .map(original -> new JobUnderFaults(repeat.setup(), repeat.job(), original.faults()))
                 .orElse(repeat);
     }
 
     /** A job that reached its commit may have found its own result, whatever it says. */
-    private static boolean mayHaveMade(Job maker, Job repeat) {
-        String id = maker.reply().jobId();
-        return maker.out().equals(repeat.out())
-                && !repeat.span().endsBefore(maker.span())
-                && maker.reply().mayHaveCommitted()
-                && (!maker.reply().alreadyCommitted() || maker.startOf("commit").isPresent())
+    private static boolean mayHaveMade(Job original, Job repeat) {
+        String id = original.reply().jobId();
+        return original.out().equals(repeat.out())
+                && !repeat.span().endsBefore(original.span())
+                && original.reply().mayHaveCommitted()
+                && (!original.reply().alreadyCommitted()
+                        || original.startOf("commit").isPresent())
                 && (id.isEmpty()
-                        ? maker.request().options().equals(repeat.request().options())
+                        ? original.request().options().equals(repeat.request().options())
                         : id.equals(repeat.reply().jobId()));
     }
 
     /**
-     * The highest of the job's figures and ours, in rows and in bytes. The average is over the workers that were up throughout, idle ones
-     * included. Those include every worker that no fault took down, so the total divided by their number is never below
-     * it, and equals it in a calm job.
+     * The highest of the job's figures and ours, in rows and in bytes. The average is over the workers that were up
+     * throughout, idle ones included. Those include every worker that no fault took down, so the total divided by their
+     * number is never below it, and equals it in a calm job.
      */
     static double ratio(JobUnderFaults tested) {
         JsonNode summary = tested.job().reply().summary();

@@ -76,7 +76,10 @@ final class OutcomeChecks {
                 .flatMap(tested -> flaw(history, tested).map(flaw -> tested + " " + flaw).stream());
     }
 
-    /** The median time over the episodes without faults. Each client has its own, since that includes waiting for its turn. */
+    /**
+     * The median time over the episodes without faults. Each client has its own, since that includes waiting for its
+     * turn.
+     */
     static double calmSeconds(History history, String client) {
         Set<Integer> faultedEpisodes = JobUnderFaults.ofEachJob(history)
                 .filter(tested -> !tested.calm())

@@ -36,7 +36,7 @@ final class RaceChecks {
                         < lastStepBeforePublishing(winner) - ResultChecks.PROGRESS_LAG_MILLIS;
     }
 
-    /** When the job was heard to say that its own result is in place. */
+    /** When the job reported that it had published its own result. */
     static Optional<Long> published(Job job) {
         return job.lastStartOf("commit: published");
     }

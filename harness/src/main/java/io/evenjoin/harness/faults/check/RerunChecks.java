@@ -6,7 +6,9 @@ import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Sink;
 import java.util.stream.Stream;
 
-/** Checks what a table holds after its writer's driver was killed. The statement that follows is checked like any other. */
+/**
+ * Checks what a table holds after its writer's driver was killed. The statement that follows is checked like any other.
+ */
 final class RerunChecks {
     private RerunChecks() {}
 

@@ -26,8 +26,9 @@ final class StatementChecks {
     }
 
     /**
-     * Whether a rerun differs is chance, for the control as for us. So {@code NOT_REPEATABLE} is judged by the statement, and the control
-     * cannot excuse it. Any other failure is excused only by a control that failed too, or if it is that same chance in a join that stayed Spark's.
+     * Whether a rerun differs is chance, for the control as for us. So {@code NOT_REPEATABLE} is judged by the
+     * statement, and the control cannot excuse it. Any other failure is excused only by a control that failed too, or
+     * if it is that same chance in a join that stayed Spark's.
      */
     static Stream<String> worseThanControl(History history) {
         return failed(history)

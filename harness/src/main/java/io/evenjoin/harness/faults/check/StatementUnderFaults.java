@@ -63,7 +63,10 @@ record StatementUnderFaults(Execution execution, List<Fault> faults, List<Read> 
         return execution.reply().summary().path("error").asText().contains(errorCode);
     }
 
-    /** The one failure that the docs allow: a side with ties was computed again after a fault, and Spark's operators had the join's rows. */
+    /**
+     * The one failure that the docs allow: a side with ties was computed again after a fault, and Spark's operators had
+     * the join's rows.
+     */
     boolean failedRightlyOnTies() {
         return blames("NOT_REPEATABLE")
                 && execution.request().mayDiffer()

@@ -4,7 +4,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Gives each blocking activity a thread of its own: a pool sized by cores would delay a fault past its planned time. */
+/**
+ * Gives each blocking activity a thread of its own: a pool sized by cores would delay a fault past its planned time.
+ */
 public final class Background {
     private Background() {}
 

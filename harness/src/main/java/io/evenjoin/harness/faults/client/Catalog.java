@@ -19,7 +19,9 @@ import org.apache.iceberg.hadoop.HadoopTables;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 
-/** The results that are Iceberg tables, through Iceberg's own client. The catalog's file is on no machine that fails. */
+/**
+ * The results that are Iceberg tables, through Iceberg's own client. The catalog's file is on no machine that fails.
+ */
 final class Catalog implements AutoCloseable {
     private final JdbcCatalog tables = new JdbcCatalog();
     private final HadoopTables folders;

@@ -80,7 +80,7 @@ public record Client(
                                 .toString());
             case SQL_WRITE, SQL_PARTITIONED_WRITE, REPORT -> sqlProgram(request);
         };
-        // The program has them from the log of the packed input.
+        // SqlProgram reads the settings from the log that pack() keeps.
         if (request.mode().commandLine()) {
             submit.command().addAll(options(settings));
         }

@@ -5,7 +5,7 @@ import java.util.Optional;
 
 /** The answer of {@code cluster status --json}. */
 public record ClusterStatus(JsonNode json) {
-    public boolean whole(int workers) {
+    public boolean isHealthy(int workers) {
         return json.path("ready").asBoolean()
                 && json.path("workers").asInt() == workers
                 && json.path("data_nodes").asInt() == workers

@@ -20,7 +20,10 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** The folder of Spark's event log for one command, from which the workers' loads are counted without asking the product. */
+/**
+ * The folder of Spark's event log for one command, from which the workers' loads are counted without asking the
+ * product.
+ */
 public record EventLog(Path folder) {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -52,8 +55,9 @@ public record EventLog(Path folder) {
     }
 
     /**
-     * Adds up what each host scanned, received and wrote, in the last successful attempt of each task. Stages that only sample
-     * the input do not count, and nor does anything before the job last started over. The file is streamed, since it may be huge.
+     * Adds up what each host scanned, received and wrote, in the last successful attempt of each task. Stages that only
+     * sample the input do not count, and nor does anything before the job last started over. The file is streamed,
+     * since it may be huge.
      */
     public static LoggedLoads loads(Path log) throws IOException {
         Map<Integer, Integer> rddByStage = new HashMap<>();

@@ -86,8 +86,8 @@ public final class Reference {
             throws IOException, SQLException {
         statement.execute(script().replace("${SEED}", "" + seed).replace("${SCALE}", "" + scale) + tables.change());
         int files = Math.min(FILES_PER_SCALE * scale, MAX_FILES);
-        export(statement, folder.resolve("clicks"), files);
-        export(statement, folder.resolve("impressions"), files);
+        export(statement, "FROM clicks WHERE", folder.resolve("clicks"), files, "zstd");
+        export(statement, "FROM impressions WHERE", folder.resolve("impressions"), files, "zstd");
     }
 
     static Fingerprint fingerprint(Statement statement, String rows) throws SQLException {
@@ -118,11 +118,13 @@ public final class Reference {
         return Fingerprint.ofReport(rows);
     }
 
-    private static void export(Statement statement, Path table, int files) throws IOException, SQLException {
+    /** @param rowsWhere a query up to the last condition of its WHERE, which then picks each file's rows */
+    static void export(Statement statement, String rowsWhere, Path table, int files, String codec)
+            throws IOException, SQLException {
         Files.createDirectories(table);
         for (int file = 0; file < files; file++) {
-            statement.execute("COPY (FROM %s WHERE rowid // 1000 %% %d = %d) TO '%s/%d.parquet' (COMPRESSION zstd)"
-                    .formatted(table.getFileName(), files, file, table, file));
+            statement.execute("COPY (%s rowid // 1000 %% %d = %d) TO '%s/%d.parquet' (COMPRESSION %s)"
+                    .formatted(rowsWhere, files, file, table, file, codec));
         }
     }
 

@@ -69,7 +69,9 @@ public final class RunningCommand {
         return outcome;
     }
 
-    /** Spreads the injection points over the ten seconds that such a job takes. */
+    /**
+     * For a command without progress lines, spreads the injection points over the ten seconds that it usually takes.
+     */
     private void guessPoints() {
         List<InjectionPoint> guessed =
                 List.copyOf(EnumSet.range(InjectionPoint.PROFILE, InjectionPoint.FOURTH_COMMIT_STEP));

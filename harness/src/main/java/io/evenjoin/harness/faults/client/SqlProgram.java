@@ -14,7 +14,10 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** An analyst's program: it asks Spark SQL, with the extension, for a report or a write, and replies as the command line would. */
+/**
+ * An analyst's program: it asks Spark SQL, with the extension, for a report or a write, and replies as the command line
+ * would.
+ */
 public final class SqlProgram {
     static final String BEGINNING = "Asking Spark SQL";
 

@@ -4,7 +4,6 @@ import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.schedule.Sql;
 import io.evenjoin.harness.faults.schedule.Tables;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -77,10 +76,6 @@ public record SqlReference(Path folder) {
     }
 
     private void export(Statement statement, Clicks version, String rowsWhere) throws IOException, SQLException {
-        Path table = Files.createDirectories(folderOf(version));
-        for (int file = 0; file < FILES; file++) {
-            statement.execute("COPY (%s rowid // 1000 %% %d = %d) TO '%s/%d.parquet' (COMPRESSION uncompressed)"
-                    .formatted(rowsWhere, FILES, file, table, file));
-        }
+        Reference.export(statement, rowsWhere, folderOf(version), FILES, "uncompressed");
     }
 }

@@ -27,8 +27,8 @@ import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionStart;
 import org.apache.spark.storage.RDDInfo;
 
 /**
- * Prints, in the driver, what Spark SQL does not: the stage, for faults to be aimed by; the plans; and what Spark does about
- * a fault. It only listens.
+ * Prints, in the driver, what Spark SQL does not: the stage, for faults to be aimed by; the plans; and what Spark does
+ * about a fault. It only listens.
  *
  * <pre>
  *             with evenjoin                              without

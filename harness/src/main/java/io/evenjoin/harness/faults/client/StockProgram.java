@@ -14,7 +14,10 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** A Spark application that knows nothing of evenjoin. It executes one statement, and replies as {@code evenjoin sql} would. */
+/**
+ * A Spark application that knows nothing of evenjoin. It executes one statement, and replies as {@code evenjoin sql}
+ * would.
+ */
 public final class StockProgram {
     static final String NAME = "io.evenjoin.harness.faults.client.StockProgram";
 
@@ -96,8 +99,8 @@ public final class StockProgram {
     }
 
     /**
-     * Spark's own catalog dies with the driver, and knows no old partition. So a statement that reads them finds them by listing. A table
-     * in Hive's format cannot be replaced as a whole.
+     * Spark's own catalog dies with the driver, and knows no old partition. So a statement that reads them finds them
+     * by listing. A table in Hive's format cannot be replaced as a whole.
      */
     private static void declareTarget(SparkSession spark, SqlRequest request) {
         boolean hive = request.settings().containsKey(StockSpark.HIVE_JARS);

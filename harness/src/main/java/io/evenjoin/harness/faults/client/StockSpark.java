@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A standalone cluster of Spark's own daemons, with Spark's default settings and none of our classes. Its machines hold no
- * data, as spot machines do not: the tables are in the HDFS of evenjoin's cluster.
+ * A standalone cluster of Spark's own daemons, with Spark's default settings and none of our classes. Its machines hold
+ * no data, as spot machines do not: the tables are in the HDFS of evenjoin's cluster.
  *
  * @param home a new folder, to be Spark's
  * @param evenjoin the folder of the evenjoin under test
@@ -31,7 +31,9 @@ public record StockSpark(
     /** The setting under which a run gives its drivers Hive's jars, and so asks for Hive's catalog. */
     public static final String HIVE_JARS = "spark.driver.extraClassPath";
 
-    /** The tables are small. These make each engine choose the join that it would for large ones, and do nothing else. */
+    /**
+     * The tables are small. These make each engine choose the join that it would for large ones, and do nothing else.
+     */
     static final Map<String, String> AS_IF_LARGE =
             Map.of("spark.sql.autoBroadcastJoinThreshold", "-1", SqlRequest.MODE, "always");
 
@@ -119,6 +121,16 @@ public record StockSpark(
         settings.put("spark.hadoop.fs.defaultFS", "hdfs://" + (request.sink().mayCrash() ? nameNodeProxy : nameNode));
         settings.put("spark.extraListeners", StageListener.NAME);
         settings.put("spark.log.level", "WARN");
+        addExtensions(request, command, settings);
+        settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
+        command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));
+        int executors = request.allocatesDynamically() ? 0 : workers.size();
+        command.addAll(List.of(new ObjectMapper().writeValueAsString(request), "" + executors));
+        return command;
+    }
+
+    /** Adds the jars and settings of a table format, and ours unless the request is the control. */
+    private void addExtensions(SqlRequest request, List<String> command, Map<String, String> settings) {
         List<String> jars = new ArrayList<>();
         List<String> extensions = new ArrayList<>();
         if (request.sink().isDelta()) {
@@ -141,11 +153,6 @@ public record StockSpark(
             command.addAll(List.of("--jars", String.join(",", jars)));
             settings.put("spark.sql.extensions", String.join(",", extensions));
         }
-        settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
-        command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));
-        int executors = request.allocatesDynamically() ? 0 : workers.size();
-        command.addAll(List.of(new ObjectMapper().writeValueAsString(request), "" + executors));
-        return command;
     }
 
     /** Waits until every worker serves, and no application is left. */

@@ -45,7 +45,7 @@ public final class Store implements AutoCloseable {
     /** The name under which a table's metadata refers to three coordinators. */
     private static final String SERVICE = "evenjoin";
 
-    /** A reader that gives up early looks again sooner. */
+    /** Short timeouts, so that a reader polls again soon after a failed read. */
     private static final Map<String, String> SHORT_TIMEOUTS = Map.ofEntries(
             entry("ipc.client.connect.timeout", "1000"),
             entry("ipc.client.rpc-timeout.ms", "3000"),

@@ -19,7 +19,10 @@ public enum FaultKind {
     HANG_DISK,
     /** The machines run for a quarter of each tenth of a second. They are up, and count as up. */
     SLOW,
-    /** The machines run for a tenth of each half second: too often to seem silent. They count as up, but must not hold a job up. */
+    /**
+     * The machines run for a tenth of each half second: too often to seem silent. They count as up, but must not hold a
+     * job up.
+     */
     CRAWL,
     /** A freeze of every machine at once, clients too, as when their host stands still. */
     PAUSE,

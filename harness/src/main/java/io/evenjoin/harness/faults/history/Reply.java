@@ -44,7 +44,9 @@ public record Reply(int exitCode, String lastLine, String message) {
         return committed() || exitCode == BAD_USAGE || exitCode == REFUSED;
     }
 
-    /** What a batch says of one of its lines, counted from 1. If it says nothing, the line gets the batch's own outcome. */
+    /**
+     * What a batch says of one of its lines, counted from 1. If it says nothing, the line gets the batch's own outcome.
+     */
     public Reply ofLine(int line) {
         return summary()
                 .path("jobs")

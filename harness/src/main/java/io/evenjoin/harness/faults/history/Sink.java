@@ -7,7 +7,9 @@ import java.util.List;
 public enum Sink {
     /** Counts and sums, which are in the reply. */
     AGGREGATE,
-    /** A sum over an expression that is slow and reads both sides, so Spark's tasks spend seconds on the join's rows. */
+    /**
+     * A sum over an expression that is slow and reads both sides, so Spark's tasks spend seconds on the join's rows.
+     */
     SLOW_EXPRESSION,
     /** {@code write.parquet} to a new folder. */
     WRITE,
@@ -23,7 +25,10 @@ public enum Sink {
     INSERT_OVERWRITES,
     /** A new, partitioned Delta table. */
     DELTA_TABLE,
-    /** A {@code MERGE} that updates, deletes and inserts rows of a Delta table. It runs two joins, and Delta's own write. */
+    /**
+     * A {@code MERGE} that updates, deletes and inserts rows of a Delta table. It runs two joins, and Delta's own
+     * write.
+     */
     DELTA_MERGE,
     /** A new, partitioned Iceberg table. It needs a Spark for which Iceberg has a runtime. */
     ICEBERG_TABLE,

@@ -10,8 +10,8 @@ import java.util.Map;
  * @param queries one, or one for each overwrite
  * @param mayDiffer whether a side breaks ties by chance, so that a task that runs again may have other rows
  * @param settings those of the run, and those that a fault such as decommissioning needs
- * @param expected the true result of each query, or of the one query on each version of an input that is replaced. For a table with
- *     old rows, what it must hold afterwards, and what it held
+ * @param expected the true result of each query, or of the one query on each version of an input that is replaced. For
+ *     a table with old rows, what it must hold afterwards, and what it held
  */
 public record SqlRequest(
         Frontend frontend,

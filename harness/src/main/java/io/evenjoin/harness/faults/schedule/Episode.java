@@ -2,7 +2,7 @@ package io.evenjoin.harness.faults.schedule;
 
 import java.util.List;
 
-/** Jobs that run side by side, and the faults aimed at the first of them. The cluster is whole before and after. */
+/** Jobs that run side by side, and the faults aimed at the first of them. The cluster is healthy before and after. */
 public record Episode(
         int number,
         Scenario scenario,

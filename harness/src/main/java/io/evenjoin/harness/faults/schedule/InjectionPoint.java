@@ -2,7 +2,10 @@ package io.evenjoin.harness.faults.schedule;
 
 import java.util.List;
 
-/** A point in a job at which a fault is injected, known by the job's progress lines. A job that skips one reaches it at its commit. */
+/**
+ * A point in a job at which a fault is injected, known by the job's progress lines. A job that skips one reaches it at
+ * its commit.
+ */
 public enum InjectionPoint {
     /** The executors are yet to be launched. */
     START("start", 1),

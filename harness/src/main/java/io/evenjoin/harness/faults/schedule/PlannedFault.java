@@ -12,7 +12,10 @@ public record PlannedFault(FaultKind kind, List<String> machines, InjectionPoint
     /** Before a daemon's name, stands for whichever coordinator has the active one when the episode begins. */
     public static final String ACTIVE = "active ";
 
-    /** Stands for the few workers that are left with the only copies of an HDFS block of the input when the episode begins. */
+    /**
+     * Stands for the few workers that are left with the only copies of an HDFS block of the input when the episode
+     * begins.
+     */
     public static final String HOLDERS = "holders of input";
 
     /** Stands for the proxy between embedded jobs and the name nodes. */

@@ -19,22 +19,22 @@ public enum Query {
     ANTI_IN_WINDOW("anti", Query.WINDOW, ""),
     FULL_RARELY_MATCHING("full", Query.RARELY, ""),
     FULL_PACKED("full", "", "--packed --conf=spark.evenjoin.minPackedPairs=1000"),
-    FULL_UNPROFILED("full", "", Query.BLIND),
-    RIGHT_RARELY_MATCHING_UNPROFILED("right", Query.RARELY, Query.BLIND),
+    FULL_UNPROFILED("full", "", Query.UNPROFILED),
+    RIGHT_RARELY_MATCHING_UNPROFILED("right", Query.RARELY, Query.UNPROFILED),
     FULL_WITHOUT_PLACEHOLDER("full", "", "--never-match " + Query.PLACEHOLDER),
     FULL_FAR_TOO_LARGE("full", "", "--max-output-rows 1000"),
     /** Rows that are made twice after a fault must count once, and those that were lost with a worker must count. */
     RIGHT_IN_WINDOW_AT_LIMIT("right", Query.WINDOW, "--max-output-rows ALL"),
     INNER_IN_WINDOW_ONE_OVER_LIMIT("inner", Query.WINDOW, "--max-output-rows ALL_BUT_ONE"),
     /** Its buckets are too large for memory too. Only {@link Scenario#SECOND_ROUND} draws it. */
-    FULL_CRAMPED(
+    FULL_SPILLING(
             "full",
             "",
-            Query.BLIND + " --conf=spark.evenjoin.maxBuckets=1 --conf=spark.evenjoin.taskMemoryBytes=1048576"),
+            Query.UNPROFILED + " --conf=spark.evenjoin.maxBuckets=1 --conf=spark.evenjoin.taskMemoryBytes=1048576"),
     /** Only {@link Scenario#AS_OF} draws these. */
     LEFT_AS_OF("left", "", Query.AS_OF),
     INNER_AS_OF_IN_WINDOW("inner", Query.WINDOW, Query.AS_OF),
-    INNER_AS_OF_UNPROFILED("inner", "", Query.AS_OF + " " + Query.BLIND);
+    INNER_AS_OF_UNPROFILED("inner", "", Query.AS_OF + " " + Query.UNPROFILED);
 
     private static final String AS_OF = "--asof=right.shown_at<=left.clicked_at";
 
@@ -51,7 +51,7 @@ public enum Query {
     /** No range bounds this condition, so a hot row's padding depends on all of its tiles. */
     private static final String RARELY = "(left.click_id + right.impression_id) % 1000 = 0";
     /** The profile sees nothing, so the heavy keys need a second round. */
-    private static final String BLIND = "--conf=spark.evenjoin.sampleStride=100000000";
+    private static final String UNPROFILED = "--conf=spark.evenjoin.sampleStride=100000000";
 
     private final String how;
     private final String where;
@@ -64,7 +64,9 @@ public enum Query {
     }
 
     static List<Query> withSecondRound() {
-        return Stream.of(values()).filter(query -> query.flags.equals(BLIND)).toList();
+        return Stream.of(values())
+                .filter(query -> query.flags.equals(UNPROFILED))
+                .toList();
     }
 
     boolean isAsOf() {

@@ -31,7 +31,10 @@ public enum Scenario {
     // The rest are asked for by name, so that seeds keep their schedules.
     /** Every client overwrites one folder at the same moment. */
     OVERWRITE_RACE(0),
-    /** A worker or two lose some of their peers. It takes nine workers for one's tasks to be left to speculative attempts. */
+    /**
+     * A worker or two lose some of their peers. It takes nine workers for one's tasks to be left to speculative
+     * attempts.
+     */
     BROKEN_LINKS(0),
     /** One worker is so slow that its tasks get speculative attempts, and now and then another fails meanwhile. */
     STRAGGLER(0),
@@ -43,13 +46,16 @@ public enum Scenario {
     OUTSIDE(0),
     /** Every client runs an as-of join, and a minority of the workers fails. */
     AS_OF(0),
-    /** The first client runs a batch, whose jobs share a join if they can. A minority of the workers fails, or its driver. */
+    /**
+     * The first client runs a batch, whose jobs share a join if they can. A minority of the workers fails, or its
+     * driver.
+     */
     SHARING(0);
 
-    private final int cardsInDeck;
+    private final int weight;
 
-    Scenario(int cardsInDeck) {
-        this.cardsInDeck = cardsInDeck;
+    Scenario(int weight) {
+        this.weight = weight;
     }
 
     /** A report is Spark's own query, which is promised to outlive the loss of a few workers and no more. */
@@ -65,10 +71,10 @@ public enum Scenario {
                 .toList();
     }
 
-    /** Drawing from a shuffled deck, and not at random, lets even a short run meet every scenario. */
-    public static List<Scenario> deck() {
+    /** Each scenario as often as its weight. A run draws from these without replacement, so a short one meets all. */
+    public static List<Scenario> weighted() {
         return Stream.of(values())
-                .flatMap(scenario -> Collections.nCopies(scenario.cardsInDeck, scenario).stream())
+                .flatMap(scenario -> Collections.nCopies(scenario.weight, scenario).stream())
                 .toList();
     }
 }

@@ -9,7 +9,10 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The episodes of a run: a pure function of its seed, its machines and its scenarios. The first is calm: it has no fault. */
+/**
+ * The episodes of a run: a pure function of its seed, its machines and its scenarios. The first is calm: it has no
+ * fault.
+ */
 public final class Schedule {
     /** Tells a table's name from a folder's. */
     public static final String TABLE_PREFIX = "table_";
@@ -17,21 +20,21 @@ public final class Schedule {
     private final RandomChoices random;
     private final FaultGenerator faultGenerator;
     private final List<String> clients;
-    private final List<Scenario> deck;
+    private final List<Scenario> scenarios;
     private final List<Scenario> undrawn = new ArrayList<>(List.of(Scenario.CALM));
     private int episodes;
     private Submission previous;
 
-    public Schedule(Setup setup, List<String> clients, List<Scenario> deck) {
+    public Schedule(Setup setup, List<String> clients, List<Scenario> scenarios) {
         this.random = new RandomChoices(new Random(setup.seed()));
         this.faultGenerator = new FaultGenerator(random, setup, clients);
         this.clients = clients;
-        this.deck = deck;
+        this.scenarios = scenarios;
     }
 
     public Episode next() {
         if (undrawn.isEmpty()) {
-            undrawn.addAll(random.some(deck.size(), deck));
+            undrawn.addAll(random.some(scenarios.size(), scenarios));
         }
         return next(undrawn.remove(0));
     }
@@ -61,7 +64,7 @@ public final class Schedule {
         boolean betweenRounds =
                 mode.detailed() && drawn.stream().anyMatch(planned -> planned.point() == InjectionPoint.NEXT_ROUND);
         Query query = scenario == Scenario.SECOND_ROUND
-                ? blindQuery()
+                ? unprofiledQuery()
                 : betweenRounds ? random.oneOf(Query.withSecondRound()) : anyQuery(mode);
         return overwrite
                 ? new Submission(clients.get(0), mode, query, previous.out(), true)
@@ -106,13 +109,13 @@ public final class Schedule {
         return random.oneOf(Stream.of(Query.values()).filter(Query::isAsOf).toList());
     }
 
-    private Query blindQuery() {
-        return random.oneIn(2) ? Query.FULL_CRAMPED : random.oneOf(Query.withSecondRound());
+    private Query unprofiledQuery() {
+        return random.oneIn(2) ? Query.FULL_SPILLING : random.oneOf(Query.withSecondRound());
     }
 
     private Query anyQuery(SubmitMode mode) {
         return random.oneOf(Stream.of(Query.values())
-                .filter(query -> query != Query.FULL_CRAMPED && !query.isAsOf() && query.suits(mode))
+                .filter(query -> query != Query.FULL_SPILLING && !query.isAsOf() && query.suits(mode))
                 .toList());
     }
 }

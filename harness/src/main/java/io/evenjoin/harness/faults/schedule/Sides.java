@@ -42,7 +42,10 @@ public enum Sides {
             SELECT * FROM (SELECT *, lag(clicked_at) OVER (PARTITION BY click_id ORDER BY clicked_at) AS earlier FROM %s)
             WHERE earlier IS NULL""");
 
-    /** A tenth of the clicks come through a second feed too. The two rows tie in every order, and differ only in {@code feed}. */
+    /**
+     * A tenth of the clicks come through a second feed too. The two rows tie in every order, and differ only in
+     * {@code feed}.
+     */
     private static final String FEEDS =
             "(SELECT *, 0 AS feed FROM clicks UNION ALL SELECT *, 1 AS feed FROM clicks WHERE click_id % 10 = 0)";
 
@@ -52,7 +55,10 @@ public enum Sides {
     /** A numeric column of the left side, which shows in the answer of a slow expression. */
     final String number;
 
-    /** A deduplication of the two feeds. Its number reads {@code feed}, so that Spark cannot prune it, and is the same for both. */
+    /**
+     * A deduplication of the two feeds. Its number reads {@code feed}, so that Spark cannot prune it, and is the same
+     * for both.
+     */
     Sides(String deduplication) {
         this.left = "(SELECT click_id, device_id, clicked_at, cost, feed FROM (%s))"
                 .formatted(deduplication.formatted(FEEDS));

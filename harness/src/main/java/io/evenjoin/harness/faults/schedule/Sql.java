@@ -21,7 +21,10 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
         (SELECT device_id, shown_at, max(impression_id) AS id FROM impressions GROUP BY ALL) s
         ON t.device_id = s.device_id AND clicked_at >= shown_at AND clicked_at < shown_at + INTERVAL 1 SECOND""";
 
-    /** Takes the table's folder. A click meets at most the one source row of its second. An update that is applied twice would show. */
+    /**
+     * Takes the table's folder. A click meets at most the one source row of its second. An update that is applied twice
+     * would show.
+     */
     public static final String MERGE = "MERGE INTO delta.`%s` t USING " + MERGE_SOURCE + """
 
         WHEN MATCHED AND id %% 5 = 0 THEN DELETE
@@ -130,7 +133,9 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
                 .formatted(queries().get(0), kept);
     }
 
-    /** The same sink under an as-of join, unless it takes a statement of its own. Our write needs sides that are files. */
+    /**
+     * The same sink under an as-of join, unless it takes a statement of its own. Our write needs sides that are files.
+     */
     Sql asOf() {
         return sink.overwrites() || sink == Sink.UPDATE || sink == Sink.DELTA_MERGE
                 ? this
@@ -152,8 +157,8 @@ public record Sql(Sides sides, String how, Condition condition, Sink sink, boole
     }
 
     /**
-     * Whether the rows that reach the join may rightly differ in a rerun. docs/spark.md says that the other deduplications repeat, and
-     * the report does not read the column in which they could differ.
+     * Whether the rows that reach the join may rightly differ in a rerun. docs/spark.md says that the other
+     * deduplications repeat, and the report does not read the column in which they could differ.
      */
     public boolean mayDiffer() {
         return sides == Sides.LAG && sink != Sink.AGGREGATE;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A statement, and its executions one after another. The clusters are whole before and after each. */
+/** A statement, and its executions one after another. The clusters are healthy before and after each. */
 public record SqlEpisode(
         int number,
         SqlScenario scenario,

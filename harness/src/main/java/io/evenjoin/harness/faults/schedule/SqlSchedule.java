@@ -191,7 +191,7 @@ public final class SqlSchedule {
         };
     }
 
-    /** A stock Spark waits minutes for a silent machine, so only a kill lasts. */
+    /** A stock Spark waits minutes for a silent machine, so a freeze or a partition is brief. Only a kill may last. */
     private PlannedFault outage(int machines, InjectionPoint point) {
         return random.oneIn(4)
                 ? plan(

@@ -10,7 +10,9 @@ public enum Tables {
     TEXT(Tables.WITH_TEXT),
     /** The same with one impression in 500, so that many joins are broadcast. */
     SMALL(Tables.WITH_TEXT + "DELETE FROM impressions WHERE impression_id % 500 <> 7;"),
-    /** The key and a column of each are hexadecimal ids, which travel as numbers. Some are null, short or in capitals. */
+    /**
+     * The key and a column of each are hexadecimal ids, which travel as numbers. Some are null, short or in capitals.
+     */
     HEX(Tables.WITH_HEX);
 
     private static final String WITH_TEXT = """

@@ -20,14 +20,14 @@ record Disk(Path image, Path mountPoint) {
         Shell.run("fsfreeze --freeze " + mountPoint);
     }
 
-    void answer() {
+    void resume() {
         Shell.run("fsfreeze --unfreeze " + mountPoint);
     }
 
     void backUp(Path copy) {
         hang();
         Shell.run("cp --sparse=always %s %s".formatted(image, copy));
-        answer();
+        resume();
     }
 
     void restore(Path copy) {
@@ -48,15 +48,15 @@ record Disk(Path image, Path mountPoint) {
 
     /** Both commands fail when the space runs out, and keep what they took. */
     void fill() {
-        Shell.run("fallocate -l %s %2$s || true; cat /dev/zero >> %2$s || true".formatted(SIZE, ballast()));
+        Shell.run("fallocate -l %s %2$s || true; cat /dev/zero >> %2$s || true".formatted(SIZE, filler()));
     }
 
     void free() {
-        Shell.run("rm " + ballast());
+        Shell.run("rm " + filler());
     }
 
-    private Path ballast() {
-        return mountPoint.resolve("ballast");
+    private Path filler() {
+        return mountPoint.resolve("filler");
     }
 
     private void mount() {

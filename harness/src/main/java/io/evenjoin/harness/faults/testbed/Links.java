@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Breaks some of a worker's links to its peers: at least one, and never all. Each method returns what restores them. */
+/**
+ * Breaks some of a worker's links to its peers: at least one, and never all. Each method returns what restores them.
+ */
 record Links(Network network, Random random) {
     private static final int LEAST_PHASE_MILLIS = 1000;
     private static final int MOST_PHASE_MILLIS = 6000;
@@ -27,9 +29,9 @@ record Links(Network network, Random random) {
         CountDownLatch over = new CountDownLatch(1);
         CompletableFuture<Void> flapping = Background.start(() -> {
             do {
-                Runnable mend = cut(links);
+                Runnable repair = cut(links);
                 awaitPhase(over, phases);
-                mend.run();
+                repair.run();
             } while (!awaitPhase(over, phases));
             return null;
         });
@@ -51,10 +53,10 @@ record Links(Network network, Random random) {
     }
 
     private Runnable cut(Map<String, List<String>> links) {
-        List<Runnable> mends = links.keySet().stream()
+        List<Runnable> repairs = links.keySet().stream()
                 .map(worker -> network.cutBothWays(List.of(worker), links.get(worker)))
                 .toList();
-        return () -> mends.forEach(Runnable::run);
+        return () -> repairs.forEach(Runnable::run);
     }
 
     /** Returns whether the fault is over. */

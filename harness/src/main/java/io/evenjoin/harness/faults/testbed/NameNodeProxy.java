@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 
 /**
- * A TCP proxy between embedded jobs and the name nodes, which can make their renames late, or kill a job between two. Left alone, jobs reach their commits
- * seconds apart, and each is through in milliseconds.
+ * A TCP proxy between embedded jobs and the name nodes. It can delay their renames, or kill a job between two renames.
+ * Without it, commits would hardly ever overlap: jobs reach them seconds apart, and each takes milliseconds.
  *
  * <pre>
  *   job A   ---- rename ....|- look - rename ...|.. - rename .. - done
@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
  * </pre>
  */
 final class NameNodeProxy {
-    /** A call waits for the others, and is then late, within its own time-out. */
+    /** How long a rename waits for the other jobs' renames. With its delay, that is less than the call's timeout. */
     private static final int GATHERING_SECONDS = 10;
 
     /** Long enough for a reader to see each state. */
@@ -59,13 +59,19 @@ final class NameNodeProxy {
         return server.getLocalPort();
     }
 
-    /** Holds the first two renames of each job until all have come, and every rename for a while. Returns what ends that. */
+    /**
+     * Holds the first two renames of each job until all have come, and every rename for a while. Returns what ends
+     * that.
+     */
     Runnable delayRenames(int jobs) {
         barriers = Optional.of(List.of(new CountDownLatch(jobs), new CountDownLatch(jobs)));
         return () -> barriers = Optional.empty();
     }
 
-    /** Drops one of the coming renames from or to a path that readers see, and runs the action. Returns what cancels that. */
+    /**
+     * Drops one of the coming renames from or to a path that readers see, and runs the action. Returns what cancels
+     * that.
+     */
     Runnable insteadOfRename(int number, Runnable instead) {
         action = instead;
         renamesUntilAction.set(number);

@@ -57,8 +57,8 @@ final class Network {
     }
 
     Runnable cutBothWays(List<String> side, List<String> otherSide) {
-        List<Runnable> mends = List.of(cut(otherSide, side), cut(side, otherSide));
-        return () -> mends.forEach(Runnable::run);
+        List<Runnable> repairs = List.of(cut(otherSide, side), cut(side, otherSide));
+        return () -> repairs.forEach(Runnable::run);
     }
 
     private static void nft(List<String> machines, String rules) {

@@ -141,7 +141,7 @@ public final class Testbed implements Machines, AutoCloseable {
             }
             case HANG_DISK -> {
                 affected.forEach(node -> node.disk().hang());
-                yield () -> affected.forEach(node -> node.disk().answer());
+                yield () -> affected.forEach(node -> node.disk().resume());
             }
             case LATE_RENAMES -> proxy.delayRenames(machines.size() - nodes.size());
             case PARTITION -> network.cutBothWays(targets, others);
@@ -169,7 +169,10 @@ public final class Testbed implements Machines, AutoCloseable {
         nodes.values().forEach(Node::saveLogs);
     }
 
-    /** Gives a client's machine a disk and a daemon, which faults then hit like a node. The command gets a folder on that disk. */
+    /**
+     * Gives a client's machine a disk and a daemon, which faults then hit like a node. The command gets a folder on
+     * that disk.
+     */
     public void startDaemon(String machine, Function<Path, List<String>> command) {
         addNode(machine, command.apply(nodeFolder(machine))).start();
     }

@@ -38,7 +38,7 @@ class ReferenceTest {
         Reference reference = new Reference(folder, 1, 1, Tables.PLAIN);
 
         EnumSet<Query> fullByOtherMeans =
-                EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE, Query.FULL_CRAMPED);
+                EnumSet.of(Query.FULL_PACKED, Query.FULL_UNPROFILED, Query.FULL_FAR_TOO_LARGE, Query.FULL_SPILLING);
 
         assertThat(fullByOtherMeans.stream().map(reference::answer)).containsOnly(reference.answer(Query.FULL));
         assertThat(EnumSet.complementOf(fullByOtherMeans).stream().map(reference::answer))

@@ -66,7 +66,7 @@ class ScheduleTest {
     }
 
     private static List<Episode> episodes(long seed) {
-        Schedule schedule = new Schedule(setup(seed), List.of("a", "b"), Scenario.deck());
+        Schedule schedule = new Schedule(setup(seed), List.of("a", "b"), Scenario.weighted());
         return IntStream.range(0, 300)
                 .mapToObj(
                         i -> i < 200 ? schedule.next() : schedule.next(Scenario.values()[i % Scenario.values().length]))
