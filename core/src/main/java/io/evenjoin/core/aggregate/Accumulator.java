@@ -37,7 +37,7 @@ final class Accumulator {
         }
     }
 
-    /** Adds each row's value to its group, so many times over. */
+    /** Adds each row's value to its group, {@code times} times. */
     void add(Chunk rows, int[] groups, long times) {
         Column column = rows.batch().column(call.column().index());
         long[] values = call.kind() == AggregateCall.Kind.COUNT ? null : ((LongColumn) column).values();

@@ -36,7 +36,7 @@ public final class BatchBuilder {
         }
     }
 
-    /** Makes room for so many more rows. */
+    /** Makes room for that many more rows. */
     public void reserve(int rows) {
         for (Column.Builder column : columns) {
             column.reserve(rows);

@@ -131,7 +131,10 @@ public final class BatchDeserializer {
         }
     }
 
-    /** Turns some lengths into the offsets after the first. Returns their fixed length, as other rows may have widened the field. */
+    /**
+     * Turns lengths into offsets, starting from {@code offsets[0]}. Returns the {@link BytesColumn#fixedLength}: these
+     * rows may all have one length even though others that share their format do not.
+     */
     private static int sumUp(long[] lengths, int rows, int[] offsets) {
         int end = offsets[0];
         long first = lengths[0];

@@ -16,16 +16,16 @@ import java.util.function.IntFunction;
  * </pre>
  */
 public final class BatchSerializer {
-    /** So many rows are written at a time, which keeps their words in the nearest cache. */
+    /** The rows that are written at a time: so few that their words stay in the first-level cache. */
     private static final int STEP_ROWS = 1024;
 
-    /** So many words of a record are written at once. */
+    /** The words of a record that are written at once. */
     private static final int STEP_WORDS = 4;
 
-    /** The last words of an output's last record reach so far beyond it. */
+    /** The gap after each output, because writing its last record in whole steps may overrun it by this much. */
     private static final int SPARE_BYTES = STEP_WORDS * Long.BYTES;
 
-    /** The places of so many records are fetched into the cache, and then written. */
+    /** The records whose destinations are prefetched together, before they are written. */
     private static final int PREFETCH_ROWS = 128;
 
     private final int[] rows;
@@ -65,6 +65,7 @@ public final class BatchSerializer {
             }
         }
 
+        /** Stops relying on a fixed length, and fills in the bytes of the rows that were counted so far. */
         void catchUp() {
             for (int output = 0; fixedLength > 0 && output < next.length; output++) {
                 next[output] = Math.multiplyExact(fixedLength, rows[output]);
@@ -186,7 +187,10 @@ public final class BatchSerializer {
         nextRecords[output] = at;
     }
 
-    /** A record's last words spill over into the next records, whose first words are therefore written after them. */
+    /**
+     * Packs rows into records, and writes them. It goes from the last words to the first, because a record's last step
+     * may overrun the following records, whose first words must then be written over it.
+     */
     private void writeRecords(Batch batch, int from, int count, int[] outputs) {
         place(outputs, from, count, format.recordBytes(), nextRecords, places);
         int recordWords = (format.recordBytes() + Long.BYTES - 1) / Long.BYTES;
@@ -219,7 +223,7 @@ public final class BatchSerializer {
         }
     }
 
-    /** Sets a column's bits in the words from this one on. */
+    /** Packs a column's fields into {@link #words}, which stand for each record's words from {@code firstWord} on. */
     private void pack(Column column, Fields fields, int from, int count, int firstWord) {
         if (column instanceof LongColumn numbers) {
             BitField field = fields.values();
@@ -277,7 +281,10 @@ public final class BatchSerializer {
         }
     }
 
-    /** Lists the values that are not empty, without a branch: where each ends in its heap, and its start beside its length. */
+    /**
+     * Reserves room in the heaps, and lists the values that are not empty, without a branch. {@code ends} gets where
+     * each will end, and {@code ranges} its start in the high half and its length in the low half.
+     */
     private static int placeVariable(
             int[] offsets, int from, int to, int[] outputs, int[] next, int[] ends, long[] ranges) {
         int count = 0;

@@ -22,7 +22,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
 
     private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
 
-    /** A field is read by one load of a word, from the byte that it begins in. A wider one must begin at that byte. */
+    /**
+     * The widest field that may begin inside a byte. A field is read by loading one word, from the byte in which it
+     * begins.
+     */
     private static final int MAX_UNALIGNED_BITS = Long.SIZE - (Byte.SIZE - 1);
 
     /** Returns a field that begins at this bit, or as soon after it as it may. */
@@ -31,7 +34,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
                 least, step, bits, bits > MAX_UNALIGNED_BITS ? (bit + Byte.SIZE - 1) & -Byte.SIZE : bit, places);
     }
 
-    /** Returns the integers that stand for {@code values[from .. from + count)}, at the start of the same array or the spare one. */
+    /**
+     * Returns an array that begins with the integers to store for {@code values[from .. from + count)}. It is either
+     * {@code values} itself or {@code spare}.
+     */
     long[] integers(long[] values, int from, int count, long[] spare) {
         if (places != INTEGERS) {
             double power = POWERS_OF_TEN[places];
@@ -54,7 +60,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         return least + step * (Long.compareUnsigned(mask(), room) < 0 ? mask() : room);
     }
 
-    /** Sets the field's bits in each record, as far as they are in the given words: {@code words[0]} is that word of each. */
+    /**
+     * Sets those of the field's bits that lie in the given words. {@code words[w][i]} is word {@code firstWord + w} of
+     * record {@code i}.
+     */
     void pack(long[] values, int count, int firstWord, long[][] words) {
         int end = Math.min(endBit(), (firstWord + words.length) * Long.SIZE);
         for (int word = Math.max(firstWord, firstBit / Long.SIZE); bits > 0 && word * Long.SIZE < end; word++) {
@@ -62,7 +71,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         }
     }
 
-    /** The arrays have one index, or the loop would not be vectorised. */
+    /**
+     * Sets the field's bits in one word of each record. The loops use one index for both arrays, so that they are
+     * vectorised.
+     */
     private void packWord(long[] values, int count, int word, long[] words) {
         long base = least;
         long mask = mask();
@@ -136,7 +148,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
      * bits back. Nearly every integer fails at once.
      */
     private static final class Decimals {
-        /** Below this, the error of a product is too small to round wrongly, so a decimal is also one with more places. */
+        /**
+         * The limit on a decimal's digits. Below it, scaling by a power of ten never rounds wrongly, so a value that is
+         * exact with some decimal places is exact with more.
+         */
         private static final double MAX_DIGITS = 0x1p50;
 
         private int places;
@@ -257,7 +272,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
                     .orElse(integers);
         }
 
-        /** A quick test that the compiler vectorises, which it does not for a minimum. It fails on a range of 64 bits. */
+        /**
+         * Whether the range already holds all these values. The compiler vectorises this loop, but not one that finds a
+         * minimum. It is always false for a range of 64 bits.
+         */
         private boolean contains(long[] values, int count) {
             long low = least;
             long high = greatest;
@@ -268,7 +286,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
             return signs >= 0;
         }
 
-        /** A multiple of an odd number is told from other values without a division (Granlund and Montgomery). */
+        /**
+         * Reduces the step to a common divisor of these values too. The inner loop tests divisibility by a
+         * multiplication (Granlund and Montgomery).
+         */
         private void narrowStep(long[] values, int count) {
             for (int i = 0; i < count && step != 1; i++) {
                 step = commonDivisor(step, values[i]);

@@ -66,7 +66,7 @@ public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls, int fixe
         }
     }
 
-    /** Fills in the offsets of so many values of one length, after {@code offsets[row]}. */
+    /** Fills in the offsets of {@code rows} values of one length, after {@code offsets[row]}. */
     public static void countUp(int[] offsets, int row, int rows, int length) {
         int at = offsets[row];
         if (length == 0) {
@@ -110,7 +110,7 @@ public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls, int fixe
             return at;
         }
 
-        /** Appends so many values of no bytes. */
+        /** Appends {@code count} empty values. */
         public void appendEmpty(int count) {
             reserve(count);
             noteLength(0, count);
@@ -197,7 +197,10 @@ public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls, int fixe
             rows += to - from;
         }
 
-        /** Called before so many values of this length, or of {@link BytesColumn#VARIABLE} lengths, are added. */
+        /**
+         * Updates the fixed length. Called before {@code count} values of this length, or of
+         * {@link BytesColumn#VARIABLE} lengths, are added.
+         */
         private void noteLength(int length, int count) {
             if (count > 0) {
                 fixedLength = rows == 0 || length == fixedLength ? length : VARIABLE;

@@ -24,7 +24,10 @@ public final class Dictionary implements Serializable {
     private final int[] offsets;
     private final byte[] bytes;
 
-    /** By id plus one. They are narrow so that they stay in the cache, since every row's size is counted. */
+    /**
+     * The entries' lengths, indexed by id plus one. They are read for every row's size, so they are 16 bits wide to
+     * stay in the cache.
+     */
     private final char[] lengths;
 
     /** An open-addressing index. A cell has an id plus one, or zero. */
@@ -101,7 +104,7 @@ public final class Dictionary implements Serializable {
         return cell == ABSENT ? ABSENT : cells[cell] - 1;
     }
 
-    /** Does the same, but first adds a new value if there is room for it. */
+    /** Like {@link #idOf}, but first adds a new value if there is room for it. */
     public int add(byte[] source, int from, int length) {
         int cell = cellOf(source, from, length);
         if (cell != ABSENT && cells[cell] == 0 && hasRoomFor(length)) {
@@ -119,7 +122,10 @@ public final class Dictionary implements Serializable {
                 && length <= Math.min(Character.MAX_VALUE, bytes.length - BytesColumn.SLACK_BYTES - offsets[size]);
     }
 
-    /** Every task deserialises the dictionaries, and Java would read each int and char of their arrays by itself. */
+    /**
+     * Serialises the dictionary as one byte array. Every task deserialises it, and Java would read its int and char
+     * arrays one element at a time.
+     */
     private Object writeReplace() {
         ByteBuffer to = ByteBuffer.allocate(Integer.BYTES * (5 + offsets.length)
                 + bytes.length

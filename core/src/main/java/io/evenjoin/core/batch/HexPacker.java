@@ -9,9 +9,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Halves the hexadecimal ids of a batch, by moving them into further columns of numbers, and gives them back. A value
- * that does not fit its column's {@link HexPattern} stays where it is, and its first number is null. So the patterns
- * affect only speed.
+ * Packs a batch's hexadecimal ids into extra columns of numbers, which take half the bytes, and unpacks them again. A
+ * <i>misfit</i> is a value that does not have its column's {@link HexPattern}. It stays where it is, and its first
+ * number is null. So the patterns affect only speed.
  *
  * <pre>
  *   device               country          device      country   number
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  *   null                 'US'             null        'US'      null
  * </pre>
  *
- * A value fits if its numbers give the same text back. So no reasoning about which bytes are digits can lose one.
+ * A value counts as fitting only if its numbers convert back to the same text, so packing cannot change one.
  */
 public final class HexPacker {
     private final List<HexPattern> patterns;
@@ -74,7 +74,7 @@ public final class HexPacker {
         return new Batch(packed.rows(), own);
     }
 
-    /** Returns the column from which a packed column was made, of so many that a batch had. */
+    /** Returns the original column of a column in a packed batch. The original batch had {@code ownColumns} columns. */
     public int sourceOf(int column, int ownColumns) {
         int next = ownColumns;
         for (HexPattern pattern : patterns) {
@@ -195,7 +195,10 @@ public final class HexPacker {
             return new BytesColumn(others.offsets, bytes, values.nulls());
         }
 
-        /** A number's text may reach beyond its value, so the first number is written last, and the misfits after that. */
+        /**
+         * Restores the column's text. Text is written in whole words, which may overrun into the next value. So the
+         * numbers are written from last to first, and the misfits after them.
+         */
         BytesColumn unpack(Batch packed, int firstNumber) {
             int rows = packed.rows();
             reserve(rows);

@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * The shape of a column's hexadecimal ids, such as UUIDs and hashes: their length, the case of their letters, and their
- * other characters. A value of that shape is fully told by four bits a character, so 16 characters become one number.
+ * other characters. A value of that shape needs only four bits a character, so 16 characters become one number.
  *
  * <pre>
  *   value       3 f a 8 - c 1 0
@@ -26,10 +26,10 @@ public final class HexPattern {
 
     private final int column;
 
-    /** With a word of slack after it. */
+    /** The characters that all values share, with {@link #ANY_DIGIT} for each digit, and then a word of slack. */
     private final byte[] template;
 
-    /** The letter for ten, less the character that follows '9'. */
+    /** The distance from the character after '9' to the digit ten, which is 'a' or 'A'. */
     private final int letterGap;
 
     private HexPattern(int column, byte[] template, int letterGap) {
@@ -114,7 +114,7 @@ public final class HexPattern {
         return Arrays.hashCode(template);
     }
 
-    /** A value that is too long is cut, but still longer than any pattern. */
+    /** Returns the pattern of one value. One that is too long is cut to a length that no accepted pattern has. */
     private static HexPattern ofValue(int column, BytesColumn values, int row, char ten) {
         int length = Math.min(values.length(row), MAX_LENGTH + 1);
         byte[] template = new byte[length + Long.BYTES];
@@ -136,7 +136,10 @@ public final class HexPattern {
      * @param digits the low four bits of each byte that is a digit
      */
     record Half(int from, int shift, long all, long digits, long template, long letterGaps) {
-        /** A letter has bit 6 set, and its low bits count from 1. Any other character gives a digit whose text differs from it. */
+        /**
+         * Converts characters to digits, and adds them to the numbers. A letter has bit 6 set, and its low bits count
+         * from 1. A character that is no digit gives one that converts back to another character.
+         */
         void addDigits(long[] texts, int count, long[] numbers) {
             long mask = digits;
             int left = shift;

@@ -25,7 +25,7 @@ public final class RowFormat {
     private static final int NULLS = 4;
     private static final int HEX = 8;
 
-    /** In the byte that has the width of a field: a step and a number of decimal places follow. */
+    /** A flag in the byte that has a field's width. It says that a step and a number of decimal places follow. */
     private static final int SCALED = 0x80;
 
     private static final int MAX_FIELD_BYTES = 2 + 2 * Long.BYTES;
@@ -62,7 +62,7 @@ public final class RowFormat {
         return columns;
     }
 
-    /** Those of the {@link HexPacker} that packed the rows. */
+    /** The patterns of the {@link HexPacker} that packed the rows. */
     public List<HexPattern> patterns() {
         return patterns;
     }
@@ -198,7 +198,7 @@ public final class RowFormat {
             return this;
         }
 
-        /** Adds a last column without nulls, which keeps only so many low bits of its numbers. */
+        /** Adds a last column without nulls, which keeps only the lowest {@code bits} bits of its numbers. */
         public Builder addLowBits(int bits) {
             ranges(columns.size()).values.add(0, (1L << bits) - 1);
             return this;

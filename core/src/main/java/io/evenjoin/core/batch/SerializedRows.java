@@ -18,7 +18,7 @@ public record SerializedRows(byte[] bytes, int from, int length) {
         }
     }
 
-    /** Returns the rows in the array of some that were {@link #alone}. */
+    /** Wraps an array that has only serialised rows and their slack, as {@link #alone} makes it. */
     public static SerializedRows of(byte[] array) {
         return new SerializedRows(array, 0, array.length - BytesColumn.SLACK_BYTES);
     }

@@ -21,7 +21,7 @@ public final class Words {
     private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
     private static final long FLAGS_BASE = Unsafe.ARRAY_BOOLEAN_BASE_OFFSET;
 
-    /** Up to this length, a value is five words at most, of which some overlap. */
+    /** The longest value that is copied or compared as words: five of them, which overlap if it is shorter. */
     private static final int MAX_WORDWISE_BYTES = 5 * Long.BYTES;
 
     private Words() {}
@@ -36,7 +36,7 @@ public final class Words {
         UNSAFE.putLong(bytes, BASE + at, word);
     }
 
-    /** Reads so many words, each a stride after the last. */
+    /** Reads {@code count} words, each {@code stride} bytes after the previous one. */
     public static void getStrided(byte[] bytes, int first, int stride, int count, long[] words) {
         if (count > 0) {
             Objects.checkFromToIndex(first, first + (long) stride * (count - 1) + Long.BYTES, bytes.length);
@@ -48,14 +48,14 @@ public final class Words {
         }
     }
 
-    /** Reads so many words that are side by side. */
+    /** Reads {@code count} consecutive words. */
     public static void getLongs(byte[] bytes, int first, int count, long[] words) {
         Objects.checkFromIndexSize(first, (long) count * Long.BYTES, bytes.length);
         Objects.checkFromIndexSize(0, count, words.length);
         UNSAFE.copyMemory(bytes, BASE + first, words, Unsafe.ARRAY_LONG_BASE_OFFSET, (long) count * Long.BYTES);
     }
 
-    /** Reads so many 32-bit integers that are side by side. */
+    /** Reads {@code count} consecutive 32-bit integers. */
     public static void getInts(byte[] bytes, int first, int count, long[] values) {
         Objects.checkFromIndexSize(first, (long) count * Integer.BYTES, bytes.length);
         for (int i = 0; i < count; i++) {
@@ -63,7 +63,10 @@ public final class Words {
         }
     }
 
-    /** Reads the word so far after each of the first offsets. Where that is beyond the array, it reads the array's last word. */
+    /**
+     * Reads the word at {@code offsets[i] + distance} for each {@code i} below {@code count}. Where that is beyond the
+     * array, it reads the array's last word.
+     */
     static void gather(byte[] bytes, int[] offsets, int distance, int count, long[] words) {
         int last = bytes.length - Long.BYTES;
         if (count > 0 && offsets[count - 1] > last - distance) {
@@ -77,7 +80,10 @@ public final class Words {
         }
     }
 
-    /** Writes four words side by side, one from each array, so far after each of {@code places[from .. to)}. */
+    /**
+     * Writes four consecutive words, one from each array, at {@code places[i] + distance} for each {@code i} in
+     * {@code [from, to)}.
+     */
     static void scatter(long[][] words, int[] places, int from, int to, int distance, byte[] bytes) {
         long[] first = words[0];
         long[] second = words[1];
@@ -95,8 +101,8 @@ public final class Words {
     }
 
     /**
-     * Reads the byte so far after each of {@code places[from .. to)}, which brings it into the cache. Java has no
-     * instruction for that. A processor waits for many reads at once, but for only a few writes.
+     * Prefetches the bytes at {@code places[i] + distance} by reading them, since Java has no prefetch instruction.
+     * That pays before scattered writes: a processor overlaps the cache misses of many reads, but of only a few writes.
      *
      * @return a sum that the caller must store, or the compiler would leave the reads out
      */
@@ -117,7 +123,7 @@ public final class Words {
         return all != 0;
     }
 
-    /** Reads flags as 0 or 1. The compiler would branch on each, and mispredict. */
+    /** Reads booleans as 0 or 1. Plain Java would compile to a branch on each, which is often mispredicted. */
     public static void getBits(boolean[] flags, int from, int count, long[] bits) {
         Objects.checkFromIndexSize(from, count, flags.length);
         for (int i = 0; i < count; i++) {

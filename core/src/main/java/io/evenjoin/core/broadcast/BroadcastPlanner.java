@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * </pre>
  */
 public final class BroadcastPlanner {
-    /** The driver holds a hash of each row, and every executor a table of them. */
+    /** The most rows of the small side. The driver holds a hash of each row, and every executor a table of them. */
     private static final int MAX_SMALL_ROWS = 1 << 21;
 
     /** A split is at least this many times as large as the small side, which its unit must fetch and group. */
@@ -43,19 +43,28 @@ public final class BroadcastPlanner {
     /** What a unit spends on each row of the small side beside its bytes, expressed in bytes. */
     private static final int ROW_OVERHEAD_BYTES = 32;
 
-    /** The shuffle of smaller splits takes less time than the stages that count. */
+    /**
+     * A split is at least this many times the cache's size. Shuffling smaller ones is quicker than the stages that
+     * count.
+     */
     private static final int MIN_SPLIT_IN_CACHES = 4;
 
-    /** With fewer, a worker that takes over one unit could come near twice the average load. */
+    /**
+     * The fewest splits for each worker. With fewer, a worker that takes over one unit could come near twice the
+     * average load.
+     */
     private static final int MIN_SPLITS_PER_WORKER = 4;
 
-    /** The small side takes at most this part of a task's memory, and so does a slice. */
+    /** The small side takes at most a task's memory divided by this, and so does a slice. */
     private static final int PARTS_OF_MEMORY = 8;
 
     /** The sizes of a slice to try. The small side is grouped and written again for each slice, but a smaller one takes less memory. */
     private static final List<Integer> SLICES_IN_SMALL_SIDES = List.of(4, 16, 64);
 
-    /** The most that the result's copies of the small side may take, beside the large side. They compress worse than it does. */
+    /**
+     * The most bytes that the result's copies of the small side may take, as a fraction of the large side's. They
+     * compress worse than it does.
+     */
     private static final double MAX_COPIES_SHARE = 1.0 / 32;
 
     private static final long MAX_SLICE_BYTES = 64 << 20;
@@ -65,7 +74,10 @@ public final class BroadcastPlanner {
 
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** Placement caps a worker's planned load, and the promise is of the real one. */
+    /**
+     * The factor by which a unit's real load may exceed its planned one. Placement caps only the planned load, and the
+     * real one must stay within twice the average.
+     */
     private static final double MAX_UNCERTAINTY = TOLERATED_OVERLOAD / LoadCap.LAST_CAP;
 
     private final JoinSpec spec;
@@ -91,7 +103,7 @@ public final class BroadcastPlanner {
         long largeRows = profile.rows().on(large);
         // A left row of an as-of join must meet all its partners in one unit.
         boolean mayDivide = large == Side.LEFT || !estimates.spec().band().asOf();
-        // Narrower joins may all keep the rows of one split.
+        // Narrower joins rule out a broadcast, because they may all keep the rows of one split.
         return mayDivide
                         && !estimates.spec().hasUnplannedOutput()
                         && small.rows() <= MAX_SMALL_ROWS
@@ -145,7 +157,10 @@ public final class BroadcastPlanner {
                         || splits * smallSide.rows() * (1 + spec.narrowerJoins()) / Byte.SIZE <= MAX_BITMAP_BYTES);
     }
 
-    /** Every unit fetches every mapper's rows. No mapper's worker should have to send much more than it would in a shuffle. */
+    /**
+     * Whether the small side's mappers can serve all units, each of which fetches all their rows. No mapper's worker
+     * should have to send much more than it would in a shuffle.
+     */
     private boolean canServe(List<Partners.Rows> mappers, Volume largeSide, int splits) {
         return mappers.stream()
                 .allMatch(
@@ -172,7 +187,10 @@ public final class BroadcastPlanner {
         };
     }
 
-    /** The mean width of a split's rows gives its bytes only if all are equally wide, or all are scanned and emitted equally often. */
+    /**
+     * Whether a split must be scanned in full to know its load in bytes. Its mean row width suffices only if all rows
+     * are equally wide, or all are scanned and emitted equally often.
+     */
     private boolean dependsOnWidths(Split split, Partners.Counts counts) {
         double rows = counts.scanned().rows();
         double mostCopies =
@@ -181,7 +199,7 @@ public final class BroadcastPlanner {
                 && (rows < split.size().rows() || output(counts).rows() < rows * mostCopies);
     }
 
-    /** How often a row with so many partners is emitted. */
+    /** How often a row with that many partners is emitted. */
     private double copies(int partners) {
         Volume row = new Volume(1, 0);
         return output(new Partners.Counts(row, row.times(Math.min(1, partners)), row.times(partners), 0, partners))
@@ -197,8 +215,9 @@ public final class BroadcastPlanner {
     }
 
     /**
-     * A shuffle brings equal keys together, so that the result stores each row of the small side once, as a run. A broadcast join
-     * stores it once for each slice in which it matches. That must stay a small part of the large side's bytes.
+     * Whether the result stays about as small as after a shuffle. That brings equal keys together, so that the result
+     * stores each row of the small side once, as a run. A broadcast join stores it once for each slice in which it
+     * matches. That must stay a small part of the large side's bytes.
      */
     private boolean keepsResultSmall(BroadcastPlan plan, List<Partners.Counts> counts, Volume smallSide) {
         double largeBytes = sum(plan.splits(), SplitLoad::scanned).bytes();

@@ -16,7 +16,8 @@ import java.util.stream.LongStream;
  * in it tells, before any row moves, what each of its splits would emit. Keys with equal hashes count as one, which can only make that
  * too high.
  *
- * @param cells two words each: a hash, and then its rows above its bytes. A side that is small enough to broadcast fits those.
+ * @param cells two words for each key: its hash, and then its rows in the high 24 bits and its bytes in the low 40. The
+ *     counts of a side that is small enough to broadcast fit in those.
  */
 public record Partners(KeyHash hash, long[] cells) {
     private static final int BYTES_BITS = 40;

@@ -123,7 +123,10 @@ final class BandWindows {
         return isExact;
     }
 
-    /** Whether {@link #select} is the quickest way through a window. Otherwise long runs of it may have to be skipped. */
+    /**
+     * Whether to go through a window with {@link #select}. If not, it may have long runs that fail, which
+     * {@link #nextAfterMiss} skips.
+     */
     boolean selectsQuickly() {
         return isExact || !isSorted;
     }
@@ -148,7 +151,7 @@ final class BandWindows {
         return end - at;
     }
 
-    /** Returns 1 or 0, without a branch on the values. */
+    /** Returns 1 if the band allows the pair and otherwise 0, without a branch on the values. */
     private int allowed(int outerRow, int innerRow) {
         int byFirst = inOrder(innerFirst[innerRow] ^ inversion, outerFirst[outerRow] ^ inversion, first.strict());
         return hasSecond

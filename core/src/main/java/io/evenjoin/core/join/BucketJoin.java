@@ -56,7 +56,8 @@ final class BucketJoin {
 
     OutputBatches join(Iterator<Frame> frames) {
         Fetch fetch = bucket.fetch();
-        // Partitioning the frames as they arrive saves a pass over the disk, but keeps their order of arrival.
+        // A bucket that may not fit in memory is partitioned as its frames arrive, which saves a pass over the disk.
+        // The order of its rows then depends on their arrival, so a join with a fixed order cannot do that.
         List<Both<SpillableBuffer>> parts = !spec.tuning().fixedOrder() && !fitsAsColumns(fetch)
                 ? partitioner.receive(fetch, frames)
                 : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
@@ -139,7 +140,10 @@ final class BucketJoin {
 
     /** Finds the keys of a bucket that are over its budget for one key: the hot keys that the profile missed. */
     private record HotKeyDetector(JoinSpec spec, Budget budget) {
-        /** The most keys to defer. If one bucket has more such keys, every bucket has, and hashing has evened them out. */
+        /**
+         * The most keys that a bucket defers. If it has more, the other buckets probably have as many, and hashing has
+         * already balanced them.
+         */
         private static final int MAX_KEYS = 16;
 
         /**

@@ -58,7 +58,10 @@ final class BufferJoin {
         slices = Both.of(side -> slices(side, side == smaller ? forSmaller : workingBytes - forSmaller));
     }
 
-    /** An as-of join holds two right slices at once to break a tie between them. */
+    /**
+     * Divides a side into slices. An as-of join halves the size of its right slices, because it holds two at once to
+     * break a tie between them.
+     */
     private List<Slice> slices(Side side, long bytes) {
         boolean holdsTwo =
                 spec.band().asOf() && side == RIGHT && buffers.right().workingBytes() > bytes;
@@ -168,7 +171,10 @@ final class BufferJoin {
                 : null;
     }
 
-    /** Returns how many rows at the start of the {@link #keyOrder} need no padding. Without a condition, all of a group match. */
+    /**
+     * Returns how many rows at the start of the {@link #keyOrder} are known to need no padding. Without a condition,
+     * those are all the rows whose key is on both sides.
+     */
     private int knownToMatch(Side side) {
         return keyOrder(side) == null || spec.conditional() || spec.type().unpaired(side) != Unpaired.UNMATCHED
                 ? 0

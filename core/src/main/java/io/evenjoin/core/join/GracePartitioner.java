@@ -34,7 +34,10 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
     private static final int MAX_PARTS = 128;
     private static final long MAX_BUFFER_BYTES = 4 << 20;
 
-    /** The size of a part, in cache sizes. So small a part is joined before the garbage collector has to move it. */
+    /**
+     * The size of a part, as a multiple of the cache's. A part this small is joined before the garbage collector has to
+     * move it.
+     */
     private static final int CACHES_PER_PART = 64;
 
     /** Receives a fetch as one part if its frames fit in memory, and otherwise as parts that should each fit with room to spare. */

@@ -16,12 +16,16 @@ import org.roaringbitmap.RoaringBitmap;
  * Which rows of a buffer have found a match. Between tasks a row is identified by its shuffle block and its position
  * there, which are the same in every tile that fetches it.
  *
- * <p>The matches of narrower joins are in the same bitmap as a block's own, with the join's number, from 1, in the high bits.
+ * <p>A block's bitmap also holds the matches of the narrower joins. The high bits of an entry are the join's number: 0
+ * for this join, and from 1 for the narrower ones.
  */
 final class MatchedRows {
     private static final int ROW_BITS = 26;
 
-    /** The sign bit stays clear: RoaringBitmap's {@code forEach} skips a run that begins just above 2^31. */
+    /**
+     * The bits for the join's number. The sign bit stays clear, because RoaringBitmap's {@code forEach} skips a run
+     * that begins just above 2^31.
+     */
     private static final int JOIN_BITS = Integer.SIZE - 1 - ROW_BITS;
 
     private final SpillableBuffer buffer;
@@ -113,7 +117,7 @@ final class MatchedRows {
             }
         }
 
-        /** Marks many rows, which is quicker in words than in the set. */
+        /** Like {@link #mark}, but faster for many rows: it sets their bits in a plain array, and merges that once. */
         void markMany(int[] positions, int count) {
             long[] words = new long[(firstRow + batch.rows()) / Long.SIZE + 1];
             for (int i = 0, first = firstRow; i < count; i++) {

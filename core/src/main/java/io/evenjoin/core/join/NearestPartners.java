@@ -38,7 +38,7 @@ final class NearestPartners {
     private final Members right;
     private final Band.Bound first;
 
-    /** Makes the values of the first bound ascend with the distance from a left row. */
+    /** Is XORed with the first bound's values, so that they ascend with the distance from a left row: -1 or 0. */
     private final long inversion;
 
     private int[] partners;

@@ -61,7 +61,7 @@ final class OutputEstimator {
         random = new SplittableRandom(spec.hash().seed());
     }
 
-    /** Whether so many pairs would exceed the limit if all of them passed and had the widest rows. */
+    /** Whether that many pairs would exceed the limit if all of them passed and had the widest rows. */
     boolean mayExceed(double pairs, Volume limit) {
         return pairs > limit.rows() || pairs * maxPairBytes > limit.bytes();
     }

@@ -26,7 +26,10 @@ import java.util.Arrays;
 final class PairEnumerator implements OutputBatches {
     private static final int FIRST_TRIES = 8;
 
-    /** Enough that a repeat costs little, and so few that the compressor still finds it. */
+    /**
+     * The most keys whose pairs are interleaved: enough to make long repeats, but so few that the compressor still
+     * finds them.
+     */
     private static final int MAX_KEYS_TOGETHER = 64;
 
     /** In narrower windows, listing the pairs is quicker than covering them with tiles. */
@@ -182,7 +185,7 @@ final class PairEnumerator implements OutputBatches {
     }
 
     /**
-     * Limits the candidates of a semi or anti join, which needs one match: a row's go to the filter a few at first,
+     * Limits a row's candidates in a semi or anti join, which needs only one match. The filter gets a few at first, and
      * then twice as many each time.
      */
     private void limitCandidates() {

@@ -35,10 +35,10 @@ import java.util.stream.IntStream;
  * as columns. Each is then deserialised into the same arrays. So a bucket need not fit in memory as columns.
  */
 final class RadixPartitioner {
-    /** The last line of each part must stay in the cache while they are written. */
+    /** The most parts. While they are written, the cache must hold the line at the end of each. */
     private static final int MAX_PARTS = 1024;
 
-    /** A row's hash and part, between the two passes. */
+    /** The memory for each row's hash and part, which the first pass keeps for the second. */
     private static final int NOTED_BYTES = Integer.BYTES + Character.BYTES;
 
     private final JoinSpec spec;
@@ -173,7 +173,10 @@ final class RadixPartitioner {
             return ranges.addLowBits(Integer.SIZE).build();
         }
 
-        /** Returns a frame's rows as {@link #hex} packs them. Its mapper has nearly always found the same patterns. */
+        /**
+         * Returns a frame's rows, packed by the patterns of {@link #hex}. Only if its mapper used other patterns, which
+         * is rare, are they unpacked and packed again.
+         */
         private Batch packed(Header frame, IntPredicate isWanted) {
             return isPackedAlike(frame)
                     ? deserializer.deserializePacked(frame, isWanted)

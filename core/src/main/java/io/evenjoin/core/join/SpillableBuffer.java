@@ -129,8 +129,8 @@ public final class SpillableBuffer {
     }
 
     /**
-     * Returns the patterns by which over three quarters of those frames' rows are packed, or else none. That must not depend on
-     * their order of arrival, since it can decide how a bucket is partitioned.
+     * Returns the patterns by which over three quarters of the rows are packed, or else none. The answer must not
+     * depend on the frames' order of arrival, since it can decide how a bucket is partitioned.
      */
     List<HexPattern> usualPatterns() {
         return rowsByPatterns.entrySet().stream()
@@ -200,7 +200,10 @@ public final class SpillableBuffer {
         return loaded;
     }
 
-    /** Returns hashes of a slice's keys, for a hash table. Both sides of a join have the same kind. */
+    /**
+     * Returns hashes of a slice's keys, for a hash table. They are those given to {@link #of} or else full hashes, and
+     * both sides of a join must have the same kind.
+     */
     long[] hashes(Slice slice) {
         Batch batch = load(slice);
         if (loadedHashes == null) {

@@ -100,7 +100,7 @@ public final class TaskResources implements AutoCloseable {
         private char[][] partOfRow = new char[2][0];
         private GroupByHash keyTable;
 
-        /** Returns an array of at least this size for a side's parts, which holds anything. */
+        /** Returns an array of at least this size for a side's parts. Its content is undefined. */
         byte[] parts(Side side, int bytes) {
             if (!suits(parts[side.ordinal()].length, bytes)) {
                 parts[side.ordinal()] = NONE;
@@ -141,12 +141,15 @@ public final class TaskResources implements AutoCloseable {
             }
         }
 
-        /** An array that is much larger than needed would take memory that the other side may need. */
+        /**
+         * Whether an array can be used again. One that is much too large would hold memory that the other side may
+         * need.
+         */
         private static boolean suits(int length, int needed) {
             return length >= needed && length - needed <= needed / 8 + MIN_DROPPED;
         }
 
-        /** Buckets are about equally large, so a little room saves the next one a new array. */
+        /** The size of a new array. Buckets are about equally large, so a small margin lets the next one use it too. */
         private static int roomFor(int size) {
             return (int) Math.min(Integer.MAX_VALUE - Long.BYTES, size + size / 16L);
         }

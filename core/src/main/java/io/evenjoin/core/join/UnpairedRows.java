@@ -20,7 +20,7 @@ final class UnpairedRows implements OutputBatches {
     private final SpillableBuffer buffer;
     private final SpillableBuffer.Slice slice;
 
-    /** A bit for each of the slice's rows. */
+    /** A bit for each of the slice's rows, which is set if the row is to be emitted. */
     private final long[] wanted;
 
     private final int[] order;
@@ -52,7 +52,7 @@ final class UnpairedRows implements OutputBatches {
         Arrays.fill(padding, RowPairs.PADDING);
     }
 
-    /** Skips so many rows of the order, none of which is wanted. */
+    /** Skips the first rows of the order. The caller must know that none of them is to be emitted. */
     UnpairedRows after(int rows) {
         next = rows;
         return this;

@@ -87,7 +87,10 @@ public final class GroupByHash {
         return groupIds(batch, hashes);
     }
 
-    /** Takes the rows' hashes from the caller, who must then do so for every batch. Their low bits choose a cell. */
+    /**
+     * Like {@link #groupIds(Batch)}, with the caller's hashes, which it must then give for every batch. Their low bits
+     * choose a cell.
+     */
     int[] groupIds(Batch batch, long[] rowHashes) {
         int[] groupIds = new int[batch.rows()];
         for (int from = 0; from < batch.rows(); from += STEP_ROWS) {
@@ -107,8 +110,8 @@ public final class GroupByHash {
     }
 
     /**
-     * Each row prepares a new group, which it keeps if its cell is free. So only a cell of another hash takes a branch.
-     * Returns the number of new groups.
+     * The first pass. It computes a new group's cell for every row, and keeps that only if the cell was free, so the
+     * only branch is for a cell with another tag. Returns the number of new groups.
      */
     private static int lookUpHashes(
             long[] cells, int known, long[] rowHashes, int from, int to, int[] groupIds, int[] firstRows) {

@@ -15,13 +15,13 @@ import java.util.function.IntUnaryOperator;
  *   right  b a a            group 1 (a):  left 0 2   right 1 2        in no group:  left 4 3 5
  * </pre>
  *
- * Only a key that is on both sides has a group. Keys with the same numbers of rows are adjacent, so that the loops over
- * their rows, here and in the writer, are predicted.
+ * Only a key that is on both sides has a group. Keys with the same numbers of rows are adjacent, so that the processor
+ * predicts the loops over their rows, here and in the writer.
  *
  * @param pairs the pairs of all groups
  */
 public record KeyGroups(int count, long pairs, Both<Members> members) {
-    /** Keys with more rows than this on a side are not sorted further. */
+    /** When keys are sorted by their numbers of rows, any number above this one counts as this one. */
     private static final int MAX_SORTED_ROWS = 15;
 
     private static final int SHAPES = (MAX_SORTED_ROWS + 1) * (MAX_SORTED_ROWS + 1);
@@ -57,7 +57,7 @@ public record KeyGroups(int count, long pairs, Both<Members> members) {
         return (long) members.left().rows(group) * members.right().rows(group);
     }
 
-    /** Divides each group into so many, by the part that each row's position is mapped to. */
+    /** Divides each group into {@code parts} groups, by the part that each row's position is mapped to. */
     public KeyGroups divided(int parts, Both<IntUnaryOperator> partOfRow) {
         int divided = Math.multiplyExact(count, parts);
         Both<int[]> ids = Both.of(side -> {

@@ -98,7 +98,10 @@ public record KeyHash(long seed, long point, long tagWeight) implements Serializ
         }
     }
 
-    /** Adds short values of one length, the same word of each at a time. The rows' multiplications then overlap. */
+    /**
+     * Adds short values of one length. It takes the first word of every row, then the second, and so on, so that the
+     * processor can overlap the rows' multiplications.
+     */
     private void addFixedLength(BytesColumn column, int rows, long[] hashes) {
         int length = column.fixedLength();
         int done = 0;

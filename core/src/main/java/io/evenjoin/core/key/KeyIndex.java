@@ -29,7 +29,10 @@ public final class KeyIndex implements Serializable {
         return cells[cellOf(hash)] - 1;
     }
 
-    /** Lists the positions of the first hashes that may be in the set, and returns their number. It has no branch to mispredict. */
+    /**
+     * Lists the positions of those of {@code others[0 .. count)} that may be in the set, and returns their number. It
+     * has no branch to mispredict.
+     */
     public int listCandidates(long[] others, int count, int[] positions) {
         int[] table = cells;
         int listed = 0;

@@ -17,8 +17,8 @@ import java.util.Collection;
  *   worker C   [=============][3]                |       |
  * </pre>
  *
- * The job's load is counted without guesses at the output, which may be far too high. The stage's has a cap of its own because
- * they may also be far too low, and one stage may then outweigh all the others.
+ * The job's load leaves out any output that is only a guess, since guesses may be far too high. They may also be far
+ * too low, and then one stage may outweigh all the others, so the stage has a cap of its own.
  *
  * @param input the rows that the stage reads, which take far more time than the pairs of a product
  * @param stage the planned load of all the stage's tasks
@@ -28,7 +28,10 @@ import java.util.Collection;
 public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
     private static final double FIRST_CAP = 1.15;
 
-    /** Room for a speculative attempt of a large task on a worker of one core. The rest, up to 2, is for the errors of the estimates. */
+    /**
+     * The highest cap. It leaves room for a speculative attempt of a large task on a worker of one core. The margin
+     * from here to the promised 2 is for errors in the estimates.
+     */
     public static final double LAST_CAP = 1.7;
 
     private static final double ROUNDING = 1e-9;
@@ -84,8 +87,9 @@ public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
     }
 
     /**
-     * A large task may fit under the cap nowhere. So a worker also takes it if it has no load, or under the last cap, no more
-     * than the average without that task. In any one measure, some worker has.
+     * Whether a worker has room for a task in one measure. A large task may fit under the cap on no worker. So a worker
+     * also takes it if it has no load at all; or, under the last cap, if its load is at most the average without that
+     * task, which is always true of some worker.
      */
     private boolean fits(Volume load, Volume task, Volume total, double cap) {
         Volume underCap = total.times(cap / workers).minus(task);

@@ -39,12 +39,15 @@ public final class Locality {
                 .toList();
     }
 
-    /** A task whose input is on no worker keeps its locations. */
+    /** Returns each task's preferred hosts. A task whose input is on no worker's host keeps its locations. */
     public static List<List<String>> evenHosts(List<TaskCost> tasks, List<Worker> workers) {
         return new Locality(tasks, workers).assignAll();
     }
 
-    /** Largest first. A task whose own hosts are full waits until those of about its size have chosen, and then takes any. */
+    /**
+     * Gives each task a host, largest task first. One whose own hosts are full waits until the tasks of about its size
+     * have chosen, and then takes the host with the most room.
+     */
     private List<List<String>> assignAll() {
         Queue<Integer> surplus = new ArrayDeque<>();
         for (int task : IntStream.range(0, tasks.size())

@@ -22,18 +22,27 @@ import java.util.stream.Stream;
  * meanwhile still counts, since it may be back soon. If the others have no room for its tasks, the stage stalls and is submitted again.
  */
 public final class StagePlacement {
-    /** A declined attempt waits this long for each other that is waiting, and for each of its task's earlier ones. */
+    /**
+     * An attempt's wait before it is declined grows by this much for each attempt that is waiting, and for each earlier
+     * attempt of its task.
+     */
     private static final Duration DELAY = Duration.ofMillis(5);
 
     private static final Duration MAX_DELAY = Duration.ofMillis(640);
 
-    /** An attempt that hangs looks like a slow one, and is no stall. So one attempt is admitted after this long without any. */
+    /**
+     * If no attempt has been admitted for this long, the next one is. An attempt that hangs looks like a slow one, so
+     * the stage would otherwise never count as stalled.
+     */
     private static final Duration MAX_WAIT = Duration.ofMinutes(20);
 
-    /** A host may have several executors, of which some have room. */
+    /**
+     * How often a task is offered to its preferred host before it gets the last cap. Another of that host's executors
+     * may have room.
+     */
     private static final int OFFERS_TO_PREFERRED_HOST = 4;
 
-    /** What the cap is, from the usual to the last resort. */
+    /** The rule by which attempts are admitted, from the usual one to the last resort. */
     public enum Rule {
         BY_IDLE_CORES,
         LAST_CAP,
@@ -119,8 +128,8 @@ public final class StagePlacement {
     }
 
     /**
-     * Whether an attempt has the last cap at once, because no other worker would get it. Spark offers a speculative attempt to each host
-     * only once, and any other always to its preferred host, if that has a free core.
+     * Whether an attempt is judged by the last cap at once, because no other worker would get it. Spark offers a
+     * speculative attempt to each host only once, and any other always to its preferred host, if that has a free core.
      */
     private boolean isUrgent(TaskAttempt attempt) {
         return rule != Rule.BY_IDLE_CORES

@@ -1,6 +1,6 @@
 package io.evenjoin.core.placement;
 
-/** One attempt of a stage's task, as the scheduler has it. Its state changes while it is held. */
+/** One attempt of a stage's task, as the scheduler has it. It is a live view, whose state changes. */
 public interface TaskAttempt {
     int task();
 

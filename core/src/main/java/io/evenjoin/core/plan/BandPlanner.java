@@ -30,8 +30,9 @@ final class BandPlanner {
     private static final int MAX_COMMON_ROWS = 4096;
 
     /**
-     * Every mapper writes a shuffle block for each range, and a block should have at least this part of the smallest task's rows: by
-     * default, 64 rows. So a key of few rows gets few ranges, and its tiles divide those further by mapper.
+     * A shuffle block should have at least the smallest task's rows divided by this: by default, 64 rows. Every mapper
+     * writes a block for each range. So a key of few rows gets few ranges, and its tiles divide those further by
+     * mapper.
      */
     private static final int BLOCKS_PER_SMALLEST_TASK = 64;
 

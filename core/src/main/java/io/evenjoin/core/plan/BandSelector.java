@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 
 /** Chooses the narrowest of several possible bands: the one that leaves the frequent keys the fewest pairs to test. */
 public final class BandSelector {
-    /** The first band is kept unless another leaves at most this part of its pairs, so that chance seldom decides. */
+    /**
+     * The first band is kept unless another leaves at most this fraction of its pairs, so that chance seldom decides.
+     */
     private static final double MAX_PART = 0.5;
 
     private BandSelector() {}

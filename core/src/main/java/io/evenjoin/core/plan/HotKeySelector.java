@@ -63,7 +63,10 @@ record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<L
                 : Reason.NONE;
     }
 
-    /** A bucket catches a key whose pairs within a band were underestimated. A lazy join cannot wait for that, and assumes the worst. */
+    /**
+     * Estimates a key's pairs, with some more rows than were seen. If a band leaves more than estimated, the key's
+     * bucket defers it. A lazy join cannot defer, and so assumes that all pairs are within the band.
+     */
     private double pairs(KeyCount seen, long moreLeft, long moreRight) {
         KeyCount key = seen.plus(new KeyCount(seen.hash(), moreLeft, moreRight));
         return spec.isLazy() && spec.visitsPairs() && !spec.isPlainAsOf()

@@ -37,15 +37,18 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
     private static final double MAX_REPLICATED = 0.45;
 
     /**
-     * The tile sizes to try, in eighths of a core's load. They are odd, because a few tiles more than two or four for
-     * each core would be very uneven.
+     * The tile sizes to try, in eighths of a core's load. They do not divide a core's load evenly, because a few tiles
+     * more than exactly two or four for each core would be very uneven.
      */
     private static final List<Integer> TILE_SIZES = List.of(1, 3, 5);
 
     /** The size of a bucket that is fastest to route and join. A few wide rows are still worth buckets of half that size. */
     private static final long BUCKET_BYTES = 48 << 20;
 
-    /** The same where blocks cross the network. Each is then a request and a reply. */
+    /**
+     * The fastest size of a bucket when blocks cross the network. It is larger, because each block then costs a round
+     * trip.
+     */
     private static final long REMOTE_BUCKET_BYTES = 3 * BUCKET_BYTES;
 
     /**

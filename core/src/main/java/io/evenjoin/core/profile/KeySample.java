@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public record KeySample(int task, Side side, long rows, long rowsPerHash, long[] hashes, BandRows band)
         implements Serializable {
-    /** Fewer samples of a key are mostly chance. */
+    /** The fewest samples of a key that is listed. Fewer are mostly chance. */
     private static final int MIN_SAMPLES = 4;
 
     private static final int MAX_KEYS = 4096;

@@ -37,7 +37,7 @@ public interface OutputBatches {
         return ofEach(List.<Supplier<OutputBatches>>of(() -> this, rest), Supplier::get);
     }
 
-    /** After each output batch comes one more, which is made of it. */
+    /** Returns these output batches, each followed by the one that {@code follower} makes of it. */
     default OutputBatches eachFollowedBy(UnaryOperator<OutputBatch> follower) {
         OutputBatches own = this;
         return new OutputBatches() {

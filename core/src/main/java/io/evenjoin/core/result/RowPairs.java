@@ -38,7 +38,7 @@ public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows,
         return of(side, batch, rows, batch(side.other()), positions(side.other()), count);
     }
 
-    /** Returns the pairs after the first so many. */
+    /** Returns the pairs from index {@code first} on. */
     public RowPairs after(int first) {
         return new RowPairs(
                 left,

@@ -195,7 +195,8 @@ final class Round {
 
     /** Runs a stage, and runs it again for the units that its tasks did not come to. */
     private void join(Stages stages, String stage, List<Task> units) {
-        // The rows that one worker has read may be the very ones that all narrower joins keep, such as the latest.
+        // With narrower joins, no unit stays where its rows were read: one worker may have read just the rows that all
+        // those joins keep, such as the latest.
         List<Task> placed = planner.spec().hasUnplannedOutput()
                 ? units.stream().map(Task::anywhere).toList()
                 : units;

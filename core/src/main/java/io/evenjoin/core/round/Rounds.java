@@ -22,7 +22,10 @@ import io.evenjoin.core.spec.JoinSpec;
  * Most joins end after the first round, and have nothing to pad after their tiles.
  */
 public final class Rounds {
-    /** Stops a planner that makes no progress. Halving the largest key down to one row would take half as many. */
+    /**
+     * The most rounds, which stops a planner that makes no progress. Even halving the largest key down to one row would
+     * take only 64.
+     */
     private static final int MAX_ROUNDS = 128;
 
     private Rounds() {}

@@ -82,7 +82,10 @@ public final class RowAccounting {
         expectedBucketRows += rows;
     }
 
-    /** Expects units to scan so many rows of a side that was not routed, and to join them with so many of the other's. */
+    /**
+     * Expects the units of a broadcast join to scan {@code largeRows} rows, and to join them with all
+     * {@code smallRows}.
+     */
     void broadcast(Side large, long largeRows, long smallRows) {
         rowsToScan[large.ordinal()] = largeRows;
         expectedScannedRows += largeRows;

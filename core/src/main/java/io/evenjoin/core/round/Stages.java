@@ -26,7 +26,10 @@ public interface Stages {
 
     /** The winning attempt of a task, with an outcome for each of its units, or for the first few if blocks were lost. */
     record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {
-        /** A task that was left for the caller to pack anew. No stage whose tasks each have one unit does that. */
+        /**
+         * The result of a task that did not run, and whose units the caller must pack into new tasks. It never occurs
+         * in a stage whose tasks each have one unit.
+         */
         public static final Finished NOTHING = new Finished("", List.of());
     }
 

@@ -37,10 +37,13 @@ public final class TwoPassRouting {
     /** The scan has about this many mappers for each core, and so has the second pass. */
     private static final int MAPPERS_PER_CORE = 2;
 
-    /** With fewer, a worker has too few mappers for their merging to pay. */
+    /** The fewest cores a worker must have. With fewer, it has too few mappers for merging their output to pay. */
     private static final int MIN_CORES_PER_WORKER = 4;
 
-    /** A block costs about as much as routing 50 KB again, in the size that rows have in memory. */
+    /**
+     * Two passes pay only if blocks would be smaller than this. A block's fixed cost is about that of routing 50 KB of
+     * rows again, measured by their size in memory.
+     */
     private static final int SMALL_BLOCK_BYTES = 32 << 10;
 
     /** A mapper of the second pass reads at most this many times the average. A hot key makes its range larger. */

@@ -23,7 +23,7 @@ public final class BucketCounts {
     /** The most statistics that are kept for ranges. Each takes 24 bytes. */
     private static final int MAX_RANGE_STATS = 2 << 20;
 
-    /** A key becomes hot if it has at least this part of an oversized bucket's bytes. */
+    /** A key becomes hot if it has at least this fraction of an oversized bucket's bytes. */
     private static final double DOMINANT_PART = 1.0 / 16;
 
     private final Routes routes;

@@ -33,7 +33,7 @@ public record HotKeyValue(String label, byte[][] parts) implements Serializable 
         return parts != null;
     }
 
-    /** Returns what is known after that row has been seen too. */
+    /** Returns this value, without its {@link #parts} if that row has another key. */
     HotKeyValue and(Key key, Batch batch, int row) {
         for (int part = 0; isOneKey() && part < parts.length; part++) {
             if (!has(batch.column(key.parts().get(part).column()), row, parts[part])) {

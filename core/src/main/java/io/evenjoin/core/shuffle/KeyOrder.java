@@ -28,14 +28,14 @@ public record KeyOrder(int round, long scale) {
     }
 
     /**
-     * Returns which of so many equal parts of its range a key is in. The product overflows on purpose, and leaves the
-     * offset within the range.
+     * Divides a key's range into {@code parts} equal parts, and returns the one that has the key. The product overflows
+     * on purpose, and leaves the offset within the range.
      */
     public int part(long hash, int parts) {
         return Key.reduce((rank(hash) << Integer.SIZE) * scale, parts);
     }
 
-    /** Returns the order inside each of so many parts. */
+    /** Returns the order within each part, after a division into {@code parts}. */
     public KeyOrder within(int parts) {
         return new KeyOrder(round, scale * parts);
     }

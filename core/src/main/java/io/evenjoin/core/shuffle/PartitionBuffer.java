@@ -24,7 +24,10 @@ public final class PartitionBuffer {
     /** How many times the buffer holds its rows: as added, and serialised. */
     public static final int COPIES = 2;
 
-    /** A frame that is always full. Every partition begins with it, so that opening its first frame is no special case. */
+    /**
+     * The number of a dummy frame that is always full. Every partition begins with it, so that opening its first frame
+     * is no special case.
+     */
     private static final int FULL = 0;
 
     private static final int MIN_BATCHES = 4;
@@ -35,7 +38,7 @@ public final class PartitionBuffer {
     private final long capacityBytes;
     private final int maxFrameRows;
 
-    /** By partition, counted from {@link #DROP}: the frame that takes its next row. */
+    /** The frame that takes each partition's next row. Index 0 is for {@link #DROP}. */
     private final int[] openFrames;
 
     private HexPacker hex;
@@ -155,7 +158,10 @@ public final class PartitionBuffer {
         }
     }
 
-    /** Returns the first row whose frame is full. A frame of wide rows ends early, because a receiver loads whole frames. */
+    /**
+     * Assigns rows to their partitions' open frames, and returns the first row whose frame is full, or {@code to}. A
+     * frame of wide rows ends early, because a receiver loads whole frames.
+     */
     private int assignToOpenFrames(int[] partitionOfRow, int from, int to, int start) {
         long maxBytes = capacityBytes / 4;
         int maxRows = maxFrameRows;

@@ -92,8 +92,8 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
     }
 
     /**
-     * Returns the routes of a round 0, which puts every row in one of a few buckets. They divide the same hash as those of round 1, so
-     * each is a range of those.
+     * Returns the routes of a round 0, which puts every row in one of a few buckets. They are ranges of the same hash
+     * as the buckets of round 1, so each covers consecutive buckets of that round.
      */
     public static Routes ofRanges(int ranges) {
         return new Routes(0, ranges, List.of(), firstHotPartition(ranges), new long[0]);
@@ -116,7 +116,7 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return deferred ? bucketOf(hash, round, buckets) : PartitionBuffer.DROP;
     }
 
-    /** Fills in the {@link #coldPartition} of each of the first hashes. */
+    /** Fills in the {@link #coldPartition} of each of {@code hashes[0 .. count)}. */
     void coldPartitions(long[] hashes, int count, int[] ofHash) {
         if (round <= 1 && buckets > 0) {
             for (int i = 0, range = buckets; i < count; i++) {

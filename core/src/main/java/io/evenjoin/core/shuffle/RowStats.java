@@ -19,7 +19,7 @@ public record RowStats(long rows, long bytes, long checksum) implements Serializ
         return new RowStats(words[at], words[at + 1], words[at + 2]);
     }
 
-    /** Returns the volume of so many result rows, at the mean width of each side that has any rows. */
+    /** Returns the volume of that many result rows, at the mean width of each side that has any rows. */
     public static Volume output(Both<RowStats> sides, double rows) {
         Both<Double> widths = sides.map(side -> (double) side.bytes / (double) Math.max(1, side.rows));
         return new Volume(rows, rows * (widths.left() + widths.right()));

@@ -87,7 +87,7 @@ public final class ShuffleCounts {
         }
     }
 
-    /** Whether some mapper's blocks may be other than counted, so that fetching them would fail. */
+    /** Whether a mapper's rerun wrote other blocks than those that were counted, so that fetching them would fail. */
     public synchronized boolean rerunDiffered() {
         return rerunDiffered;
     }

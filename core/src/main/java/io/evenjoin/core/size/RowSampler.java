@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  */
 public record RowSampler(JoinSpec spec, KeyIndex frequentKeys, List<SampleRequest> requests, long maxBytes)
         implements Serializable {
-    /** A row's position in its table is its task's number, followed by so many bits for the rows before it there. */
+    /** A row's position in its table is its task's number, followed by this many bits for the rows before it there. */
     private static final int ROW_BITS = 40;
 
     /** Returns the task's samples. It reads no more batches than it has to. */

@@ -28,7 +28,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
         implements Serializable {
     static final int EXAMPLES = 8;
 
-    /** The sample starts with so many rows a side, and doubles while few pairs pass and testing them is cheap. */
+    /** The sample starts with this many rows a side, and doubles while few pairs pass and testing them is cheap. */
     private static final int FIRST_ROWS = 2048;
 
     private static final long ENOUGH_PAIRS = 100_000;
@@ -142,7 +142,7 @@ record Selectivity(double pairs, double leastPairs, Both<Double> matchedRows, Li
             return passed == 0 ? 0 : Math.max((double) passed, Math.floor(bound));
         }
 
-        /** Chernoff's bound on a mean, from the mean that so many draws had. */
+        /** Chernoff's bound on a mean, from the mean of that many draws. */
         private static double lowered(double mean, double draws) {
             return Math.max(0, mean - Math.sqrt(2 * mean * LOG_OF_ODDS / draws));
         }

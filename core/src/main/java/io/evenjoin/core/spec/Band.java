@@ -21,8 +21,8 @@ import java.util.List;
  * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose value
  *     in the first bound is closest to its own
  * @param ties which of several equally near partners that is
- * @param filtersOnlyEndless whether the join's filter passes every pair within the band, unless one of the pair's values
- *     in the second bound is the least or the greatest long
+ * @param filtersOnlyEndless whether the join's filter can reject a pair within the band only if one of the pair's
+ *     values in the second bound is {@code Long.MIN_VALUE} or {@code Long.MAX_VALUE}
  */
 public record Band(List<Bound> bounds, boolean asOf, TieOrder ties, boolean filtersOnlyEndless)
         implements Serializable {

@@ -98,7 +98,10 @@ public record JoinSpec(
                 JoinType.INNER, columnTypes, keys, new Band(bounds), filtered, tuning, packing, hash, dictionaries);
     }
 
-    /** Whether narrower joins may make one worker's load greater than another's. No count says where their output will be. */
+    /**
+     * Whether narrower joins may unbalance the workers. Their output cannot be planned, since no count says which pairs
+     * they keep.
+     */
     public boolean hasUnplannedOutput() {
         return narrowerJoins > 0 && tuning.workers() > 1;
     }

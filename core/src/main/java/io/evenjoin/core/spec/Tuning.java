@@ -3,7 +3,8 @@ package io.evenjoin.core.spec;
 import java.io.Serializable;
 
 /**
- * The sizes that a join works in. None changes its result; tests shrink them so that tiny tables take every path.
+ * The sizes that a join works in. None changes its result; tests shrink them so that tiny tables take every path. For
+ * that reason several other thresholds are derived from {@code batchRows}.
  *
  * @param cores how many tasks the cluster runs at once
  * @param taskMemoryBytes what one task may ask of the memory manager
@@ -67,8 +68,9 @@ public record Tuning(
     }
 
     /**
-     * The most memory that a task asks for to join one unit. How it divides the rows depends on what it is granted, so for a fixed order
-     * it asks only what Spark guarantees: half of its share of the half that cached blocks cannot keep.
+     * The most memory that a task asks for to join one unit. How it divides the rows depends on what it is granted, so
+     * for a fixed order it asks only what Spark guarantees: a task gets at least half of its share of the execution
+     * memory, and cached blocks may hold half of that memory.
      */
     public long joinMemoryBytes() {
         return fixedOrder ? taskMemoryBytes / 4 : taskMemoryBytes * 2 / 3;
@@ -99,7 +101,7 @@ public record Tuning(
         return batchRows * 160L;
     }
 
-    /** A core that has more shuffle blocks than this spends seconds on their number alone. */
+    /** The number of shuffle blocks for each core above which their fixed costs alone add up to seconds. */
     public int manyBlocks() {
         return batchRows;
     }

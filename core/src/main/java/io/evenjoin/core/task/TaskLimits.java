@@ -17,10 +17,13 @@ import io.evenjoin.core.spec.Tuning;
 public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volume taskInput, Volume taskLoad) {
     private static final int TASKS_PER_CORE = 8;
 
-    /** However short the tasks should be, the driver must hold them all. */
+    /** The most tasks for each core, however short they are meant to be, because the driver must hold them all. */
     private static final int MAX_TASKS_PER_CORE = 1024;
 
-    /** Even if every narrower join keeps all of a unit, it is no more than this part of a worker's load. */
+    /**
+     * The fewest tasks for each worker and narrower join. Even if all those joins keep every pair of a unit, the unit
+     * is then at most a quarter of a worker's load.
+     */
     private static final int SHARED_TASKS_PER_WORKER = 4;
 
     /**
@@ -32,7 +35,7 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
     /** A task may have this many times its part of the bytes. A pair is two rows wide, and keys differ a little anyway. */
     private static final int TOLERATED_WIDTH = 2;
 
-    /** A task numbers its rows with integers. */
+    /** The most rows of a task, which numbers them with ints. */
     private static final long MAX_TASK_ROWS = 1 << 28;
 
     /**

@@ -33,16 +33,22 @@ import java.util.stream.IntStream;
 public final class TaskPacker {
     private static final int TASKS_PER_CORE = 2;
 
-    /** Tasks whose rows go to Spark's operators write no file, and what those operators will cost is unknown. They are small and equal. */
+    /**
+     * The tasks for each core if the rows go to Spark's operators. Such tasks write no file, and the operators' cost is
+     * unknown, so they are small and equal.
+     */
     private static final int PARTITIONS_PER_CORE = 8;
 
-    /** A large stage has a task for this much input. Its file then has about 128 MB, and a longer task would be dear to lose. */
+    /**
+     * A large stage has a task for this much input. Its file then has about 128 MB, and a longer task would cost too
+     * much to run again.
+     */
     private static final double TASK_INPUT_BYTES = 384 << 20;
 
     /** A small stage has a task for this many shuffle blocks, which take time however few rows they have. */
     private static final double TASK_BLOCKS = 1024;
 
-    /** The size of the last task of each core, beside its others. */
+    /** The size of each core's last task, relative to its earlier ones. */
     private static final double LAST_TASK_SIZE = 0.6;
 
     private static final List<ToDoubleFunction<Task>> MEASURES = List.of(
@@ -54,7 +60,10 @@ public final class TaskPacker {
     private final int cores;
     private final boolean feedsSpark;
 
-    /** A worker of one core gets equal tasks. A larger one would leave no room under the load cap for a speculative attempt. */
+    /**
+     * Whether the last tasks are smaller. Not on workers of one core, where the larger ones would leave no room under
+     * the load cap for a speculative attempt.
+     */
     private final boolean tapers;
 
     private final double[] totals;
@@ -96,8 +105,8 @@ public final class TaskPacker {
     private int count(List<Task> units, TaskLimits limits) {
         TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
         double inputBytes = units.stream().mapToDouble(Task::inputBytes).sum();
-        // With more tasks than large units, the tiles would be tasks of their own, and so short that whoever is free
-        // takes them all.
+        // The size of a typical large unit, which limits the number of tasks. With more tasks than large units, some
+        // would have only tiles, and be so short that one free worker could take them all.
         double unitBytes = units.stream()
                         .mapToDouble(unit -> unit.inputBytes() * unit.inputBytes())
                         .sum()
@@ -114,7 +123,10 @@ public final class TaskPacker {
         return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
     }
 
-    /** Units that should run where their rows lie go first, into tasks of that worker's: one for each of its cores, if that will do. */
+    /**
+     * Packs the units into about {@code count} tasks. Those that prefer a worker go first, into tasks for that worker:
+     * one for each of its cores, or more if it has a larger part of the load.
+     */
     private List<Task> pack(List<Task> units, int count) {
         Map<List<String>, List<Task>> byLocation =
                 units.stream().collect(groupingBy(unit -> unit.cost().locations(), LinkedHashMap::new, toList()));
@@ -136,8 +148,9 @@ public final class TaskPacker {
     }
 
     /**
-     * Largest first. After the first task of each core, those of about one size are mixed: a bucket that is a little larger than the
-     * rest may hide much output, and one fast worker should not get all of those in a row.
+     * Orders the tasks largest first. After the first task of each core, those of about one size are shuffled: a bucket
+     * that is a little larger than the rest may hide much output, and one fast worker should not get all of those in a
+     * row.
      */
     private List<Bin> inLaunchOrder() {
         bins.removeIf(bin -> bin.units().isEmpty());

@@ -44,7 +44,7 @@ public record TileShare(int index, int count, boolean dividesRight) implements S
         return (int) ((first + position + side.of(index, 0)) % count);
     }
 
-    /** Returns how many pairs are in this share, of a tile with so many rows on each side. */
+    /** Returns how many pairs are in this share, given the tile's rows on each side. */
     public long area(Both<Long> rows) {
         Both<long[]> sizes = Both.of(side -> groupSizes(side, rows.on(side)));
         return IntStream.range(0, count)

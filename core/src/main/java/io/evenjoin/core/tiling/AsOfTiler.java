@@ -41,7 +41,10 @@ import java.util.stream.LongStream;
  * {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with what is left of them.
  */
 final class AsOfTiler {
-    /** A chunk is not halved just for its right blocks, if each half would still need this part of them. */
+    /**
+     * A left chunk is halved to shorten its right side only if one half needs less than this fraction of the right
+     * rows.
+     */
     private static final double MAX_KEPT_BY_HALF = 0.75;
 
     private final JoinSpec spec;
@@ -111,8 +114,9 @@ final class AsOfTiler {
     }
 
     /**
-     * Returns into how many parts a tile's right side is cut. Each may keep a row for every left row. So rows that have been reduced
-     * before are cut only into parts that are sure to lose half of them, which ends the rounds.
+     * Returns the number of parts into which a tile's right side is cut for a reduction. Each part may keep one row for
+     * every left row. So after a first reduction, a part has at least twice the left rows: it then loses half of its
+     * rows, and the rounds must end.
      */
     private long rightParts(Both<List<ShuffleBlock>> tile) {
         double ofRight = overload(tile.right());
@@ -145,7 +149,7 @@ final class AsOfTiler {
                 || (rangesHelp && (ofRight > BandTiler.TOLERATED_OVERLOAD || rowsAffordable < 0));
     }
 
-    /** Returns how many tasks' input these blocks are. */
+    /** Returns the size of these blocks, as a multiple of a task's input. */
     private double overload(List<ShuffleBlock> blocks) {
         return ShuffleCounts.total(blocks).volume().over(limits.input(limits.taskRows()));
     }

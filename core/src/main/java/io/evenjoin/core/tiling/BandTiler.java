@@ -50,7 +50,8 @@ final class BandTiler {
     static final int TOLERATED_COPIES = 3;
 
     /**
-     * A square tile whose pairs all match reads twice its edge in rows. Tiles may read this many edges for their pairs.
+     * The rows that tiles may read for each task's worth of pairs, in edges of a square tile. An ideal tile, all of
+     * whose pairs match, reads two edges.
      */
     private static final int TOLERATED_EDGES = 8;
 
@@ -91,8 +92,8 @@ final class BandTiler {
 
     /** Puts a key's blocks in the order of the band's first bound. */
     static Both<List<ShuffleBlock>> inOrder(KeyCount key, Both<List<ShuffleBlock>> blocks, ShuffleCounts counts) {
-        // Range sub-partitions are in order already. Within each, the mappers' order lets a part be fetched as one
-        // span.
+        // Range sub-partitions are in order already. Within each, the blocks stay in the mappers' order, so that they
+        // can be fetched as one span.
         return counts.routes().isRangePartitioned(key.hash())
                 ? blocks
                 : blocks.map(each -> each.stream()
@@ -132,7 +133,10 @@ final class BandTiler {
         return new Tiling.Tiles(report, shared, tasks, prunedPairs);
     }
 
-    /** Under one inequality alone, a row of a semi or anti join matches some row only if it matches the best one. */
+    /**
+     * Returns the right blocks that are needed. A semi or anti join with just one inequality needs only the block with
+     * the most extreme value: a left row that matches any row matches that one.
+     */
     private List<ShuffleBlock> neededOnRight(KeyCount key, List<ShuffleBlock> right) {
         if (spec.visitsPairs() || band.bounds().size() > 1 || !counts.isOneKey(key.hash())) {
             return right;

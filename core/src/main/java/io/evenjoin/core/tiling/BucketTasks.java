@@ -95,7 +95,7 @@ public final class BucketTasks {
                         : Volume.UNLIMITED);
     }
 
-    /** Returns the volume of so many pairs, at the width that pairs have in the median bucket. */
+    /** Returns the volume of that many pairs, at the width that pairs have in the median bucket. */
     private Volume output(double pairs) {
         return new Volume(
                 pairs,

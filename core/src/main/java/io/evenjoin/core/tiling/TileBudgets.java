@@ -30,8 +30,8 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
     private static final double TOLERATED_ERROR = 1.5;
 
     /**
-     * Returns the output that so many candidate pairs of these rows are certain to make, or under a band are estimated
-     * to.
+     * Returns the output that this many candidate pairs of these rows are certain to make, or under a band are
+     * estimated to.
      */
     public static Volume expectedOutput(JoinSpec spec, Both<RowStats> rows, double pairs) {
         if (spec.filtered() || !spec.type().emitsPairs()) {

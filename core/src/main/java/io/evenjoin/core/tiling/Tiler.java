@@ -123,8 +123,8 @@ public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, Br
     }
 
     /**
-     * Whether repartitioning would make the blocks smaller. Each round brings them closer to the planner's size, so
-     * this ends the tree.
+     * Whether repartitioning would make the blocks smaller. It is false once no block is over twice its target size,
+     * which ends the rounds.
      */
     private boolean canBeRepartitioned(KeyCount key, Grid grid, Both<List<ShuffleBlock>> blocks) {
         for (Side side : Side.values()) {

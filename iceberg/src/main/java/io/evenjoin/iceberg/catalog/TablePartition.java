@@ -39,7 +39,7 @@ public record TablePartition(List<Value> values) {
 
     /** @param value in Iceberg's internal form; empty for null */
     public record Value(String column, Type type, Optional<Object> value) {
-        /** The one spelling of the value, which Spark can cast to its type. */
+        /** The value's canonical text, which Spark can cast to its type. */
         public Optional<String> text() {
             return value.map(given -> Transforms.identity().toHumanString(type, given));
         }
@@ -58,12 +58,15 @@ public record TablePartition(List<Value> values) {
         }
     }
 
-    /** What a location has before its partition's path. */
+    /** The table's part of a location: all that comes before the partition's path. */
     public static String tableIn(String location) {
         return location.split("/", 2)[0];
     }
 
-    /** With the types that the catalog has. A table that does not exist yet gets those that folders of these names have. */
+    /**
+     * Parses a location's partition with the column types of the catalog's table. If that does not exist yet, the types
+     * are inferred from the values, as for partition folders.
+     */
     public static TablePartition find(Tables tables, String location) {
         return in(location, tables.find(Tables.identifier(tableIn(location))).map(Table::schema));
     }
@@ -87,7 +90,9 @@ public record TablePartition(List<Value> values) {
         return values.stream().map(Value::column).toList();
     }
 
-    /** The same for all spellings of the values, and for any order of the columns. */
+    /**
+     * The partition's canonical path, which is the same for all spellings of the values and any order of the columns.
+     */
     public String path() {
         return values.stream()
                 .sorted(Comparator.comparing(Value::column))
@@ -99,7 +104,10 @@ public record TablePartition(List<Value> values) {
         return values.stream().map(Value::filter).reduce(Expressions.alwaysTrue(), Expressions::and);
     }
 
-    /** The values as a manifest has them. Null, which its builder accepts, for the whole table. */
+    /**
+     * The values as the partition tuple of a data file. It is null for the whole table, which Iceberg's builder
+     * accepts.
+     */
     public StructLike tuple(PartitionSpec spec) {
         if (isWholeTable()) {
             return null;

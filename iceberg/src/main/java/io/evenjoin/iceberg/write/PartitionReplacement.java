@@ -47,7 +47,7 @@ record PartitionReplacement(Catalog catalog, TableIdentifier name, Schema schema
         return PendingMetadata.toUpdate(found.get());
     }
 
-    /** An empty partition is taken only if it is a join's empty result. */
+    /** A partition is taken if it has files, or if a join has committed an empty result to it. */
     @Override
     public boolean isTaken(Table table) {
         return !files(table).isEmpty()
@@ -64,7 +64,10 @@ record PartitionReplacement(Catalog catalog, TableIdentifier name, Schema schema
                         .orElse(true);
     }
 
-    /** An attempt is refused because another job has committed, and a batch may fill many partitions at once. */
+    /**
+     * Many attempts are allowed, because a batch may fill many partitions at once, and each commit makes the others
+     * retry.
+     */
     @Override
     public int attempts() {
         return 100;
@@ -89,7 +92,10 @@ record PartitionReplacement(Catalog catalog, TableIdentifier name, Schema schema
         }
     }
 
-    /** Iceberg's rules of who can read whom, applied both ways, leave only equal types. */
+    /**
+     * Throws unless the table has the result's columns. Iceberg's compatibility check, applied in both directions,
+     * passes only equal types.
+     */
     private void requireSameColumns(Schema columns) {
         boolean same = otherLeaves(columns).equals(otherLeaves(schema));
         if (same) {

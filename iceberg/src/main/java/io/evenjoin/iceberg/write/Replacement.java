@@ -14,7 +14,7 @@ interface Replacement {
     /** Whether the table holds something that only an overwrite may replace. */
     boolean isTaken(Table table);
 
-    /** Looks at the table when a job begins. */
+    /** Records the state of what will be replaced, when a job begins. */
     Start start(Optional<Table> found, PendingMetadata pending);
 
     /** How often a job builds its snapshot anew, because other commits came first. */
@@ -22,7 +22,7 @@ interface Replacement {
 
     /** What a job found when it began. */
     interface Start {
-        /** Whether the job may still commit to the table as it is now, which does not undo another writer's work. */
+        /** Whether the job can commit to the table as it is now, without undoing another writer's work. */
         boolean holdsIn(Optional<Table> found);
     }
 }

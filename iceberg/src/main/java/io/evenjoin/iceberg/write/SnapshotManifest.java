@@ -63,7 +63,10 @@ public final class SnapshotManifest {
                 .collect(Collectors.toSet());
     }
 
-    /** Later snapshots may have changed other partitions, so a partition's job is looked for among the ancestors. */
+    /**
+     * Finds the snapshot of the job whose result the table or partition still holds. Later snapshots may have changed
+     * other partitions, so a partition's job is looked for among the ancestors.
+     */
     private static Optional<Snapshot> writer(Table table, Snapshot snapshot, TablePartition partition) {
         if (snapshot == null || partition.isWholeTable()) {
             return Optional.ofNullable(snapshot).filter(only -> wrote(only, partition));

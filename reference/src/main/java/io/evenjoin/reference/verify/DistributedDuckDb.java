@@ -50,7 +50,7 @@ public final class DistributedDuckDb {
     /** As many rows as fit in a task's DuckDB. Few partitions are best, since each costs every mapper a shuffle block. */
     private static final long ROWS_PER_PARTITION = 8_000_000;
 
-    /** With more partitions the blocks would cost more than it costs DuckDB to spill. */
+    /** The most partitions. With more, the shuffle's blocks would cost more than DuckDB's spilling does. */
     private static final int MAX_PARTITIONS = 1600;
 
     /** A mapper reads this much input for each partition, since a block takes about 2 ms however small it is. */

@@ -22,8 +22,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
     /** The name of a view of one file, which gives the result's column names and types. */
     static final String FIRST_FILE = "first_result_file";
 
-    // Files are read in batches, which bound the disk space for copies from HDFS, and the time between progress
-    // reports.
+    // Files are read in batches, to bound the disk space for copies from HDFS and the time between updates.
     private static final long BATCH_BYTES = 4L << 30;
     private static final int BATCH_FILES = 256;
 

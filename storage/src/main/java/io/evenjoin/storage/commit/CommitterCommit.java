@@ -57,7 +57,10 @@ final class CommitterCommit implements PendingCommit {
     private final CommitterStaging staging;
     private final FileSystem files;
     private final Task driver;
-    /** There are no leases here. An append whose record outlasts this job's whole join is taken for dead. */
+    /**
+     * The records of other appends that existed when this job began. An object store has no leases, so an append whose
+     * record is still there after this job's whole join is taken for dead.
+     */
     private final List<FileStatus> earlierRecords;
 
     private boolean committed;
@@ -115,7 +118,10 @@ final class CommitterCommit implements PendingCommit {
         return new Committed(manifest, false);
     }
 
-    /** Removes only what no reader has seen, so it may do that whatever the outcome. */
+    /**
+     * Aborts a job that has not committed. That removes only files that no reader has seen, so it is safe whatever the
+     * outcome.
+     */
     @Override
     public void close() {
         Uninterrupted.run(() -> {
@@ -129,7 +135,7 @@ final class CommitterCommit implements PendingCommit {
         });
     }
 
-    /** Settles the interrupted appends, and returns this one's record. */
+    /** Deals with the records of interrupted appends, then writes this append's record and returns its path. */
     private Path beginAppend(List<DataFile> written) throws IOException {
         Optional<Digest> digest = output.statement().digest().apply(List.of());
         String ofSameStatement = RECORD + digest.map(Digest::form).orElse("") + "-";
@@ -152,7 +158,10 @@ final class CommitterCommit implements PendingCommit {
         return record;
     }
 
-    /** The committer has the files that have not arrived, so such an append can be neither completed nor compared. */
+    /**
+     * Deals with an interrupted run of the same statement. Its files that have not arrived are still with the
+     * committer, so the run can be neither completed nor compared: its rows are either deleted or kept.
+     */
     private void settle(FileStatus record, Digest own) throws IOException {
         String name = record.getPath().getName();
         String[] parts = name.split("-", -1);
@@ -168,7 +177,7 @@ final class CommitterCommit implements PendingCommit {
         files.delete(record.getPath(), false);
     }
 
-    /** Finds only files with the job's id in their names, whatever the record lists. */
+    /** Returns those of a record's files that exist. For safety it ignores any whose name lacks the job's id. */
     private List<Path> arrived(Path record, String jobId) throws IOException {
         try (InputStream list = files.open(record)) {
             List<Path> listed = new String(list.readAllBytes(), UTF_8)
@@ -184,7 +193,10 @@ final class CommitterCommit implements PendingCommit {
         }
     }
 
-    /** After a failure it waits for the tasks that are being committed, or their files could appear after a rerun's. */
+    /**
+     * Commits the winning attempts, and then the job. After a failure it still waits for the task commits in progress,
+     * or their files could appear after a rerun's.
+     */
     private void commitWinners(List<DataFile> written) throws IOException {
         AtomicReference<Exception> failure = new AtomicReference<>();
         Concurrently.map(
@@ -206,7 +218,10 @@ final class CommitterCommit implements PendingCommit {
         committed = true;
     }
 
-    /** A committer reports no error if another job's clean-up has removed its files. */
+    /**
+     * Checks that exactly the written files have arrived. A committer reports no error if another job's clean-up has
+     * removed its files.
+     */
     private void requireExactly(List<DataFile> written) throws IOException {
         Set<DataFile> found = Concurrently.map(
                         foldersOf(written),
@@ -227,7 +242,10 @@ final class CommitterCommit implements PendingCommit {
         }
     }
 
-    /** Leaves out the committers' own folders, in which this job and others are writing. */
+    /**
+     * Lists a folder's files recursively. It leaves out the committers' own folders, in which this job and others are
+     * writing.
+     */
     private void addFilesIn(Path folder, List<Path> found) throws IOException {
         for (FileStatus entry : list(folder)) {
             String name = entry.getPath().getName();

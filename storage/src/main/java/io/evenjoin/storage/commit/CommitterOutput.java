@@ -114,7 +114,7 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
         return root.getFileSystem(hadoop);
     }
 
-    /** S3's client has added the settings of its bucket to these. */
+    /** The file system's own configuration, to which S3's client has added the settings of its bucket. */
     private Configuration bucketSettings() {
         try {
             return files().getConf();

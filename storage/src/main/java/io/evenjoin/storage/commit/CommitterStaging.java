@@ -40,7 +40,7 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
         return new AttemptFiles(this, kind, attemptName, new AtomicInteger(), constantFolder);
     }
 
-    /** Nothing asks for it, since an object store does not fill up. */
+    /** Always zero. It is only needed to watch the free space, and an object store does not fill up. */
     @Override
     public long writtenBytes() {
         return 0;
@@ -55,7 +55,10 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
         return FILE.matcher(file.baseName()).replaceFirst("$1");
     }
 
-    /** The driver has the first task, for the job itself and for the file of an empty result. */
+    /**
+     * Returns the committer of an attempt. Task 0 is the driver's, which commits the job and writes the file of an
+     * empty result.
+     */
     Task task(String attemptName) throws IOException {
         Matcher number = LAST_NUMBER.matcher(attemptName);
         int task = number.find() ? Integer.parseInt(number.group()) + 1 : 0;

@@ -64,8 +64,8 @@ record ConcurrentWriters(JobFolder own) {
     }
 
     /**
-     * Waits for the jobs that are making such moves now, and returns those that take longer than a lease. One of them
-     * may be dead, though its lease has not expired yet.
+     * Waits for the jobs whose running moves pass the test, and returns those that take longer than a lease. One of
+     * them may be dead, though its lease has not expired yet.
      */
     List<JobFolder> awaitMoves(Predicate<Moves> such) throws IOException {
         JobPredicate isMoving = other -> other.runningMoves().filter(such).isPresent();

@@ -35,12 +35,15 @@ import org.slf4j.LoggerFactory;
 record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult staged) implements PendingCommit {
     private static final Logger LOG = LoggerFactory.getLogger(InPlaceCommit.class);
 
-    /** The moves that have happened cannot be undone, so one that fails is tried again. */
+    /**
+     * How often the moves are tried. Those that have happened cannot be undone, so it is better to finish than to fail.
+     */
     private static final int MOVE_ATTEMPTS = 3;
 
     /**
-     * Before the join, completes an interrupted commit of the same statement if that takes the join's place. An overwrite
-     * must be settled now, since it has changed the join's input.
+     * Runs before the join. If an interrupted commit of the same statement has the rows that the join would give,
+     * completes it and returns its result, so that no join is needed. An interrupted overwrite must be decided now,
+     * since it has changed the join's input.
      */
     static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement) throws IOException {
         FolderOutput staging = output.stagingOutput();
@@ -105,7 +108,10 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         staged.close();
     }
 
-    /** Settles the earlier jobs whose moves this one depends on, and plans its own. */
+    /**
+     * Plans this job's moves. It first waits for, or cleans up after, other jobs that are moving files in the same
+     * partitions.
+     */
     private Moves prepare(List<DataFile> files) throws IOException {
         List<String> replaced = statement.replaced().apply(files);
         Optional<Digest> digest = statement.digest().apply(replaced);
@@ -120,7 +126,10 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         return digest.isEmpty() ? moves : moves.replacing(partitions.oldContent());
     }
 
-    /** Changes nothing, and throws if the user must choose. A run that takes this one's place is the only one returned. */
+    /**
+     * Decides what to do about each interrupted run of this append, and throws if the user must choose. Changes
+     * nothing. If completing one run makes this one needless, only that run is returned.
+     */
     private Map<InterruptedRun, Action> judgeInterrupted(List<DataFile> files) throws IOException {
         Map<InterruptedRun, Action> actions = new LinkedHashMap<>();
         for (InterruptedRun run : InterruptedRun.of(statement, new ConcurrentWriters(staged.folder()))) {
@@ -134,7 +143,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         return actions;
     }
 
-    /** Returns the result of a run that takes this one's place. */
+    /** Carries out the actions. Returns the result of an earlier run if that was completed instead of this one. */
     private Optional<Committed> apply(Map<InterruptedRun, Action> actions) throws IOException {
         Optional<Committed> instead = Optional.empty();
         for (Map.Entry<InterruptedRun, Action> entry : actions.entrySet()) {

@@ -37,7 +37,7 @@ public final class InPlaceOutput implements Output {
             this(replaced, digest, catalog, RerunPolicy.BY_PLAN);
         }
 
-        /** Empty unless the moves are those of a run of this statement. */
+        /** Returns this statement's digest if the moves were recorded by a run of it, and otherwise nothing. */
         Optional<Digest> digestIfSame(Moves moves) {
             return digest.apply(moves.replaced())
                     .filter(own -> own.form().equals(moves.form()) || own.text().equals(moves.statement()));
@@ -45,10 +45,13 @@ public final class InPlaceOutput implements Output {
     }
 
     /**
-     * @param form is equal for all runs of one statement, whenever they run and whatever its inputs hold
-     * @param inputs is equal for runs that read the same versions of the same files
-     * @param text is equal only for runs that differ in nothing but what {@code reads} names
-     * @param isSample whether chance may choose its rows, so that even a rerun may have none in common with the first run
+     * Three hashes of a statement, by which a run recognises an interrupted one.
+     *
+     * @param form equal for all runs of one statement, whenever they run and whatever its inputs hold
+     * @param inputs equal for runs that read the same versions of the same files
+     * @param text equal only for runs whose rows can differ in nothing but what {@code reads} allows
+     * @param isSample whether its rows may be a random sample, so that even a rerun may have none in common with the
+     *     first run
      */
     public record Digest(String form, String inputs, String text, Reads reads, boolean isSample) {}
 
@@ -80,7 +83,7 @@ public final class InPlaceOutput implements Output {
         return new InPlaceOutput(FolderOutput.of(hadoop, out), FolderOutput.of(hadoop, out + "/" + NAME), statement);
     }
 
-    /** {@link #recover}, for a write that may not be ours. */
+    /** Runs {@link #recover()} on a folder, before a write that Spark's own writer may do. */
     public static boolean recover(Configuration hadoop, String out) {
         return of(hadoop, out, new Statement(files -> List.of(), folders -> Optional.empty(), Optional.empty()))
                 .recover();
@@ -99,7 +102,7 @@ public final class InPlaceOutput implements Output {
         return stagingOutput;
     }
 
-    /** The folder may be an input: no old file goes before the join has ended. */
+    /** Accepts any inputs, even this folder: no old file is deleted before the join has ended. */
     @Override
     public void requireNoOverlap(Collection<Path> inputs) {}
 
@@ -110,7 +113,8 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
-        // A dead overwrite of the whole folder could never put it back once this job has written there.
+        // First restore the folder if a dead overwrite has set it aside. That is impossible once this job has written
+        // there.
         folder.recover();
         try {
             new DeadJobCleaner(stagingOutput.store()).cleanUp();

@@ -17,7 +17,10 @@ import java.util.Optional;
  * @param own the running statement's digest, without the partitions that this run replaces
  */
 record InterruptedRun(JobFolder folder, Moves moves, Manifest manifest, Digest own, Interrupted facts) {
-    /** Waits for the statement's other runs that are moving files, since one may be dead though it has a lease. */
+    /**
+     * Finds the statement's interrupted runs. It first waits for those that are still moving files, since one may be
+     * dead though its lease has not expired.
+     */
     static List<InterruptedRun> of(Statement statement, ConcurrentWriters writers) throws IOException {
         writers.remove(writers.awaitMoves(moves -> statement.digestIfSame(moves).isPresent()));
         List<InterruptedRun> runs = new ArrayList<>();
@@ -43,7 +46,10 @@ record InterruptedRun(JobFolder folder, Moves moves, Manifest manifest, Digest o
                 !moves.replacesPartitions());
     }
 
-    /** Judges this append by the plan, or else by comparing it with the files that another has staged. */
+    /**
+     * Decides what to do about this interrupted append: from the plan if possible, or else by comparing its rows with
+     * the files that the running job has staged.
+     */
     Action judge(RerunPolicy policy, JobFolder other, List<DataFile> othersFiles) throws IOException {
         Action action = policy.byPlan(own, facts);
         if (action != Action.AMBIGUOUS) {

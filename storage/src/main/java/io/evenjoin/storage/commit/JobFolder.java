@@ -119,8 +119,9 @@ record JobFolder(Store store, String out, String jobId) {
     }
 
     /**
-     * Where the job holds an old result or partition whose place a stranger has filled. On HDFS a dead job is not fenced
-     * for a minute. The last look at each is at the old files, which a live job may have put back meanwhile.
+     * Returns the path of an old result or partition that this job has set aside, if another program has since written
+     * in its place. It looks in both states of the folder, because on HDFS a dead job is not fenced for a minute. It
+     * checks for the old files again last, because a live job may have put them back meanwhile.
      */
     Optional<String> displaced() throws IOException {
         for (String job : List.of(staging(), fenced())) {
@@ -193,7 +194,7 @@ record JobFolder(Store store, String out, String jobId) {
         return staged.isPresent() ? staged : Manifest.in(store, fenced() + RESULT);
     }
 
-    /** Without this file, a fenced job no longer counts as interrupted. */
+    /** The path of a fenced job's manifest. Once that is deleted, the job no longer counts as interrupted. */
     String manifestFile() {
         return fenced() + RESULT + "/" + Manifest.FILE_NAME;
     }
@@ -243,7 +244,7 @@ record JobFolder(Store store, String out, String jobId) {
     }
 
     private boolean restorePrevious() throws IOException {
-        // A catalog makes a table's missing folder again.
+        // A catalog may have recreated the table's missing folder, empty.
         if (store.list(out).filter(List::isEmpty).isPresent()) {
             store.deleteIfEmpty(out);
         }

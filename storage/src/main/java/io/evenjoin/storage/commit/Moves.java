@@ -32,7 +32,9 @@ record Moves(String statement, String form, String inputs, List<String> replaced
         return new Moves(statement, form, inputs, replaced, content);
     }
 
-    /** Empty if the file is missing or incomplete. In both cases no file has moved, or all have. */
+    /**
+     * Reads a job's moves. Empty if the file is missing or incomplete; in both cases no file has moved, or all have.
+     */
     static Optional<Moves> read(Store store, String file) throws IOException {
         Optional<byte[]> json = store.read(file);
         try {
@@ -51,7 +53,10 @@ record Moves(String statement, String form, String inputs, List<String> replaced
         return !replaced.isEmpty();
     }
 
-    /** Whether one of the replaced folders holds a file, or lies in one of the other's, or the other way round. */
+    /**
+     * Whether one of the folders that these moves replace would get one of the other job's files, or lies in a folder
+     * that the other job replaces.
+     */
     boolean overlaps(Moves other, List<DataFile> othersFiles) {
         return replaced.stream()
                 .anyMatch(folder ->
@@ -59,7 +64,7 @@ record Moves(String statement, String form, String inputs, List<String> replaced
                                 || other.replaced.stream().anyMatch(outer -> (folder + "/").startsWith(outer + "/")));
     }
 
-    /** The folders must lie inside the output, whoever wrote the file. */
+    /** Checks that the replaced folders lie inside the output, since anyone may have written the file. */
     private boolean isValid() {
         return statement != null
                 && replaced != null

@@ -21,7 +21,7 @@ import org.apache.hadoop.fs.Path;
  */
 record ObjectStoreListing(
         Path root, ExistingOutput content, Optional<Manifest> committed, List<JobDescription> pending) {
-    /** Begins the name of a copy of a job's manifest, which is there for as long as the job commits. */
+    /** The prefix of a file that exists while a job commits. The file is a copy of the job's manifest. */
     static final String PENDING = "_pending-";
 
     static ObjectStoreListing of(FileSystem store, Path root) throws IOException {

@@ -27,7 +27,7 @@ import java.util.UUID;
  * @param job the job's folder, under the name of its present state
  */
 record ReplacedPartitions(Store store, String job, List<String> folders) {
-    /** Other jobs may keep making a partition between our two renames. */
+    /** How often a swap is tried, because other jobs may create the partition again between its two renames. */
     private static final int SWAP_ATTEMPTS = 10;
 
     /** Makes the folders that the renames need, durably. A partition without new files is replaced by an empty folder. */

@@ -31,7 +31,10 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
     static final RerunPolicy BY_PLAN =
             new RerunPolicy(Choice.FAIL, (files, inputs, time) -> RowComparison.UNKNOWN, Instant.EPOCH);
 
-    /** For this long after a run was interrupted, its time may stand for the next run's in a column. */
+    /**
+     * If a run begins within this time of the interrupted one, a column that only records the time does not make their
+     * rows differ.
+     */
     private static final Duration SAME_TIME = Duration.ofMinutes(30);
 
     /** The values of {@link #SETTING}. */
@@ -44,8 +47,9 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
 
     /** What to do with the interrupted run. With all but the first, this run then commits its own rows. */
     enum Action {
-        /** Make its remaining moves. */
+        /** Make its remaining moves, in place of this run. */
         COMPLETE,
+        /** Make its remaining moves. */
         COMPLETE_AND_ADD,
         /** Delete the files that have arrived. */
         REPLACE,
@@ -57,12 +61,15 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
     }
 
     /**
+     * What is known of an interrupted run. {@code text} and {@code inputs} are those of its {@link Digest}.
+     *
      * @param list the file that lists its files
      * @param canComplete whether all of those are still there, staged or in place
      * @param canReplace whether it has only added files
      */
     record Interrupted(String text, String inputs, Instant at, String list, boolean canComplete, boolean canReplace) {}
 
+    /** Decides without a join, from the two runs' digests. */
     Action byPlan(Digest own, Interrupted run) {
         boolean sameRows =
                 own.text().equals(run.text()) && own.reads().compareTo(isRecent(run) ? Reads.TIME : Reads.CHANCE) <= 0;
@@ -72,6 +79,7 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
         return sameRows && run.canReplace() ? Action.REPLACE : Action.AMBIGUOUS;
     }
 
+    /** Decides by comparing the rows that this run has staged with those of the interrupted one. */
     Action byRows(Digest own, Interrupted run, RowComparison.Files files) {
         // A source without versions may hold anything, such as the same rows with a newer time.
         boolean versioned = own.reads() != Reads.UNVERSIONED;

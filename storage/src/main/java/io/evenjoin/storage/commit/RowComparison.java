@@ -14,11 +14,14 @@ public interface RowComparison {
     record Files(List<String> arrived, List<String> pending, List<String> own) {}
 
     /**
-     * A row is a <i>repeat</i> of another if they agree in all columns that depend on the inputs alone.
+     * How the rows of the two appends relate. A row is a <i>repeat</i> of another if they agree in all columns that
+     * depend on the inputs alone.
      *
      * @param ownHasMore whether this append has a row that the interrupted one lacks, or has less often
      * @param interruptedHasMore the other way round
-     * @param mended whether a later write to the folder has repeated a pending row
+     * @param repeatsArrived whether this append repeats a row of the interrupted one that has moved in
+     * @param repeatsPending whether it repeats one that is still staged
+     * @param mended whether a later write to the folder has already repeated a row that is still staged
      */
     record Overlap(
             boolean ownHasMore,
@@ -31,7 +34,8 @@ public interface RowComparison {
     Overlap UNKNOWN = new Overlap(true, true, true, true, true);
 
     /**
-     * Random values never make two rows differ, unless they are mixed with inputs that have changed.
+     * Compares the files' rows. Random values never make two rows differ, unless they are mixed with inputs that have
+     * changed.
      *
      * @param ignoresTime whether the same holds for columns that record the time of the run
      */

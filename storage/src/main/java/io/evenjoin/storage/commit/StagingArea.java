@@ -10,7 +10,11 @@ public interface StagingArea extends Serializable {
     /** @param attemptName unique within the job. A task attempt's name ends in a number that is unique too. */
     FileSource filesOf(FileKind kind, String attemptName);
 
-    /** Returns the same area for a job that is written together with others, so that the cluster has this many files open. */
+    /**
+     * Returns the same area for a job that is written together with others.
+     *
+     * @param openFiles how many files they will all have open at once, across the cluster
+     */
     default StagingArea among(long openFiles) {
         return this;
     }

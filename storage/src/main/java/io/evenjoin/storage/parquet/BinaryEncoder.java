@@ -4,14 +4,17 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Words;
 
 /**
- * Writes binaries one after another, and may replace those that are already in the page with matches. It finds the start of a stretch
- * by the hash of a value, and not by the order of the rows, because distinct rows often share a value: all those of a key do.
+ * Writes binary values one after another. A stretch of values that is already in the page can become a {@link PageBody}
+ * match instead. Stretches are found by the hash of their first value, and not by row, because different rows often
+ * have the same value: all rows of a key do.
  */
 final class BinaryEncoder {
     private static final int HASH_BITS = 13;
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    /** By a value's hash, where the latest with that hash was listed. It may be stale, so it is checked. */
+    /**
+     * For each hash, the index in {@code rows} of the latest value that had it. An entry may be stale, and is checked.
+     */
     private final int[] latestPlaces = new int[1 << HASH_BITS];
 
     private final IntList pageOffsets = new IntList();
@@ -25,7 +28,7 @@ final class BinaryEncoder {
     /**
      * Writes the values at {@code listed[0 .. count)}.
      *
-     * @param withLengths whether each follows its length
+     * @param withLengths whether each value is preceded by its length
      */
     void write(Values buffered, int[] listed, int count, boolean withLengths, boolean withMatches, PageBody body) {
         values = buffered;
@@ -54,7 +57,7 @@ final class BinaryEncoder {
             at = Math.max(at, end - 1);
         }
         copy(done, count, body.literals());
-        // They may hold a giant value.
+        // Drop the references, which could keep a giant value in memory.
         values = null;
         bytes = null;
     }
@@ -86,7 +89,7 @@ final class BinaryEncoder {
         return (int) ((words * GOLDEN_RATIO) >>> (Long.SIZE - HASH_BITS));
     }
 
-    /** Returns the first place from there on whose value differs from the one so many before it. */
+    /** Returns the first index in {@code [from, to)} whose value differs from the one {@code distance} before it. */
     private int endOfRepeat(int from, int to, int distance) {
         int at = from;
         while (at < to && (rows[at] == rows[at - distance] || values.areEqual(rows[at], rows[at - distance]))) {

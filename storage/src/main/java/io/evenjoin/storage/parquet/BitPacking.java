@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Words;
 
 /** Packs unsigned numbers, lowest bit first, as all of Parquet's current encodings do. */
 final class BitPacking {
-    /** The most bits that fit in a word beside the up to seven that are left from the previous store. */
+    /** The most bits that one store can add: a word, less the byte that the previous store may have left unfinished. */
     private static final int BITS_PER_STORE = Long.SIZE - Byte.SIZE;
 
     private BitPacking() {}
@@ -47,7 +47,7 @@ final class BitPacking {
         }
     }
 
-    /** A value that does not fit in the word begins the next one. */
+    /** Packs one value at a time. The bits that overflow a word begin the next one. */
     private static void packSingly(long[] values, int from, int to, int width, byte[] target, int start) {
         long pending = 0;
         int at = start;

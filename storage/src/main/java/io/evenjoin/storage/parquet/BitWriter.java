@@ -2,11 +2,14 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Words;
 
-/** Appends a stream of bits that zstd reads from its end. At most 56 may be added between two calls of {@link #flush}. */
+/**
+ * Writes a zstd bit stream, which a decoder reads backwards. At most 56 bits may be added between two calls of
+ * {@link #flush}.
+ */
 final class BitWriter {
     private final ByteList out;
     final byte[] target;
-    /** Where the pending bits go. */
+    /** The offset in {@link #target} of the pending bits. */
     int at;
 
     long pending;
@@ -30,7 +33,7 @@ final class BitWriter {
         pendingBits &= 7;
     }
 
-    /** A one marks the end. */
+    /** Ends the stream with a 1 bit, from which the decoder starts. */
     void finish() {
         flush();
         add(1, 1);

@@ -79,7 +79,7 @@ final class ByteList extends OutputStream {
         setNumber(at, size - at - Integer.BYTES, Integer.BYTES);
     }
 
-    /** Replaces so many bytes with a number that fits in them. */
+    /** Overwrites {@code bytes} bytes at {@code at} with a little-endian number, which must fit in them. */
     void setNumber(int at, long value, int bytes) {
         Words.put(array, at, (Words.get(array, at) & ~Words.mask(bytes)) | value);
     }

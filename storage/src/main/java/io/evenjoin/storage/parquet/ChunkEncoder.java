@@ -28,7 +28,10 @@ final class ChunkEncoder {
     private static final double REPEATS_FOR_NEW_CHOICE = 1.5;
     private static final int CHUNKS_PER_CHOICE = 4;
 
-    /** With fewer distinct values, their own ids are cheaper than a {@link DeBruijnDictionary} of all rows. */
+    /**
+     * With fewer distinct values, an ordinary dictionary is smaller than a {@link DeBruijnDictionary}, which has an
+     * entry for every row.
+     */
     private static final int MIN_DE_BRUIJN_VALUES = 256;
 
     private final LeafBuffer leaf;
@@ -57,7 +60,7 @@ final class ChunkEncoder {
         /** Null until a buffer has a value. */
         Choice choice;
 
-        /** Null if the chunk did not begin with one. */
+        /** Null unless the chunk began with a dictionary encoding. */
         ChunkDictionary dictionary;
 
         OpenChunk(PrimitiveType type) {
@@ -99,7 +102,10 @@ final class ChunkEncoder {
                 || repeats() * (double) leaf.values().heldBytes() <= pageBytes;
     }
 
-    /** Returns false if the buffer cannot be encoded until {@link #use} has been called. */
+    /**
+     * Keeps the chunk's encoding if it still suits the buffered rows, or gives a new chunk that of the previous one.
+     * Returns false if neither will do; {@link #use} must then be called before the buffer is encoded.
+     */
     boolean keepsOrResumesChoice(boolean last) {
         if (leaf.definedCount() == 0) {
             return true;
@@ -203,7 +209,9 @@ final class ChunkEncoder {
         chunk.statistics.addNulls(page.nulls());
     }
 
-    /** How often a buffered row occurs in the result on average, or a buffered byte, if wide rows repeat more. */
+    /**
+     * How often a buffered row occurs in the result, on average. Rows are weighted by their bytes if that gives more.
+     */
     double repeats() {
         if (repeats == 0) {
             int[] indexes = rows.indexes().array();

@@ -78,8 +78,8 @@ final class ColumnChunkStatistics {
     }
 
     /**
-     * Finds the bounds of binaries. Most values are ruled out by eight bytes: those after the bytes that the bounds so far have in
-     * common, as URLs do.
+     * Finds the bounds of binaries. Most values are ruled out by comparing one word: the eight bytes after the prefix
+     * that the two bounds share, which is long in URLs.
      */
     private void addBinaries(Values values, int[] indexes, int count) {
         // A decimal's first byte has a sign. Its width is fixed, so the rest of it sorts as any other binary does.
@@ -103,7 +103,10 @@ final class ColumnChunkStatistics {
         bounds.updateStats(Binary.fromReusedByteArray(values.bytes(), from, values.offsets()[index + 1] - from));
     }
 
-    /** Returns the first of {@code indexes[from .. to)} whose value may lie outside these two. */
+    /**
+     * Returns the first position in {@code indexes[from .. to)} whose value may be below {@code min} or above
+     * {@code max}.
+     */
     private static int skipBetween(Values values, int min, int max, boolean signed, int[] indexes, int from, int to) {
         byte[] bytes = values.bytes();
         int[] offsets = values.offsets();

@@ -76,7 +76,10 @@ final class DeltaEncoder {
         }
     }
 
-    /** Counts nothing if the first words differ: a short prefix by chance saves less than its length costs. */
+    /**
+     * Returns the length of two values' common prefix, or zero if they differ within the first word: so short a prefix
+     * saves less than its length costs.
+     */
     private static int commonPrefix(byte[] bytes, int one, int other, int length) {
         if (((Words.get(bytes, one) ^ Words.get(bytes, other)) & Words.mask(Math.min(length, Long.BYTES))) != 0) {
             return 0;
@@ -146,7 +149,7 @@ final class DeltaEncoder {
         }
     }
 
-    /** Subtracts the smallest difference from these, and returns all their bits. */
+    /** Subtracts {@code min} from {@code deltas[from .. to)}, and returns the bitwise OR of the results. */
     private long lessen(int from, int to, long min) {
         long[] block = deltas;
         long bits = 0;

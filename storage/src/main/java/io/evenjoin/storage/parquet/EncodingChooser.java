@@ -28,7 +28,7 @@ final class EncodingChooser {
      * How a chunk's next pages are encoded.
      *
      * @param maxEntries the size beyond which a dictionary is given up
-     * @param searchesSomePages whether a {@link SearchBudget} gives each page its effort instead
+     * @param searchesSomePages whether a {@link SearchBudget} chooses each page's effort, in place of {@code effort}
      */
     record Choice(ValueEncoding encoding, Effort effort, int maxEntries, boolean searchesSomePages) {
         static final Choice PLAIN = new Choice(ValueEncoding.PLAIN, Effort.HUFFMAN, 0);
@@ -54,7 +54,7 @@ final class EncodingChooser {
         this.version2 = version2;
     }
 
-    /** Says how many writers use it. Each then gets only a part of the rows and of the memory. */
+    /** Sets the number of writers that share this chooser. The more there are, the smaller their chunks will be. */
     void setWriters(int count) {
         writers = count;
     }

@@ -23,26 +23,34 @@ final class EncodingTrial {
     /** With fewer rows in the sample, its size says little. */
     private static final int MIN_SAMPLE_ROWS = 16;
 
-    /** A reader copies a plain number that repeats, but must add up its differences each time, which takes twice as long. */
+    /**
+     * Numbers that repeat this often are not delta-encoded. A reader can copy a plain number, but must add up every
+     * difference, which takes twice as long.
+     */
     private static final int MAX_DELTA_REPEATS = 8;
 
-    /** Longer values gain next to nothing from leaving out their prefixes, and readers copy them once more. */
+    /** Longer values are not tried as DELTA_BYTE_ARRAY: they gain next to nothing, and readers copy them once more. */
     private static final int MAX_DELTA_VALUE_BYTES = 128;
 
-    /** The values in each window of the first look at whether a column's values recur. */
+    /** The most and the fewest values in each of the windows that {@link #mayRecur} looks at. */
     private static final int WINDOW_VALUES = 512;
 
     private static final int MIN_WINDOW_VALUES = 128;
 
-    /** If a smaller part of its distinct values is in several windows, a column is one of ids or free text. */
+    /**
+     * A column counts as ids or free text if less than this fraction of its distinct values occurs in several windows.
+     */
     private static final double MIN_RECURRING = 0.005;
 
-    /** A value that occurs so often in one place, as a frequent key does, is worth a dictionary's entry too. */
+    /**
+     * Values that occur this often on average are worth a dictionary even if each stays within one window, as a
+     * frequent key does.
+     */
     private static final int MANY_OCCURRENCES = 16;
 
     /**
-     * If a larger part of a buffer's rows is distinct, a dictionary saves nothing. It might still seem smaller, since long values
-     * are measured in a larger sample there.
+     * A dictionary is not tried if more than this fraction of a buffer's rows is distinct. It would save nothing, but
+     * could seem to, because its entries are measured in a larger sample.
      */
     private static final double MAX_DISTINCT = 0.99;
 
@@ -53,15 +61,17 @@ final class EncodingTrial {
     private static final int MAX_ENTRIES = 128 << 10;
 
     /**
-     * Ids are always compressed if a row is listed this often. A band lists a window of hundreds of rows again and again, which a
-     * sample is too short to show.
+     * Dictionary ids are always compressed if the average row is listed this often. A band join repeats windows of
+     * hundreds of rows, and the sample is too short to show those repeats.
      */
     private static final int MIN_REPEATS_TO_COMPRESS = 4;
 
     /** The time to checksum a stored byte and for the kernel to take it and write it. */
     private static final double NANOS_PER_STORED_BYTE = 1.2;
 
-    /** The part of its time that a column is expected to keep under a {@link SearchBudget}. */
+    /**
+     * The expected time of a column under a {@link SearchBudget}, as a fraction of its time if every page is searched.
+     */
     private static final double PARTLY_SEARCHED_TIME = 0.7;
 
     private static final Choice FORCED_DICTIONARY =
@@ -140,7 +150,10 @@ final class EncodingTrial {
         return values.heldBytes() > (long) MAX_DELTA_VALUE_BYTES * values.count();
     }
 
-    /** A search finds more in a page of long values than in a sample, so only their pages can tell whether it may be left out. */
+    /**
+     * Tries an encoding of binaries. For long values it adds a candidate that decides page by page whether zstd
+     * searches, because a sample understates what the search finds in a whole page.
+     */
     private void attemptBinaries(ValueEncoding encoding) {
         if (!hasLongValues()) {
             attempt(encoding, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.HUFFMAN);
@@ -173,8 +186,8 @@ final class EncodingTrial {
     }
 
     /**
-     * Samples the rows from that index of the list on, and returns where it stopped. Of a span that repeats it takes
-     * fewer, so that they repeat as often in the sample.
+     * Adds rows to the sample from index {@code start} of the list, and returns the index where it stopped. It takes
+     * fewer rows of a span that repeats, so that each repeats as often in the sample as in the buffer.
      */
     private int addWindow(int start, int maxRows, long maxBytes) {
         int[] indexes = rows.indexes().array();
@@ -226,7 +239,10 @@ final class EncodingTrial {
         }
     }
 
-    /** Looks at a few windows, with gaps between them that keep the rows of one key out of two. */
+    /**
+     * Whether values may recur across keys, which a dictionary needs. It compares a few windows of the buffer, with
+     * gaps between them so that the rows of one key are not in two.
+     */
     private boolean mayRecur() {
         int stride = leaf.definedCount() / WINDOWS;
         int length = Math.min(WINDOW_VALUES, stride / 2);
@@ -245,8 +261,8 @@ final class EncodingTrial {
     }
 
     /**
-     * Looks up these values, divides them into windows, and counts those that occur in one, in two, and so on. Repeats
-     * within a window do not count, since they are likely to be rows of one key.
+     * Divides the values into windows, and returns how many distinct values occur in exactly one window, in two, and so
+     * on. Repeats within a window do not count, since they are likely to be rows of one key.
      */
     private double[] countByWindows(HashDictionary dictionary, int[] indexes, int count) {
         int[] ids = encoder.lookUp(dictionary, values, indexes, count);
@@ -263,7 +279,10 @@ final class EncodingTrial {
         return valuesIn;
     }
 
-    /** Returns false if hardly any value recurs. */
+    /**
+     * Tries the dictionary encodings, unless the dictionary would grow too large. Returns false if hardly any value
+     * recurs.
+     */
     private boolean attemptDictionary() {
         HashDictionary dictionary = new HashDictionary(values.type());
         double[] valuesIn = countByWindows(dictionary, encoder.definedEntries(leaf), leaf.definedCount());
@@ -315,7 +334,10 @@ final class EncodingTrial {
         };
     }
 
-    /** Plain integers and lengths have high bytes that repeat, and each is a match that costs zstd much time. */
+    /**
+     * A model of zstd's time. Plain integers and lengths cost extra, because their repeated high bytes are many short
+     * matches.
+     */
     private double zstdNanos(ValueEncoding encoding, Effort effort, double rawBytes, double bytes) {
         boolean floats = values.is(PrimitiveTypeName.FLOAT) || values.is(PrimitiveTypeName.DOUBLE);
         double shortMatches = encoding == ValueEncoding.PLAIN && !floats ? 5 * bytes : 0;

@@ -21,7 +21,7 @@ import org.apache.parquet.schema.PrimitiveType;
  * need not have the same bytes, as 0.0 and -0.0 do not. A pair of columns that differs once is given up.
  */
 final class EqualColumns {
-    /** Fewer rows could be equal by chance. */
+    /** The fewest rows in which to search, because fewer could be equal by chance. */
     private static final int MIN_ROWS = 32;
 
     /** Bounds the search, which compares every field of one side with every field of the other. */

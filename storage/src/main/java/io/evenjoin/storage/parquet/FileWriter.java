@@ -200,7 +200,10 @@ final class FileWriter implements RowGroupSink, AutoCloseable {
 
         private record Write(Future<?> done, long bytes) {}
 
-        /** Shared, because a partitioned write has thousands of writers, and the JVM starts only one thread at a time. */
+        /**
+         * The threads are shared by all writers: a partitioned write has thousands of those, and the JVM starts only
+         * one thread at a time.
+         */
         private static final Executor THREADS =
                 Executors.newCachedThreadPool(DaemonThreads.named("evenjoin-file-writer"));
 

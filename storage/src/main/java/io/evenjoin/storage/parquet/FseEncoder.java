@@ -8,11 +8,14 @@ import java.util.Arrays;
  * symbol's states leads to the state that it has already chosen.
  */
 final class FseEncoder {
-    /** In a distribution, the count of a symbol that is rarer than one state. */
+    /** The count that stands for the format's probability "less than 1". Such a symbol gets one state. */
     private static final int RARE = -1;
 
     private final int stateBits;
-    /** By symbol and next state, a step: from its lowest byte on, the symbol's state, the number of bits to read, and their value. */
+    /**
+     * The steps, indexed by symbol and next state. A step's lowest byte is the symbol's state, its second the number of
+     * bits that a reader takes to reach the next state, and the rest is the value of those bits.
+     */
     private final int[] steps;
 
     /** @param counts how many of the states each symbol has */

@@ -28,7 +28,7 @@ final class HashDictionary implements ChunkDictionary {
 
     private static final int INITIAL_ENTRIES = 16;
 
-    /** Below this size the table grows eightfold, because every encoding trial fills a new one. */
+    /** Below this many entries the table grows eightfold, because every encoding trial fills a new one. */
     private static final int SMALL_ENTRIES = 8192;
 
     /** The table is sparse, because that has fewer mispredicted probes. */
@@ -50,7 +50,10 @@ final class HashDictionary implements ChunkDictionary {
     /** The dictionary whose ids {@link #ownIds} translates, or null. */
     private Dictionary jobDictionary;
 
-    /** By a job's id plus one, the id here plus one, or zero if there is none yet. */
+    /**
+     * Maps an id of the job's dictionary to this one's. Index and value are both the id plus one, so zero means none
+     * yet.
+     */
     private int[] ownIds = new int[0];
 
     HashDictionary(PrimitiveType type) {
@@ -134,7 +137,10 @@ final class HashDictionary implements ChunkDictionary {
         return entries.count() - 1;
     }
 
-    /** A growing dictionary may have taken a value after that came here without an id. */
+    /**
+     * Like {@link #append}, but looks the value up first: it may have come here without an id before a growing
+     * dictionary added it.
+     */
     private int findOrAppend(BytesColumn all, int jobId) {
         return idOf(keyOf(all.bytes(), all.offsets(), jobId), all.bytes(), all.offsets(), jobId);
     }

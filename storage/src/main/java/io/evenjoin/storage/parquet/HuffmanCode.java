@@ -7,10 +7,16 @@ final class HuffmanCode {
     static final int SYMBOLS = 256;
     static final int MAX_BITS = 11;
 
-    /** So many weights can be listed at four bits each. They always are, because Trino's reader misreads a few compressed ones. */
+    /**
+     * Up to this many weights can be written uncompressed, at four bits each. That form is used whenever possible,
+     * because Trino's reader misreads some compressed weights.
+     */
     private static final int MAX_LISTED_WEIGHTS = 128;
 
-    /** One distribution for the weights of all codes. Only low weights can be many, so they always fit the 127 bytes allowed. */
+    /**
+     * The fixed distribution by which weights are compressed. Only low weights can occur often, so the result always
+     * fits in the 127 bytes that the format allows.
+     */
     private static final FseEncoder WEIGHTS = new FseEncoder(6, 16, 8, 8, 8, 8, 5, 4, 3, 1, 1, 1, 1);
     /** That distribution, as the format describes it. */
     private static final long WEIGHTS_HEADER = 0x03A5159294A511L;
@@ -79,7 +85,7 @@ final class HuffmanCode {
         }
     }
 
-    /** Two states take the weights in turn. */
+    /** Writes the weights in an FSE code with two interleaved states, as the format requires. */
     private void compressWeights(ByteList out) {
         int sizeAt = out.extend(1);
         out.writeNumber(WEIGHTS_HEADER, WEIGHTS_HEADER_BYTES);
@@ -98,7 +104,10 @@ final class HuffmanCode {
         out.array()[sizeAt] = (byte) (out.size() - sizeAt - 1);
     }
 
-    /** Returns each byte that occurs, below its count. The format needs two such bytes. */
+    /**
+     * Returns the bytes that occur, rarest first, each with its count in the high half. If only one occurs it adds a
+     * second, because the format needs two.
+     */
     private static long[] sortedByCount(int[] counts) {
         long[] found = new long[SYMBOLS];
         int size = 0;

@@ -7,11 +7,17 @@ import io.evenjoin.core.batch.Words;
  * frequent and their codes fit in a word. That is nearly always so for text.
  */
 final class HuffmanEncoder {
-    /** Filling the table of pairs must take a small part of the time that it saves. */
+    /**
+     * The table of byte pairs gets one entry for this many bytes to encode, so that filling it costs far less than it
+     * saves.
+     */
     private static final int MIN_BYTES_PER_PAIR = 16;
 
     private static final int MAX_GROUP_BITS = Long.SIZE - Byte.SIZE;
-    /** A pair's entry is its codes, then this bit, and then their length. A sum of entries thus counts those that are not zero. */
+    /**
+     * From the high bits down, a pair's entry has its two codes, this flag, and their total length. So the sum of four
+     * entries gives their length, and also shows whether any is missing.
+     */
     private static final int PRESENT = 1 << 7;
 
     private static final int CODE_SHIFT = 10;
@@ -20,7 +26,7 @@ final class HuffmanEncoder {
     private HuffmanCode code;
     private int[] paired = new int[0];
 
-    /** Prepares to write about so many bytes in that code. */
+    /** Switches to another code, in which about {@code bytes} bytes will be written. */
     void use(HuffmanCode next, int bytes) {
         for (int second : paired) {
             for (int first : paired) {

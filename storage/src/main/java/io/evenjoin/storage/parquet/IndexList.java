@@ -16,7 +16,7 @@ final class IndexList {
     private final IntList ends = new IntList();
     private final IntList times = new IntList();
     private long expandedSize;
-    /** All columns of a side share one list, so its repeats are found once. */
+    /** The result of {@link #repeatsIn}. It is kept because all columns of a side share one list. */
     private final Repeats stretches = new Repeats();
 
     private boolean stretchesAreFound;

@@ -13,10 +13,10 @@ import java.util.Arrays;
  * </pre>
  */
 final class PageBody {
-    /** A shorter match takes about as many bytes as it saves. */
+    /** The shortest match. A shorter one takes about as many bytes as it saves. */
     static final int MIN_MATCH_BYTES = 8;
 
-    /** Every reader of zstd can look so far back. */
+    /** The greatest distance of a match: the window size that every zstd decoder supports. */
     static final int MAX_DISTANCE = 8 << 20;
 
     /** A longer match is cut, so that each fits in a block of zstd. */
@@ -55,7 +55,10 @@ final class PageBody {
         return distances;
     }
 
-    /** Where the levels and lengths end, if the encoder has said so. Their bytes are unlike those of text. */
+    /**
+     * The offset at which the levels and lengths end and the values begin, or zero if it was not marked. The two parts
+     * have different byte frequencies, and so get different Huffman codes.
+     */
     int valuesStart() {
         return valuesStart;
     }

@@ -49,20 +49,20 @@ final class PageCompressor implements AutoCloseable {
             this.level = level;
         }
 
-        /** Whether the body may have matches. With any other effort it must be written out. */
+        /** Whether the body may contain matches. Every other effort needs all its bytes as literals. */
         boolean knowsMatches() {
             return this == KNOWN_MATCHES || this == KNOWN_MATCHES_AND_HUFFMAN;
         }
 
-        /** The effort that does the same by a search. */
+        /** The equivalent effort for a body whose matches are not known, and must be searched for. */
         Effort withSearch() {
             return this == KNOWN_MATCHES ? MATCHES : this == KNOWN_MATCHES_AND_HUFFMAN ? HUFFMAN : this;
         }
     }
 
     /**
-     * Zstd's choice for large inputs. On a small one it would take shorter matches, each of which costs as much time as
-     * twenty other bytes, and a sample would not compress as its page does.
+     * The shortest match to search for, which is zstd's own choice for large inputs. For a small input it would take
+     * shorter matches, each as slow as twenty literals, and a sample would then not compress as its page does.
      */
     private static final int MIN_MATCH_BYTES = 7;
 
@@ -90,7 +90,10 @@ final class PageCompressor implements AutoCloseable {
         return snappy == null ? CompressionCodec.ZSTD : CompressionCodec.SNAPPY;
     }
 
-    /** The page's content is the body, and then the body's last {@code cycleBytes} so many more times. */
+    /**
+     * Makes a data page. Its content is the body, followed by {@code moreCycles} copies of the body's last
+     * {@code cycleBytes}.
+     */
     Page dataPage(
             PageBody body,
             int cycleBytes,

@@ -39,10 +39,12 @@ final class PageEncoder implements AutoCloseable {
 
     private int idBits;
     private ValueEncoding bodyEncoding;
-    /** Whether the body is one of runs, in which only a search finds matches. */
+    /** Whether the body is run-length encoded. It then has no known matches, and only a search can find any. */
     private boolean hasRuns;
 
-    /** The page goes on after the body: that many of the body's last bytes occur so many more times. */
+    /**
+     * The rest of the page, which is not written out: {@code moreCycles} copies of the body's last {@code cycleBytes}.
+     */
     private int cycleBytes;
 
     private int moreCycles;
@@ -171,7 +173,8 @@ final class PageEncoder implements AutoCloseable {
         } else {
             RleBitPackingEncoder.writeRunWithLength(maxLevel, Math.toIntExact(all.expandedSize()), out);
         }
-        // Not every reader takes a delta page without values. But a dictionary's pages must follow each other.
+        // A page of only nulls is PLAIN, because some readers reject a delta page without values. A dictionary encoding
+        // stays, because its pages must be consecutive.
         bodyEncoding = notNull.expandedSize() > 0 || encoding.hasRuns() ? encoding : ValueEncoding.PLAIN;
         writeValues(leaf.values(), notNull, bodyEncoding, withMatches);
     }
@@ -232,7 +235,7 @@ final class PageEncoder implements AutoCloseable {
         }
     }
 
-    /** Never expands the rows. */
+    /** Writes dictionary ids or booleans as runs and bit-packed groups, without expanding the spans that repeat. */
     private void writeRuns(Values values, IndexList order, ValueEncoding encoding) {
         if (encoding == ValueEncoding.BOOLEAN_RUNS) {
             rle.writeWithLength(bitsOf(values), order, 1, out);

@@ -10,13 +10,19 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * The encoded pages of one row group, one after another in blocks that are used again once it has been written. Pages
- * live for seconds, so as arrays of their own the collector would copy nearly every one.
+ * live for seconds, so if each were an array, the garbage collector would copy nearly all of them.
  */
 final class PageMemory {
-    /** A little under a power of two, so that blocks with their headers fill a collector's region. */
+    /**
+     * A block is a little under a power of two, so that blocks and their object headers fill a region of the heap
+     * without a gap.
+     */
     private static final int BLOCK_BYTES = (128 << 10) - 64;
 
-    /** Shared by all writers of the process. The references are weak, so an idle block is memory that others can have. */
+    /**
+     * The free blocks of all writers in the process. The references are weak, so the garbage collector can take an idle
+     * block.
+     */
     private static final Deque<WeakReference<byte[]>> FREE = new ConcurrentLinkedDeque<>();
 
     private final List<byte[]> blocks = new ArrayList<>();

@@ -83,19 +83,25 @@ final class PairWriter {
         encoder.added(rows);
     }
 
-    /** Returns no rows for plain padding, and one for padding with computed columns. A padded row is listed only once. */
+    /**
+     * Returns the rows to buffer for one side of some padded rows: none for plain padding, one for padding with
+     * computed columns, and otherwise all, since no padded row is listed twice.
+     */
     private static Chunk unpaired(RowPairs pairs, Side side, int from, int to) {
         int[] positions = pairs.positions(side);
         int rows = positions[from] == RowPairs.PADDING ? 0 : isPadding(pairs, side, from) ? 1 : to - from;
         return new Chunk(pairs.batch(side), positions, from, from + rows);
     }
 
-    /** Has a bit for each side that is padding. */
+    /** Returns a row's kind, which has one bit for each side that is padding. */
     private static int kindOf(RowPairs pairs, int row) {
         return (isPadding(pairs, Side.LEFT, row) ? 1 : 0) | (isPadding(pairs, Side.RIGHT, row) ? 2 : 0);
     }
 
-    /** Padding with computed columns is a batch of one row of nulls. To mistake another single row for it does no harm. */
+    /**
+     * Whether a side of a row is padding. Padding that has computed columns comes as a batch of one row of nulls.
+     * Mistaking a real single row for that does no harm.
+     */
     private static boolean isPadding(RowPairs pairs, Side side, int row) {
         Batch batch = pairs.batch(side);
         return pairs.positions(side)[row] == RowPairs.PADDING

@@ -37,8 +37,9 @@ final class RleBitPackingEncoder {
     }
 
     /**
-     * Does the same for levels of one bit, and in the same pass lists those of {@code indexes[0 .. count)} whose level is one. It takes
-     * 64 levels at a time, and makes a run only of words that are all zeros or all ones.
+     * Writes levels of one bit, after their length in bytes. In the same pass it stores in {@code ones} those of
+     * {@code indexes[0 .. count)} whose level is one. It takes 64 levels at a time, and makes a run only of words that
+     * are all zeros or all ones.
      */
     void writeBitsWithLength(int[] table, int[] indexes, int count, IntList ones, ByteList out) {
         int lengthAt = out.extend(Integer.BYTES);
@@ -70,7 +71,10 @@ final class RleBitPackingEncoder {
         }
     }
 
-    /** Does the same, but writes the last span only once. Returns the bytes that are to be repeated: none if it is a run. */
+    /**
+     * Like {@link #write}, but writes the last span only once. Returns that span's size in bytes, for the caller to
+     * repeat, or zero if the span is a single run and so is complete.
+     */
     int writeUpToLastCycle(int[] table, IndexList order, int width, ByteList out) {
         int[] indexes = order.indexes().array();
         for (int span = 0; span < order.spans(); span++) {
@@ -90,7 +94,7 @@ final class RleBitPackingEncoder {
         return 0;
     }
 
-    /** Writes so many of the bits in {@code values}. */
+    /** Writes the first {@code count} bits of {@link #values}. */
     private void writeWords(int count, ByteList out) {
         for (int first = 0, end; first * Long.SIZE < count; first = end) {
             boolean run = isRun(values[first]);
@@ -129,7 +133,7 @@ final class RleBitPackingEncoder {
             // The last few values cannot be packed without filler.
             count = to - start < GROUP ? to - start : Math.min(STRETCH, (to - start) & -GROUP);
             gather(table, indexes, start, count, waiting);
-            // The first values tell whether it is worth looking at all.
+            // Search the whole stretch for runs only if its first values have some.
             boolean mayPay = count < GROUP || runsPay(findRuns(waiting, Math.min(count, PROBE)) - 1, PROBE, width);
             int runs = mayPay ? findRuns(waiting, count) : count;
             if (count < GROUP || runsPay(runs, count, width)) {
@@ -178,7 +182,10 @@ final class RleBitPackingEncoder {
         }
     }
 
-    /** Within a stretch, a run's header takes one byte or two. */
+    /**
+     * Writes the runs that {@link #findRuns} has found. None is longer than a stretch, so a header takes one byte or
+     * two.
+     */
     private void writeRuns(int first, int runs, int width, ByteList out) {
         int valueBytes = valueBytes(width);
         int at = out.extend((long) runs * (2 + valueBytes));

@@ -88,7 +88,7 @@ final class RowGroups {
         pool.keepWithinMemory();
     }
 
-    /** Returns the bytes that are still to be written then. */
+    /** See {@link RowGroupSink#awaitUnwrittenAtMost}. */
     long awaitUnwrittenAtMost(long bytes) {
         return files.awaitUnwrittenAtMost(bytes);
     }

@@ -3,30 +3,34 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 
 /**
- * Decides which pages of a column of long values zstd searches for matches. The search takes three quarters of the time, and may save
- * anything from nothing to nearly all bytes. So the column may be a little larger than if every page had the usual search, and a page
- * goes unsearched whenever the bytes that are left over from the earlier ones are likely to cover it. A longer search leaves more over,
- * and is used where that saves time in all.
+ * Decides which pages of a column of long values zstd searches for matches. The search takes three quarters of the
+ * time, and may save anything from nothing to nearly all bytes. So the column gets a budget: it may be
+ * {@link #EXTRA_SIZE} larger than if every page had the usual search. A page skips the search if the bytes that earlier
+ * pages have saved are likely to pay for that. A longer search saves more bytes, and is used if the searches that it
+ * lets others skip make up for its time.
  */
 final class SearchBudget {
     static final double EXTRA_SIZE = 0.065;
 
-    /** One page in so many is searched whatever is left over, because the values may change. */
+    /** One page in this many is searched even if the budget could spare it, because the values may change. */
     private static final int PAGES_PER_SEARCH = 8;
 
-    /** Of those, one in so many has the usual search, and the others the longer one. */
+    /** Of those, one in this many has the usual search, and the others the longer one. */
     private static final int SEARCHES_PER_USUAL = 3;
 
-    /** What is allowed follows the pages that shrink most. It rises only by this factor, lest one that hardly shrinks excuse the others. */
+    /**
+     * The budget follows the pages that compress best. Its ratio rises by at most this factor a page, so that one page
+     * that hardly compresses does not raise the budget of all others.
+     */
     private static final double MAX_RISE = 1.01;
 
-    /** If a page shrinks by more than this under the longer search, the values have changed. */
+    /** The most by which the longer search beats the usual one. A larger gain means that the values have changed. */
     private static final double MAX_LONGER_SEARCH_GAIN = 1.1;
 
     /** The time that the longer search adds to a page, as a multiple of what the usual one adds. */
     private static final double LONGER_SEARCH_TIME = 1.25;
 
-    // How large pages of each kind were lately, as a part of their raw bytes. Unsearched text takes about five bits a
+    // The recent ratio of compressed to raw bytes, for each kind of page. Unsearched text starts at about five bits a
     // character.
     private double usualRatio = 1;
     private double longerRatio = 1;
@@ -56,7 +60,7 @@ final class SearchBudget {
             }
             default -> unsearchedRatio = ratio;
         }
-        // A searched page is never a loss, however much it differs from the others.
+        // A page that was searched never uses up the budget, however badly it compresses.
         double left = allowedRatio() * (double) rawBytes - (double) bytes;
         spareBytes += effort == Effort.KNOWN_MATCHES_AND_HUFFMAN ? left : Math.max(0, left);
         pages++;

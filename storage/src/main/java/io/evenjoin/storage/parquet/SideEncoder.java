@@ -110,7 +110,7 @@ final class SideEncoder {
         return rows.rows() <= 1 || bytes <= maxBytes;
     }
 
-    /** Adds rows of which the result's next are those at {@code indexes[0 .. count)}. */
+    /** Adds distinct rows, which occur in the result in the order {@code indexes[0 .. count)}. */
     void addListed(Chunk rows, int[] indexes, int count) {
         if (rows.rows() == 1) {
             addOuter(rows, count);
@@ -164,7 +164,9 @@ final class SideEncoder {
         }
     }
 
-    /** An upper bound. A dictionary of short entries spares it a look at each row. */
+    /**
+     * Returns an upper bound on the rows' bytes in a column. If it has a dictionary of short entries, no id is read.
+     */
     private static long bytesOf(Column column, Chunk rows) {
         if (column instanceof DictionaryColumn coded && coded.dictionary().maxLength() <= SHORT_ENTRY_BYTES) {
             return (long) coded.dictionary().maxLength() * rows.rows() + bytesOf(coded.others(), rows);

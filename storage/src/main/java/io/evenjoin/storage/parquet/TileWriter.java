@@ -125,7 +125,10 @@ final class TileWriter {
         }
     }
 
-    /** Listing an extended slice costs far more than sharing a plain one, so a smaller one is worth a row group. */
+    /**
+     * The fewest pairs of a slice that gets a row group of its own. It is lower for an extended tile, whose small
+     * slices must be listed pair by pair.
+     */
     private int minSliceRows() {
         return Math.min(groups.limits().minGroupRows(), groups.maxRows()) / (further == null ? 2 : 32);
     }

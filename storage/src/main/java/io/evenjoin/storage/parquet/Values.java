@@ -194,7 +194,7 @@ final class Values {
         count += to - from;
     }
 
-    /** Gives every value its bytes. The ids stay valid. */
+    /** Copies in the bytes of every value that is held as an id. The ids stay valid. */
     void decode() {
         if (undecodedBytes == 0) {
             return;
@@ -220,7 +220,7 @@ final class Values {
         undecodedBytes = 0;
     }
 
-    /** Gives every value its bytes instead of its id. */
+    /** Decodes the values, and drops their ids. */
     void forgetIds() {
         if (jobDictionary != null) {
             decode();
@@ -240,7 +240,9 @@ final class Values {
         fixedLength = count == 0 || length == fixedLength ? length : BytesColumn.VARIABLE;
     }
 
-    /** Finds the bounds on the way, while it waits for the values. */
+    /**
+     * Copies numbers and updates their bounds in one loop. The bounds cost nothing, because the loop waits for memory.
+     */
     private void gatherNumbers(LongColumn column, int[] rows, int from, int to) {
         makeRoomForNumbers(to - from);
         long[] source = column.values();

@@ -22,7 +22,9 @@ abstract class WholeByteEncoder {
 
     final int[] rows;
     final int width;
-    /** The first row that is stored in a block. A difference also depends on so many rows before its own. */
+    /**
+     * The index of the first row that is stored in a block: 1 for differences, whose header has row 0, and otherwise 0.
+     */
     private final int first;
 
     private final int count;
@@ -79,8 +81,9 @@ abstract class WholeByteEncoder {
     }
 
     /**
-     * Writes the numbers as DELTA_BINARY_PACKED, with as many bytes for every difference as their range needs. For the smallest
-     * difference it takes the least that those can hold, so equal differences are equal bytes in all blocks.
+     * Writes the numbers as DELTA_BINARY_PACKED, with as many bytes for every difference as their range needs. Every
+     * block states the same minimum, the least number that those bytes can hold, so equal differences are equal bytes
+     * in all blocks.
      */
     static void writeDifferences(Values values, int[] rows, int count, Repeats repeats, PageBody body) {
         int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(values.max() - values.min());
@@ -117,8 +120,8 @@ abstract class WholeByteEncoder {
     /** @param multiple the values are filled up with zeros to a multiple of this */
     final void write(Repeats repeats, int multiple) {
         for (int repeat = 0; repeat < repeats.count(); repeat++) {
-            // Of differences, the first of a repeat is a new one. Values are counted from the second row, so it drops
-            // out here.
+            // Value i of the blocks belongs to row i + first. So for differences this leaves out a repeat's first row,
+            // as it must: its difference from the row before is new.
             copy(repeats.start(repeat), repeats.end(repeat) - first, repeats.distance(repeat));
         }
         encodeUpTo(count);
@@ -127,7 +130,7 @@ abstract class WholeByteEncoder {
         Arrays.fill(out.array(), at, out.size(), (byte) 0);
     }
 
-    /** Makes matches of the values {@code [from, to)}, each of which equals the one so many before it. */
+    /** Makes matches of the values {@code [from, to)}, each of which equals the one {@code distance} before it. */
     private void copy(int from, int to, int distance) {
         for (int value = from, values; value < to; value += values) {
             values = Math.min(to - value, Math.min(leftInBlock(value), leftInBlock(value - distance)));

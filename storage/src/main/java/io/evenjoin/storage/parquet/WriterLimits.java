@@ -96,7 +96,9 @@ record WriterLimits(
         return groupBytes / 4;
     }
 
-    /** That, and its own four buffers. */
+    /**
+     * All the memory that each further writer adds: {@link #furtherGroupBytes}, and its four buffers with room to grow.
+     */
     long furtherWriterBytes() {
         return furtherGroupBytes() + 6L * bufferBytes;
     }

@@ -9,8 +9,9 @@ import java.util.function.Supplier;
  * What the writers of one task attempt share: the scratch space of the encoders, and one budget of memory for all their
  * row groups. A partitioned result has a writer for each folder, and then a large folder can use what small ones leave.
  *
- * <p>Several row groups are open at once, because each kind of rows has its own. One writer's may hold one and a half
- * times the bytes of a full one, and with those that wait to be written, twice. Each further writer adds a quarter.
+ * <p>Several row groups are open at once, because each kind of rows has its own. With one writer, the open ones may
+ * together take 1.5 times the bytes of a full row group, or twice with those that wait to be written. Each further
+ * writer adds a quarter of a full one.
  */
 public final class WriterPool implements AutoCloseable {
     private final ResultLayout layout;
@@ -38,7 +39,7 @@ public final class WriterPool implements AutoCloseable {
         this.chooser = new EncodingChooser(pageEncoder, layout.allowsVersion2Encodings());
     }
 
-    /** The memory that so many writers need. */
+    /** The memory that a pool of that many writers needs. */
     public static long memoryBytes(ResultLayout layout, int writers) {
         return layout.limits().memoryBytes() + (writers - 1) * layout.limits().furtherWriterBytes();
     }

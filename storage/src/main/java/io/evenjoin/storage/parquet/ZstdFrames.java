@@ -13,7 +13,7 @@ import io.evenjoin.core.batch.Words;
  * </pre>
  */
 final class ZstdFrames {
-    /** A shorter tail is better left to the library. */
+    /** The fewest bytes for which {@link #extend} pays. A shorter tail is better compressed by the library. */
     static final int MIN_COPIED_BYTES = 32 << 10;
 
     private static final int MAGIC = 0xFD2FB528;
@@ -31,7 +31,10 @@ final class ZstdFrames {
     private static final int ONE_REPEATED_BYTE = 1;
     private static final int COMPRESSED = 2;
 
-    /** The content of a block that is not raw. Its headers may then add a little, and it still has no more than the most. */
+    /**
+     * The most content of a compressed block. The margin keeps the block within the format's limit once its headers are
+     * added.
+     */
     private static final int MAX_CONTENT_BYTES = MAX_BLOCK_BYTES - 64;
 
     private final ZstdLiterals literals = new ZstdLiterals();
@@ -124,7 +127,10 @@ final class ZstdFrames {
         out.writeNumber(contentBytes, Integer.BYTES);
     }
 
-    /** A frame of a single segment has no window's size, and then at least one byte for the content's. */
+    /**
+     * Returns the size of a frame's header. A single-segment frame omits the window size, and always has a content
+     * size.
+     */
     private static int headerBytes(byte[] frame) {
         int descriptor = Byte.toUnsignedInt(frame[Integer.BYTES]);
         int sizeCode = descriptor >>> 6;

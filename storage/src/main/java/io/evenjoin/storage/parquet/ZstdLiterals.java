@@ -15,7 +15,7 @@ final class ZstdLiterals {
     /** The one byte that says that a block has no literals. */
     static final int NONE = 0;
 
-    /** With fewer, the code's description takes what it saves. */
+    /** The fewest literals that get a Huffman code. With fewer, describing the code costs as much as it saves. */
     private static final int MIN_CODED_BYTES = 256;
 
     private static final int RAW_HEADER = 0b11_00;
@@ -29,12 +29,18 @@ final class ZstdLiterals {
     private static final int SAMPLE_WINDOWS = 16;
     private static final int WINDOW_BYTES = 256;
 
-    /** Four counts for each byte, so that equal bytes do not wait for each other. */
+    /**
+     * Four tables of byte counts, used in turn, so that in a run of equal bytes no increment waits for the previous
+     * one.
+     */
     private final int[] counts = new int[4 * HuffmanCode.SYMBOLS];
 
     private final HuffmanEncoder encoder = new HuffmanEncoder();
 
-    /** Counting all the bytes takes nearly as long as encoding them, so a sample is tried first. */
+    /**
+     * Writes a block's literals, in a Huffman code if that is wanted and makes them smaller. The code is first built
+     * from a sample, because counting all the bytes takes nearly as long as encoding them.
+     */
     void write(byte[] bytes, int from, int to, boolean huffman, ByteList out) {
         int start = out.size();
         if (huffman && to - from >= MIN_CODED_BYTES) {
@@ -54,7 +60,10 @@ final class ZstdLiterals {
         out.write(bytes, from, to - from);
     }
 
-    /** Returns whether the sample is likely to have every byte that occurs. It is not if it has one only once. */
+    /**
+     * Counts the bytes of a sample, and returns whether it probably has every byte that occurs. A byte that it has just
+     * once suggests that it has missed others.
+     */
     private boolean countSample(byte[] bytes, int from, int to) {
         int stride = (to - from) / SAMPLE_WINDOWS;
         if (stride < 2 * WINDOW_BYTES) {

@@ -31,7 +31,9 @@ final class ZstdSequences {
     private static final FseEncoder OFFSETS = new FseEncoder(
             5, 1, 1, 1, 1, 1, 1, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, -1, -1, -1, -1, -1);
 
-    /** A length is a symbol, and some further bits unless it is short. */
+    /**
+     * The code of literal lengths or of match lengths. A length is a symbol, followed by extra bits unless it is short.
+     */
     private static final class Lengths {
         /** From here on, each power of two has one symbol. */
         private static final int LONG_BITS = 7;
@@ -55,7 +57,10 @@ final class ZstdSequences {
             return shortSymbols[Math.min(length, LONG)] + ZstdFrames.highestBit(length >>> LONG_BITS | 1);
         }
 
-        /** A symbol's first length is a multiple of the number of its lengths. */
+        /**
+         * Returns a length's extra bits. They are its low bits, because each symbol's range begins at a multiple of its
+         * size.
+         */
         long extraValue(int symbol, int length) {
             return length & ((1 << extraBits[symbol]) - 1);
         }
@@ -113,7 +118,7 @@ final class ZstdSequences {
         bits.finish();
     }
 
-    /** A block has fewer than 0x7F00 sequences, from which on the count would take a third byte. */
+    /** Writes the number of sequences in one byte or two. No block has 0x7F00, which would take three. */
     private static void writeCount(int count, ByteList out) {
         if (count >= 0x80) {
             out.write(count >>> Byte.SIZE | 0x80);

@@ -15,9 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A cache before a {@link FolderIndex}, which would otherwise make a row of Spark's for every result row. Its key has two
- * words for each partition column, which hold a number, a dictionary id, or a text of up to 15 bytes. A row with a longer
- * text goes past the cache, and a collision only costs a look-up.
+ * A cache in front of a {@link FolderIndex}, which would otherwise make a row of Spark's for every result row. Its key
+ * has two words for each partition column, which hold a number, a dictionary id, or a text of up to 15 bytes. A row
+ * with a longer text goes past the cache, and a collision only costs a look-up.
  */
 public final class CachedFolderIndex implements FolderIndex {
     private static final int SLOT_BITS = 10;

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** The Parquet writers of the partition folders that a task attempt is writing. */
 public final class FolderWriters implements AutoCloseable {
-    /** Enough for the hours of a day or the days of a month. */
+    /** The most writers that are open at once: enough for the hours of a day or the days of a month. */
     public static final int MAX_WRITERS = 32;
 
     /** The most files that are open at once on other machines. Further writers use {@link SpilledFiles}. */

@@ -42,7 +42,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
     private final FolderBuffers buffers;
     private final Runnable stopIfKilled;
 
-    /** By folder; all zero between sorts. */
+    /** The counting sort's count for each folder. All are zero between sorts. */
     private int[] counts = new int[1];
 
     /** Items {@code [from, to)} of an order by folder. */
@@ -108,7 +108,10 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
         }
     }
 
-    /** The buffers cannot hold columns that have no values yet. */
+    /**
+     * Writes part of an extended tile. If its folder has no open writer it is listed as pairs, because the buffers
+     * cannot hold columns that are not computed yet.
+     */
     private void write(int folder, ExtendedTile part) {
         OutputSink<?> writer = writers.of(folder);
         if (writer != null) {

@@ -20,7 +20,7 @@ final class ByteCursor {
         return new ByteCursor(new byte[length + SLACK_BYTES], 0, length);
     }
 
-    /** Another cursor at the same position. */
+    /** Returns another cursor at the same position. */
     ByteCursor fork() {
         return new ByteCursor(bytes, position, end);
     }

@@ -15,7 +15,10 @@ import org.apache.parquet.format.RowGroup;
  * show which rows are wide. This decodes the chunk on the driver, so all of a table's chunks share one limit of bytes.
  */
 public final class DictionaryRows {
-    /** Shorter values cannot make a few rows much wider than the rest. */
+    /**
+     * The least mean length of a dictionary that is measured. Shorter values cannot make a few rows much wider than the
+     * rest.
+     */
     private static final int MIN_MEAN_LENGTH = 128;
 
     private static final int WINDOW_ROWS = 256;

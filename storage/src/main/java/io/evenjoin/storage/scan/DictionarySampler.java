@@ -28,19 +28,19 @@ import org.apache.parquet.format.RowGroup;
  * </pre>
  */
 public final class DictionarySampler {
-    /** So many files are enough to see a table from end to end. */
+    /** The most files to sample, which is enough to cover a table from end to end. */
     public static final int MAX_FILES = 8;
 
-    /** A value that is not among so many rows is too rare to matter. */
+    /** The rows of a file whose dictionary pages are read. A value that is not among them is too rare to matter. */
     private static final long ROWS_PER_FILE = 256_000;
 
     private static final int MAX_PAGES_PER_FILE = 32;
     private static final int MAX_PAGE_BYTES = 2 << 20;
 
-    /** A dictionary pays if a value has so many of the sampled rows on average. */
+    /** A dictionary pays only if the average value occurs in at least this many of the sampled rows. */
     private static final int MIN_ROWS_PER_VALUE = 4;
 
-    /** The dictionary page of a row group with so many rows. */
+    /** A row group's dictionary page, and the number of its rows. */
     public record Page(Batch values, long rows) {}
 
     private DictionarySampler() {}
@@ -95,7 +95,7 @@ public final class DictionarySampler {
                 : Optional.of(new Dictionary(values, Arrays.copyOf(order, kept)));
     }
 
-    /** Returns at most so many elements, at even distances. */
+    /** Returns at most {@code most} elements, at even distances. */
     public static <T> List<T> evenlySpaced(List<T> all, int most) {
         int count = Math.min(most, all.size());
         return IntStream.range(0, count)

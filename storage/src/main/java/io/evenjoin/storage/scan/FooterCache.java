@@ -17,7 +17,7 @@ public final class FooterCache {
     private final Map<InputFile, byte[]> footers = new ConcurrentHashMap<>();
     private final AtomicLong bytesLeft;
 
-    /** @param maxBytes further footers are read each time */
+    /** @param maxBytes the most bytes to keep; any further footers are read each time */
     public FooterCache(long maxBytes) {
         bytesLeft = new AtomicLong(maxBytes);
     }

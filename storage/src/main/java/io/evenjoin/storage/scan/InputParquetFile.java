@@ -31,7 +31,7 @@ public final class InputParquetFile implements AutoCloseable {
     private static final String ENCRYPTED_MAGIC = "PARE";
     private static final int TAIL_BYTES = Integer.BYTES + MAGIC.length();
 
-    /** So much of a file's end is read at once, so that most footers take one request and not two. */
+    /** This many bytes of a file's end are read at once, so that most footers take one request and not two. */
     private static final int USUAL_FOOTER_BYTES = 32 << 10;
 
     private final InputFile file;

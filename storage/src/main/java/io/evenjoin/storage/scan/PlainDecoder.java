@@ -81,7 +81,8 @@ final class PlainDecoder implements Decoder {
         int lengthBits = 0;
         int i = 0;
         if (count > 0) {
-            // Ids have one length. Guessing it spares each value the wait for the one before it.
+            // Guess that all values are as long as the first, as ids are. A value's position then does not depend on
+            // loading the previous one's length.
             int length = Math.max(0, Math.min((int) Words.get(bytes, at), page.remaining()));
             for (; i < count && (int) Words.get(bytes, at) == length; i++, at += Integer.BYTES + length) {
                 values[i] = ByteRange.of(at + Integer.BYTES, length);

@@ -28,7 +28,10 @@ final class RleBitPackingDecoder implements Decoder {
         this.widthBits = widthBits;
     }
 
-    /** Reads values of up to {@link #MAX_BITS}, as many from each word as it surely has. */
+    /**
+     * Unpacks values of up to {@link #MAX_BITS} bits: four, two or one from each word that it loads, depending on their
+     * width.
+     */
     static void unpack(byte[] bytes, long firstBit, int widthBits, long[] values, int from, int to) {
         long mask = (1L << widthBits) - 1;
         long bit = firstBit;

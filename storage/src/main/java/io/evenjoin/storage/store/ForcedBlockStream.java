@@ -16,7 +16,10 @@ import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
 final class ForcedBlockStream extends OutputStream {
     private static final long MIN_BLOCKS_IN_FREE_SPACE = 512;
 
-    /** Three replicas each, in a quarter of the free space. */
+    /**
+     * The HDFS blocks of free space for each open file: it reserves three replicas, which may take a quarter of that
+     * space.
+     */
     private static final long BLOCKS_PER_OPEN_FILE = 12;
 
     private static final long MIN_BLOCK_BYTES = 8 << 20;

@@ -43,9 +43,12 @@ public final class ReplicaCheck {
      * How long to wait for data nodes to report new HDFS blocks, which they do shortly after the writer has finished.
      */
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
-    /** The driver copies this much in about a minute. */
+    /** The most bytes that are written again. The driver copies this much in about a minute. */
     private static final long MAX_REWRITTEN_BYTES = 4L << 30;
-    /** How long to wait for the replicas of more than that. A job so large takes longer to start over. */
+    /**
+     * How long to wait for HDFS to add replicas, if there is too much to write again. Running so large a job again
+     * takes longer.
+     */
     private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(2);
 
     private final DistributedFileSystem hdfs;

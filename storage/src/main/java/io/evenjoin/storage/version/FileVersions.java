@@ -33,7 +33,10 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
     /** Up to this many files of a folder are looked up one by one, because the folder may hold many others. */
     private static final int FEW_FILES = 2;
 
-    /** Local files need one call each anyway, so they are grouped whatever their folders. Fewer would not repay a thread. */
+    /**
+     * The local files that one thread looks up. Each needs its own call anyway, so they are grouped regardless of their
+     * folders.
+     */
     private static final int LOCAL_FILES_PER_GROUP = 16;
 
     /** Takes the files' current versions. Lists each folder once, and many folders in parallel. */
