@@ -169,8 +169,15 @@ public final class JobOptions {
     /** The partition's path within its table, escaped as Spark and Hive expect. */
     private String partitionFolder() {
         return partition.entrySet().stream()
-                .map(column -> "/" + ExternalCatalogUtils.getPartitionPathString(column.getKey(), column.getValue()))
+                .map(column -> "/" + folderName(column.getKey(), column.getValue()))
                 .collect(Collectors.joining());
+    }
+
+    /** In a folder, as in Hive, the empty string means null. In an Iceberg table it is a partition of its own. */
+    private String folderName(String column, String value) {
+        return outTable.isPresent() && value.isEmpty()
+                ? ExternalCatalogUtils.escapePathName(column) + "="
+                : ExternalCatalogUtils.getPartitionPathString(column, value);
     }
 
     /**

@@ -64,4 +64,23 @@ class VerifyTableTest {
                         .split(" ", -1))
                 .failed(2, "BAD_OPTION", "date", "'monday'");
     }
+
+    @Test
+    void thePartitionOfTheEmptyStringIsNotThatOfNull(@TempDir Path folder) throws Exception {
+        String properties = "uri=jdbc:sqlite:" + folder.resolve("catalog.db") + "\nwarehouse=" + folder.resolve("lake");
+        String catalog = "--catalog=" + Files.writeString(folder.resolve("catalog.properties"), properties);
+        Workspace workspace = new Workspace(folder)
+                .tables("SELECT i AS k FROM range(5) t(i)", "SELECT i + 3 AS k, 'a' AS v FROM range(4) t(i)");
+        String join = "join %s %s --on=k --out-table=ads.sites --overwrite --master=local[2] %s "
+                .formatted(workspace.path("left"), workspace.path("right"), catalog);
+        Run.of((Object[]) (join + "--how=full --partition=site=__HIVE_DEFAULT_PARTITION__").split(" ", -1))
+                .succeeded();
+        Run.of((Object[]) (join + "--how=inner --partition=site=").split(" ", -1))
+                .succeeded();
+
+        Run ofNull = Run.of("verify", "iceberg:ads.sites/site=__HIVE_DEFAULT_PARTITION__", catalog);
+        assertThat(ofNull.succeeded().get("rows").asInt()).isEqualTo(7);
+        Run ofEmpty = Run.of("verify", "iceberg:ads.sites/site=", catalog);
+        assertThat(ofEmpty.succeeded().get("rows").asInt()).isEqualTo(2);
+    }
 }

@@ -53,8 +53,11 @@ public record TablePartition(List<Value> values) {
                     .orElseGet(() -> Expressions.isNull(column));
         }
 
+        /** Hive's folders would give the empty string the name of null, but in a table they are two partitions. */
         private String folder() {
-            return "/" + ExternalCatalogUtils.getPartitionPathString(column, text().orElse(null));
+            return "/" + ExternalCatalogUtils.escapePathName(column) + "="
+                    + text().map(ExternalCatalogUtils::escapePathName)
+                            .orElse(ExternalCatalogUtils.DEFAULT_PARTITION_NAME());
         }
     }
 
