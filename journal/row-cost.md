@@ -80,4 +80,4 @@ a bound on the largest as columns. Only if those do not fit, as under a heavy ke
 
 We count the source files that are on a task's stack in a CPU profile of `uniform`, in routing and joining, the writer included. There were 142, of which 95 had a thousandth of the samples or more. Now there are 132 and 90.
 Each builder is now in its column's file, and five small classes are in the file of the idea that they serve. **The goal was half as many, and is missed.** Of the 90, the writer has 25, the batches and their serialised form 16,
-the join 12 and the scan 10. Halving those would take files of 400 lines with several ideas each. [ARCHITECTURE.md](../ARCHITECTURE.md#one-cold-row) follows the row through the two dozen that a reader needs.
+the join 12 and the scan 10. Halving those would take files of 400 lines with several ideas each. [ARCHITECTURE.md](../ARCHITECTURE.md#one-cold-row) follows the row through the twenty that a reader needs.
