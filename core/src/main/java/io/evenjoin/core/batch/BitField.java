@@ -82,7 +82,7 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         long inverse = inverse(step >>> evenBits);
         int left = Math.max(0, firstBit - word * Long.SIZE);
         int right = Math.max(0, word * Long.SIZE - firstBit);
-        if (step == 1) { // Only the newest processors multiply vectors of longs.
+        if (step == 1) { // No multiplication, which only the newest processors can vectorise.
             for (int i = 0; i < count; i++) {
                 words[i] |= ((values[i] - base) & mask) >>> right << left;
             }

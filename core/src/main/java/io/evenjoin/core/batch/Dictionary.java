@@ -19,7 +19,6 @@ public final class Dictionary implements Serializable {
 
     private static final long serialVersionUID = 1;
     private static final int MAX_PROBES = 16;
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final int[] offsets;
     private final byte[] bytes;
@@ -168,11 +167,11 @@ public final class Dictionary implements Serializable {
         for (; length - done > Long.BYTES; done += Long.BYTES) {
             hash = mix(hash ^ Words.get(source, from + done));
         }
-        return mix(hash ^ (Words.get(source, from + done) & Words.mask(length - done))) * MULTIPLIER;
+        return mix(hash ^ (Words.get(source, from + done) & Words.mask(length - done))) * Words.GOLDEN_RATIO;
     }
 
     private static long mix(long word) {
-        long product = word * MULTIPLIER;
+        long product = word * Words.GOLDEN_RATIO;
         return product ^ product >>> 29;
     }
 }

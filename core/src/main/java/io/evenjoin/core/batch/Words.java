@@ -12,6 +12,9 @@ import sun.misc.Unsafe;
  * {@link BytesColumn#SLACK_BYTES} past the end of a value.
  */
 public final class Words {
+    /** 2^64 divided by the golden ratio. Multiplying a word by it spreads the word's bits, as in Fibonacci hashing. */
+    public static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
     /**
      * Unsafe is used because a VarHandle, until it is compiled, is a chain of a dozen calls and doubles the cost of a
      * job's first seconds. Bounds are checked all the same.

@@ -44,19 +44,20 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
     List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
         Both<SpillableBuffer> held = Both.of(side -> new SpillableBuffer(spec, side, resources));
         Both<BatchDeserializer> deserializers = spec.dictionaries().map(BatchDeserializer::new);
-        Division division = byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
+        Partitioning partitioning =
+                byHash(TaskResources.workingBytes(fetch.rows(), fetch.bytes()), KeyOrder.of(fetch.round()));
         fetch.receive(frames, frame -> {
             Side side = frame.header().side();
-            if (division.isEmpty && resources.canHold(frame.payload().length())) {
+            if (partitioning.isEmpty && resources.canHold(frame.payload().length())) {
                 held.on(side).add(frame);
                 return;
             }
-            if (division.isEmpty) {
-                division.addAll(held);
+            if (partitioning.isEmpty) {
+                partitioning.addAll(held);
             }
-            division.add(side, deserializers.on(side).deserialize(frame.payload()));
+            partitioning.add(side, deserializers.on(side).deserialize(frame.payload()));
         });
-        return division.isEmpty ? List.of(held) : division.finish();
+        return partitioning.isEmpty ? List.of(held) : partitioning.finish();
     }
 
     /** Partitions a part again, within its range of the order, and discards it. */
@@ -67,7 +68,7 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
 
     /** Returns the rows without those of the unwanted keys, and discards the given buffers. */
     Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, LongPredicate unwantedHash) {
-        return new Division(this, 1, hash -> unwantedHash.test(hash) ? PartitionBuffer.DROP : 0)
+        return new Partitioning(this, 1, hash -> unwantedHash.test(hash) ? PartitionBuffer.DROP : 0)
                 .of(buffers)
                 .get(0);
     }
@@ -85,22 +86,22 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
         return ranks.getMin();
     }
 
-    private Division byHash(long workingBytes, KeyOrder order) {
+    private Partitioning byHash(long workingBytes, KeyOrder order) {
         long partBytes = Math.min(
                 resources.workingBytes() / 2 + 1,
                 CACHES_PER_PART * spec.tuning().cacheBytes());
         int parts = (int) Math.min(MAX_PARTS, workingBytes / partBytes + 1);
-        return new Division(this, parts, hash -> order.part(hash, parts));
+        return new Partitioning(this, parts, hash -> order.part(hash, parts));
     }
 
-    private static final class Division {
+    private static final class Partitioning {
         private final JoinSpec spec;
         private final LongToIntFunction partOfHash;
         private final List<Both<SpillableBuffer>> parts;
         private final Both<PartitionBuffer> partitionBuffers;
         private boolean isEmpty = true;
 
-        Division(GracePartitioner partitioner, int count, LongToIntFunction partOfHash) {
+        Partitioning(GracePartitioner partitioner, int count, LongToIntFunction partOfHash) {
             spec = partitioner.spec();
             this.partOfHash = partOfHash;
             TaskResources resources = partitioner.resources();

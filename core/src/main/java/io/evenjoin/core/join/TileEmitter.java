@@ -23,10 +23,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Emits the pairs of one tile and the padding that it owns, and counts them for its {@link TileOutcome}. */
+/**
+ * Emits the pairs of one {@link WorkUnit} and the padding that it owns, and counts them for its {@link TileOutcome}.
+ */
 final class TileEmitter {
     private final JoinSpec spec;
-    private final WorkUnit tile;
+    private final WorkUnit unit;
     private final Both<RowCounter> counters = Both.of(side -> new RowCounter());
     private final Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
     private List<KeyCount> deferred = List.of();
@@ -44,9 +46,9 @@ final class TileEmitter {
         long deferred;
     }
 
-    TileEmitter(JoinSpec spec, WorkUnit tile) {
+    TileEmitter(JoinSpec spec, WorkUnit unit) {
         this.spec = spec;
-        this.tile = tile;
+        this.unit = unit;
     }
 
     /** Returns the same output, and counts its bytes as it is consumed. */
@@ -63,7 +65,7 @@ final class TileEmitter {
         return new Volume((double) pairs, bytesEmitted);
     }
 
-    /** Records what the tile has left to a later stage or round. */
+    /** Records what the unit has left to a later stage or round. */
     void leaveUndone(List<KeyCount> keys, Remainder undone) {
         deferred = keys;
         remainder = undone;
@@ -111,7 +113,7 @@ final class TileEmitter {
                 .then(() -> padOrReportMatches(join, side));
     }
 
-    /** Records the matched rows of a side that is in other tiles too, from which the driver plans its padding. */
+    /** Records the matched rows of a side that is in other units too, from which the driver plans its padding. */
     void report(Side side, MatchedRows rows) {
         if (spec.type().tracksMatches(side)) {
             matched.putAll(rows.byBlock());
@@ -137,12 +139,12 @@ final class TileEmitter {
         });
     }
 
-    /** Pads a side that this tile owns, and only reports the matches of any other. */
+    /** Pads a side that this unit owns, and only reports the matches of any other. */
     private OutputBatches padOrReportMatches(BufferJoin join, Side side) {
         if (!spec.type().tracksMatches(side)) {
             return OutputBatches.NONE;
         }
-        if (!tile.owns(side)) {
+        if (!unit.owns(side)) {
             report(side, join.matches(side));
             return OutputBatches.NONE;
         }

@@ -30,24 +30,24 @@ import java.util.Optional;
 public final class TileJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
-    private final WorkUnit tile;
+    private final WorkUnit unit;
     private final TaskResources resources;
     private final TileEmitter emitter;
 
-    public TileJoin(JoinSpec spec, PairFilter filter, WorkUnit tile, TaskResources resources) {
+    public TileJoin(JoinSpec spec, PairFilter filter, WorkUnit unit, TaskResources resources) {
         this.spec = spec;
         this.filter = filter;
-        this.tile = tile;
+        this.unit = unit;
         this.resources = resources;
-        resources.arrays().keepWithin(tile instanceof WorkUnit.Bucket ? resources.workingBytes() : 0);
-        emitter = new TileEmitter(spec, tile);
+        resources.arrays().keepWithin(unit instanceof WorkUnit.Bucket ? resources.workingBytes() : 0);
+        emitter = new TileEmitter(spec, unit);
     }
 
     public OutputBatches join(Iterator<Frame> frames) {
         return emitter.measuring(
-                tile instanceof WorkUnit.Bucket bucket
+                unit instanceof WorkUnit.Bucket bucket
                         ? new BucketJoin(spec, filter, bucket, resources, emitter).join(frames)
-                        : join(SpillableBuffer.receive(spec, tile.fetch(), frames, resources)));
+                        : join(SpillableBuffer.receive(spec, unit.fetch(), frames, resources)));
     }
 
     /**
@@ -56,24 +56,24 @@ public final class TileJoin {
      * @param scanned the rows of its split; each batch need only be valid until the next is asked for
      */
     public OutputBatches join(Iterator<Frame> frames, Iterator<Batch> scanned) {
-        Both<SpillableBuffer> fetched = SpillableBuffer.receive(spec, tile.fetch(), frames, resources);
+        Both<SpillableBuffer> fetched = SpillableBuffer.receive(spec, unit.fetch(), frames, resources);
         emitter.received(fetched);
         return emitter.measuring(
-                new SplitJoin(spec, filter, (WorkUnit.Scan) tile, fetched, resources, emitter).join(scanned));
+                new SplitJoin(spec, filter, (WorkUnit.Scan) unit, fetched, resources, emitter).join(scanned));
     }
 
-    /** Returns the tile's counts and matches. Call it once the output is exhausted. */
+    /** Returns the unit's counts and matches. Call it once the output is exhausted. */
     public TileOutcome outcome() {
         return emitter.outcome(resources.spilledBytes());
     }
 
     private OutputBatches join(Both<SpillableBuffer> buffers) {
         emitter.received(buffers);
-        if (tile instanceof WorkUnit.Packed chunk) {
+        if (unit instanceof WorkUnit.Packed chunk) {
             return OutputBatches.ofEach(
                     List.of(Side.values()), side -> emitter.store(chunk.product(), side, buffers.on(side)));
         }
-        return tile instanceof WorkUnit.Chunks chunks ? join(chunks, buffers) : pad((WorkUnit.Padding) tile, buffers);
+        return unit instanceof WorkUnit.Chunks chunks ? join(chunks, buffers) : pad((WorkUnit.Padding) unit, buffers);
     }
 
     private OutputBatches join(WorkUnit.Chunks chunks, Both<SpillableBuffer> buffers) {

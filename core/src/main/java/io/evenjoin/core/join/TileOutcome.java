@@ -12,10 +12,10 @@ import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * What became of a tile's rows, as its task reports it to the driver.
+ * What became of a unit's rows, as its task reports it to the driver.
  *
  * @param pairs the pairs emitted, apart from packed ones
- * @param matched for a side that this tile does not own, the rows that found a match here
+ * @param matched for a side that this unit does not own, the rows that found a match here
  * @param deferred the hot keys that a bucket found and left for the next round
  * @param bytesScanned the size of the rows that it read from files, and not from the shuffle
  * @param bytesEmitted the sum of its output's {@link io.evenjoin.core.result.OutputBatch#bytes bytes}
@@ -35,12 +35,12 @@ public record TileOutcome(
      * The row counts of one side. Each is counted where it happens, so that the sums can be checked.
      *
      * @param unpaired the rows that were emitted beside padding
-     * @param omitted the rows that this tile owns and that need not be emitted so
+     * @param omitted the rows that this unit owns and that need not be emitted so
      */
     public record Rows(long received, long unpaired, long omitted, long deferred) implements Serializable {}
 
     /**
-     * What a tile left undone because it would have exceeded its budget. A hot key's tile leaves all or nothing.
+     * What a unit left undone because it would have exceeded its budget. A hot key's tile leaves all or nothing.
      *
      * @param fromRank where in its {@link KeyOrder} a bucket stopped
      * @param output a lower bound on what is left to emit

@@ -69,9 +69,7 @@ final class UnpairedRows implements OutputBatches {
         if (count == 0) {
             return null;
         }
-        return side == Side.LEFT
-                ? new RowPairs(buffer.load(slice), positions, noRows, padding, count)
-                : new RowPairs(noRows, padding, buffer.load(slice), positions, count);
+        return RowPairs.of(side, buffer.load(slice), positions, noRows, padding, count);
     }
 
     private static int list(long[] wanted, int[] order, int from, int to, int[] positions, int listed) {

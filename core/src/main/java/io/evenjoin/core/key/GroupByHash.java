@@ -156,7 +156,7 @@ public final class GroupByHash {
             }
             if (cells[cell] == FREE) {
                 cells[cell] = tag | group;
-            } else { // Two keys of one tag may meet only now, in the larger table.
+            } else { // Two keys with one tag first meet in the larger table. This one moves to the search tree.
                 collisions.put(encode(keys.build(), group), group);
             }
         }

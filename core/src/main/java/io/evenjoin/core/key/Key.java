@@ -2,6 +2,7 @@ package io.evenjoin.core.key;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Words;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.List;
  * @param required other columns without whose value a row matches nothing
  */
 public record Key(List<Part> parts, List<Integer> required) implements Serializable {
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** @param nullsEqual whether null is a value like any other, as under SQL's {@code <=>} */
     public record Part(int column, boolean nullsEqual) implements Serializable {}
@@ -54,8 +54,8 @@ public record Key(List<Part> parts, List<Integer> required) implements Serializa
 
     /** Spreads every bit of the input over the whole result. */
     public static long mix(long value) {
-        long mixed = (value ^ value >>> 32) * MULTIPLIER;
-        mixed = (mixed ^ mixed >>> 29) * MULTIPLIER;
+        long mixed = (value ^ value >>> 32) * Words.GOLDEN_RATIO;
+        mixed = (mixed ^ mixed >>> 29) * Words.GOLDEN_RATIO;
         return mixed ^ mixed >>> 32;
     }
 

@@ -105,14 +105,14 @@ final class Round {
 
     /** Plans the stage "join". */
     private List<Task> firstTasks() {
-        List<Task> tiles = new ArrayList<>(unshuffled);
-        hotKeys.forEach((key, blocks) -> tiles.addAll(tilesOf(key, blocks)));
+        List<Task> units = new ArrayList<>(unshuffled);
+        hotKeys.forEach((key, blocks) -> units.addAll(tilesOf(key, blocks)));
         for (Side side : Side.values()) {
             paddingWithoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));
         }
-        tiles.addAll(paddingWithoutPartners.tasks());
-        tiles.addAll(bucketTasks());
-        return tiles;
+        units.addAll(paddingWithoutPartners.tasks());
+        units.addAll(bucketTasks());
+        return units;
     }
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
@@ -200,8 +200,8 @@ final class Round {
         List<Task> placed = planner.spec().hasUnplannedOutput()
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
-        for (List<Task> left = placed; !left.isEmpty(); ) {
-            List<Task> tasks = TaskPacker.pack(left, limits, planner.spec());
+        for (List<Task> remaining = placed; !remaining.isEmpty(); ) {
+            List<Task> tasks = TaskPacker.pack(remaining, limits, planner.spec());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {
@@ -212,19 +212,19 @@ final class Round {
                     joined.add(unit);
                 }
             }
-            left = left.stream()
+            remaining = remaining.stream()
                     .filter(unit -> !joined.contains(unit.units().get(0)))
                     .toList();
         }
     }
 
-    private void accept(String worker, WorkUnit tile, TileOutcome outcome) {
-        accounting.joined(worker, tile, outcome);
+    private void accept(String worker, WorkUnit unit, TileOutcome outcome) {
+        accounting.joined(worker, unit, outcome);
         paddingAfterTiles.addMatches(outcome.matched());
         jobSize.addEmitted(outcome);
         if (outcome.defersRows()) {
-            deferredWork.addRemainder(tile.fetch(), outcome, worker);
-        } else if (tile instanceof WorkUnit.Chunks chunks && outcome.remainder().exists()) {
+            deferredWork.addRemainder(unit.fetch(), outcome, worker);
+        } else if (unit instanceof WorkUnit.Chunks chunks && outcome.remainder().exists()) {
             overBudget.add(new OverBudget(chunks, outcome.remainder().output()));
         }
     }

@@ -114,40 +114,40 @@ public final class RowAccounting {
         rowsDeferred[side.ordinal()] += rows;
     }
 
-    void joined(String worker, WorkUnit tile, TileOutcome outcome) {
+    void joined(String worker, WorkUnit unit, TileOutcome outcome) {
         Both<TileOutcome.Rows> rows = outcome.rows();
         for (Side side : Side.values()) {
             decided(side, rows.on(side).unpaired() + rows.on(side).omitted());
             deferred(side, rows.on(side).deferred());
         }
-        if (tile instanceof WorkUnit.Chunks chunks && !outcome.remainder().exists()) {
+        if (unit instanceof WorkUnit.Chunks chunks && !outcome.remainder().exists()) {
             uncoveredPairs = uncoveredPairs.subtract(
                     BigInteger.valueOf(chunks.share().area(rows.map(TileOutcome.Rows::received))));
-        } else if (tile instanceof WorkUnit.Bucket) {
+        } else if (unit instanceof WorkUnit.Bucket) {
             expectedBucketRows -= outcome.rowsReceived();
-        } else if (tile instanceof WorkUnit.Scan scan) {
+        } else if (unit instanceof WorkUnit.Scan scan) {
             expectedScannedRows -= rows.on(scan.side()).received();
             uncoveredPairs = uncoveredPairs.subtract(
                     BigInteger.valueOf(rows.left().received() * rows.right().received()));
-        } else if (tile instanceof WorkUnit.Packed) {
+        } else if (unit instanceof WorkUnit.Packed) {
             expectedPackedRows -= outcome.packed().stored();
         }
         if (!spec.isLazy()) {
-            emitted(worker, tile, outcome);
+            emitted(worker, unit, outcome);
         }
     }
 
     /** Counts a unit's output and load. For a lazy join the consumer calls this, since the units run only after the rounds. */
-    public void emitted(String worker, WorkUnit tile, TileOutcome outcome) {
+    public void emitted(String worker, WorkUnit unit, TileOutcome outcome) {
         unpairedRows +=
                 outcome.rows().left().unpaired() + outcome.rows().right().unpaired();
         packed = packed.plus(outcome.packed());
         pairs.merge(
-                tile instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+                unit instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
         scannedBytes += outcome.bytesScanned();
         spilledBytes += outcome.spilledBytes();
-        sentBytes += rounds.get(tile.fetch().round() - 1).bytesSent(tile.fetch(), worker);
-        loads.addTile(worker, tile, outcome);
+        sentBytes += rounds.get(unit.fetch().round() - 1).bytesSent(unit.fetch(), worker);
+        loads.addUnit(worker, unit, outcome);
     }
 
     void endRound() {

@@ -16,7 +16,7 @@ import java.util.Map;
 /** The measured load of each worker. A mapper that ran again counts for the worker that ran it last. */
 public final class WorkerLoads {
     private final List<ShuffleCounts> routings = new ArrayList<>();
-    private final Map<String, Load> ofTiles = new HashMap<>();
+    private final Map<String, Load> ofUnits = new HashMap<>();
 
     record Load(long rowsIn, long rowsOut, long bytesIn, double bytesOut) {
         static final Load NONE = new Load(0, 0, 0, 0);
@@ -39,18 +39,18 @@ public final class WorkerLoads {
         routings.add(counts);
     }
 
-    void addTile(String worker, WorkUnit tile, TileOutcome outcome) {
+    void addUnit(String worker, WorkUnit unit, TileOutcome outcome) {
         add(
                 worker,
                 new Load(
                         outcome.rowsReceived(),
                         outcome.rowsEmitted(),
-                        tile.fetch().bytes() + outcome.bytesScanned(),
+                        unit.fetch().bytes() + outcome.bytesScanned(),
                         outcome.bytesEmitted()));
     }
 
     synchronized void add(String worker, Load load) {
-        ofTiles.merge(worker, load, Load::plus);
+        ofUnits.merge(worker, load, Load::plus);
     }
 
     /** Returns the loads in rows and in bytes, by worker name. */
@@ -71,7 +71,7 @@ public final class WorkerLoads {
     }
 
     private synchronized Map<String, Load> all() {
-        Map<String, Load> loads = new HashMap<>(ofTiles);
+        Map<String, Load> loads = new HashMap<>(ofUnits);
         routings.forEach(counts -> counts.mapperInputs()
                 .forEach(read -> loads.merge(read.worker(), new Load(read.rows(), 0, read.bytes(), 0), Load::plus)));
         return loads;

@@ -16,5 +16,5 @@ public interface SampleStages {
     List<Map<SampleRequest, RowSample>> scan(String stage, RowSampler sampler);
 
     /** Runs the trials, and returns one result for each, in order. */
-    <T> List<T> run(String stage, List<? extends Trial<T>> trialJoin);
+    <T> List<T> run(String stage, List<? extends Trial<T>> trials);
 }

@@ -75,9 +75,7 @@ record TrialJoin(JoinSpec spec, TileSizeEstimator estimator) implements Serializ
             }
             int from = starts.nextInt();
             int[] some = Arrays.copyOfRange(rows, from, Math.min(rows.length, from + padding.length));
-            return side.of(
-                    new RowPairs(batch, some, none, padding, some.length),
-                    new RowPairs(none, padding, batch, some, some.length));
+            return RowPairs.of(side, batch, some, none, padding, some.length);
         };
     }
 }

@@ -8,7 +8,6 @@ import io.evenjoin.storage.definition.JoinKind;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Lets many workers share one key under a {@link TimeWindow}, as a binned range join. The
@@ -42,17 +41,13 @@ record RangeBins(Side points, String point, String from, String to) {
                 || (how != JoinKind.INNER && (how == JoinKind.RIGHT) != (points == Side.RIGHT))) {
             return Optional.empty();
         }
-        String[] positions = Stream.of(
-                        window.point(), window.from().get(), window.to().get())
-                .map(window.axis()::formatted)
-                .toArray(String[]::new);
+        String point = window.axis().formatted(window.point());
+        String from = window.axis().formatted(window.from().get());
+        String to = window.axis().formatted(window.to().get());
         long length = duckDb.queryLong("SELECT greatest(1, max(%s - %s)) FROM %s"
-                .formatted(
-                        positions[2],
-                        positions[1],
-                        named(sides.get(points.other()).view(), points.other())));
+                .formatted(to, from, named(sides.get(points.other()).view(), points.other())));
         String toBin = " // " + length + " // " + INTERVALS_PER_BIN;
-        return Optional.of(new RangeBins(points, positions[0] + toBin, positions[1] + toBin, positions[2] + toBin));
+        return Optional.of(new RangeBins(points, point + toBin, from + toBin, to + toBin));
     }
 
     /** One side's groups, each with a bin. */

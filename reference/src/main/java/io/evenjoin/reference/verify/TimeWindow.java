@@ -109,8 +109,8 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
     private static Optional<TimeWindow> ofDifferences(String condition, Side points) {
         Optional<String> point = columnOf(condition, points);
         Optional<String> other = columnOf(condition, points.other());
-        // The least and the greatest of the point minus the other column, as what to add to that.
-        String[] range = new String[2];
+        // Of the point minus the other column.
+        Range range = new Range(null, null);
         boolean subtracts = false;
         for (Matcher part = CONJUNCT.matcher(condition); point.isPresent() && other.isPresent() && part.find(); ) {
             boolean isDifference = part.group("a") == null;
@@ -120,40 +120,36 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
                 break;
             }
             subtracts |= isDifference;
-            String[] own = rangeOf(part);
-            boolean reversed = !first.equals(point.get());
-            for (int end = 0; end < 2; end++) {
-                String amount = own[reversed ? 1 - end : end];
-                range[end] = amount == null ? range[end] : shift(amount, reversed);
-            }
+            range = range.with(
+                    first.equals(point.get()) ? rangeOf(part) : rangeOf(part).negated());
             if (part.group("last") != null && subtracts) {
                 return Optional.of(new TimeWindow(
-                        points,
-                        point.get(),
-                        Optional.ofNullable(range[0]).map(other.get()::concat),
-                        Optional.ofNullable(range[1]).map(other.get()::concat),
-                        ""));
+                        points, point.get(), plus(other.get(), range.least()), plus(other.get(), range.most()), ""));
             }
         }
         return Optional.empty();
     }
 
-    /** The least and the greatest difference that a conjunct allows, of its first column less its second: null if open, and empty for zero. */
-    private static String[] rangeOf(Matcher conjunct) {
+    /** The range that a conjunct allows for its first column minus its second. */
+    private static Range rangeOf(Matcher conjunct) {
         if (conjunct.group("a") != null) {
-            return conjunct.group("order").equals(">") ? new String[] {"", null} : new String[] {null, ""};
+            return conjunct.group("order").equals(">") ? new Range(Range.ZERO, null) : new Range(null, Range.ZERO);
         }
         String least = ">".equals(conjunct.group("limit")) ? conjunct.group("by") : conjunct.group("least");
         String most = "<".equals(conjunct.group("limit")) ? conjunct.group("by") : conjunct.group("most");
-        return new String[] {
-            conjunct.group("abs") == null ? least : most == null ? null : "-" + most.replace("-", ""), most
-        };
+        if (conjunct.group("abs") != null) {
+            least = most == null ? null : "-" + most.replace("-", "");
+        }
+        return new Range(least, most);
     }
 
-    /** The SQL that adds an amount, or its negative. */
-    private static String shift(String amount, boolean negated) {
-        String magnitude = amount.replace("-", "");
-        return amount.isEmpty() ? "" : (amount.startsWith("-") != negated ? " - " : " + ") + magnitude;
+    /** The SQL of a column plus one end of a {@link Range}, unless that end is open. */
+    private static Optional<String> plus(String column, String amount) {
+        if (amount == null) {
+            return Optional.empty();
+        }
+        String sign = amount.startsWith("-") ? " - " : " + ";
+        return Optional.of(amount.equals(Range.ZERO) ? column : column + sign + amount.replace("-", ""));
     }
 
     /** The side's column, if the condition names just one. */
@@ -169,5 +165,27 @@ record TimeWindow(Side points, String point, Optional<String> from, Optional<Str
 
     private static Pattern pattern(String regex) {
         return Pattern.compile(regex, Pattern.CASE_INSENSITIVE);
+    }
+
+    /** The least and the greatest value of a difference, as SQL amounts. An end that is open is null. */
+    private record Range(String least, String most) {
+        /** A zero that has no type, and so fits a column of any. */
+        static final String ZERO = "";
+
+        Range negated() {
+            return new Range(negated(most), negated(least));
+        }
+
+        /** Takes those ends that the other range has. Either range is true of every pair, so any mixture is too. */
+        Range with(Range other) {
+            return new Range(other.least == null ? least : other.least, other.most == null ? most : other.most);
+        }
+
+        private static String negated(String amount) {
+            if (amount == null || amount.equals(ZERO)) {
+                return amount;
+            }
+            return amount.startsWith("-") ? amount.substring(1) : "-" + amount;
+        }
     }
 }

@@ -154,6 +154,11 @@ public final class FolderOutput implements Output {
         return store;
     }
 
+    /** All the jobs that write this folder, as one that has not begun sees them. */
+    ConcurrentWriters writers() {
+        return new ConcurrentWriters(JobFolder.forNewJob(store, name()));
+    }
+
     String name() {
         return location.path().getName();
     }

@@ -48,8 +48,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement) throws IOException {
         FolderOutput staging = output.stagingOutput();
         new DeadJobCleaner(staging.store()).cleanUp();
-        ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(staging.store(), staging.name()));
-        for (InterruptedRun run : InterruptedRun.of(statement, writers)) {
+        for (InterruptedRun run : InterruptedRun.of(statement, staging.writers())) {
             Action action = statement.reruns().byPlan(run.own(), run.facts());
             if (run.moves().replacesPartitions()) {
                 action = statement.reruns().settle(action, run.facts(), output);

@@ -128,7 +128,7 @@ public final class InPlaceOutput implements Output {
     public boolean recover() {
         boolean wasMissing = folder.recover();
         try {
-            ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
+            ConcurrentWriters writers = stagingOutput.writers();
             boolean found = !writers.replacingPartitions().isEmpty();
             new DeadJobCleaner(stagingOutput.store()).cleanUp();
             writers.awaitMoves(Moves::replacesPartitions);
@@ -145,8 +145,7 @@ public final class InPlaceOutput implements Output {
     public void requireNothingDisplaced() {
         try {
             for (FolderOutput output : List.of(folder, stagingOutput)) {
-                Optional<String> old =
-                        new ConcurrentWriters(JobFolder.forNewJob(output.store(), output.name())).displaced();
+                Optional<String> old = output.writers().displaced();
                 if (old.isPresent()) {
                     throw displaced(new Path(new Path(output.store().root()), old.get()));
                 }
@@ -166,8 +165,7 @@ public final class InPlaceOutput implements Output {
 
     public boolean hasInterruptedRun() {
         try {
-            ConcurrentWriters writers = new ConcurrentWriters(JobFolder.forNewJob(stagingOutput.store(), NAME));
-            return !InterruptedRun.of(statement, writers).isEmpty();
+            return !InterruptedRun.of(statement, stagingOutput.writers()).isEmpty();
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.packed;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputBatch;
@@ -82,13 +81,11 @@ public final class PackedWriter implements OutputSink<ArrayList<DataFile>> {
     /** Writes a chunk as its rows, each paired with a single row that holds the product's id. */
     private void write(long product, Side side, Tile.Chunk chunk) {
         Batch number = new Batch(1, List.of(new LongColumn(new long[] {product}, null)));
-        Both<Batch> batches = Both.of(each -> each == side ? chunk.batch() : number);
         ResultWriter writer =
                 writer(PackedLayout.chunksOf(side), layout.chunks().on(side));
         for (int from = chunk.from(); from < chunk.to(); from += BATCH_ROWS) {
             int[] rows = Arrays.copyOfRange(chunk.positions(), from, Math.min(from + BATCH_ROWS, chunk.to()));
-            writer.accept(new RowPairs(
-                    batches.left(), side.of(rows, firstRow), batches.right(), side.of(firstRow, rows), rows.length));
+            writer.accept(RowPairs.of(side, chunk.batch(), rows, number, firstRow, rows.length));
         }
     }
 

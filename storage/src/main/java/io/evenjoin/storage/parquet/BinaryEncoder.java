@@ -10,7 +10,6 @@ import io.evenjoin.core.batch.Words;
  */
 final class BinaryEncoder {
     private static final int HASH_BITS = 13;
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /**
      * For each hash, the index in {@code rows} of the latest value that had it. An entry may be stale, and is checked.
@@ -86,7 +85,7 @@ final class BinaryEncoder {
         long words = last < start
                 ? Words.get(bytes, start) & Words.mask(offsets[row + 1] - start)
                 : Words.get(bytes, start) + 3 * Words.get(bytes, (start + last) >>> 1) + 5 * Words.get(bytes, last);
-        return (int) ((words * GOLDEN_RATIO) >>> (Long.SIZE - HASH_BITS));
+        return (int) ((words * Words.GOLDEN_RATIO) >>> (Long.SIZE - HASH_BITS));
     }
 
     /** Returns the first index in {@code [from, to)} whose value differs from the one {@code distance} before it. */

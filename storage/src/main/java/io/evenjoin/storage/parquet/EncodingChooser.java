@@ -4,8 +4,11 @@ import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.parquet.column.ColumnDescriptor;
 
 /**
  * Chooses the encodings of a row group's columns from their {@link EncodingTrial trials}. The smallest encoding is
@@ -31,7 +34,7 @@ final class EncodingChooser {
      * @param searchesSomePages whether a {@link SearchBudget} chooses each page's effort, in place of {@code effort}
      */
     record Choice(ValueEncoding encoding, Effort effort, int maxEntries, boolean searchesSomePages) {
-        static final Choice PLAIN = new Choice(ValueEncoding.PLAIN, Effort.HUFFMAN, 0);
+        static final Choice PLAIN = new Choice(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN, 0);
 
         Choice(ValueEncoding encoding, Effort effort, int maxEntries) {
             this(encoding, effort, maxEntries, false);
@@ -117,5 +120,54 @@ final class EncodingChooser {
             }
         }
         return chosen;
+    }
+
+    /**
+     * Lets the writers of a task's partition folders use each other's trials. Their rows are alike, and their chunks so small
+     * that a trial for each would cost half as much as the encoding.
+     */
+    private static final class SharedChoices {
+        private static final int CHUNKS_PER_TRIAL = 16;
+
+        /** Buffers of one kind have about as many rows, which repeat about as often. */
+        private record Kind(ColumnDescriptor column, boolean last, int rowsLog, int repeatsLog, boolean allEqual) {
+            static Kind of(ChunkEncoder chunk, boolean last) {
+                LeafBuffer leaf = chunk.leaf();
+                return new Kind(
+                        leaf.descriptor(),
+                        last,
+                        Math.getExponent(leaf.definedCount()) / 2,
+                        Math.getExponent(chunk.repeats()),
+                        leaf.values().areAllEqual());
+            }
+        }
+
+        private record Shared(Choice choice, int chunksLeft) {}
+
+        private final Map<Kind, Shared> latest = new HashMap<>();
+
+        Optional<Choice> take(ChunkEncoder chunk, boolean last) {
+            if (!isFree(chunk)) {
+                return Optional.empty();
+            }
+            return Optional.ofNullable(latest.computeIfPresent(
+                            Kind.of(chunk, last),
+                            (kind, shared) -> shared.chunksLeft() == 0
+                                    ? null
+                                    : new Shared(shared.choice(), shared.chunksLeft() - 1)))
+                    .map(Shared::choice);
+        }
+
+        /** Must be called before the chunk uses the choice. */
+        void offer(ChunkEncoder chunk, boolean last, Choice choice) {
+            if (isFree(chunk)) {
+                latest.put(Kind.of(chunk, last), new Shared(choice, CHUNKS_PER_TRIAL - 1));
+            }
+        }
+
+        /** Whether any encoding would be valid for the chunk. */
+        private static boolean isFree(ChunkEncoder chunk) {
+            return chunk.isNew() && !chunk.needsDictionary();
+        }
     }
 }

@@ -75,7 +75,17 @@ final class EncodingTrial {
     private static final double PARTLY_SEARCHED_TIME = 0.7;
 
     private static final Choice FORCED_DICTIONARY =
-            new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, Dictionary.MAX_ENTRIES);
+            new Choice(ValueEncoding.DICTIONARY, Effort.SEARCH_AND_HUFFMAN, Dictionary.MAX_ENTRIES);
+
+    /**
+     * What a dictionary adds to one buffer's costs.
+     *
+     * @param maxEntries the size beyond which it is given up
+     * @param idGrowth the factor by which the ids of later pages will be wider than the sample's
+     */
+    private record DictionaryCost(double bytes, double nanos, int maxEntries, double idGrowth) {
+        static final DictionaryCost NONE = new DictionaryCost(0, 0, 0, 1);
+    }
 
     private final ChunkEncoder chunk;
     private final PageEncoder encoder;
@@ -104,7 +114,7 @@ final class EncodingTrial {
     /** Returns the candidates, of which at least one has a usual encoding. */
     List<Candidate> run() {
         if (values.is(PrimitiveTypeName.BOOLEAN)) {
-            return only(version2 ? new Choice(ValueEncoding.BOOLEAN_RUNS, Effort.HUFFMAN, 0) : Choice.PLAIN);
+            return only(version2 ? new Choice(ValueEncoding.BOOLEAN_RUNS, Effort.SEARCH_AND_HUFFMAN, 0) : Choice.PLAIN);
         }
         if (chunk.isNew()
                 && (chunk.needsDictionary() || (leaf.definedCount() >= MIN_SAMPLE_ROWS && values.areAllEqual()))) {
@@ -117,33 +127,40 @@ final class EncodingTrial {
         }
         boolean recurring = mayRecur();
         if (recurring && chunk.isNew()) {
-            // A buffer of long values has too few for the windows, so all of it must tell.
-            boolean tells = hasLongValues() && values.heldBytes() >= SAMPLE_BYTES && values.jobDictionary() == null;
-            recurring = attemptDictionary() || !tells;
+            // A buffer of long values has too few for mayRecur, so the dictionary of all of them decides.
+            boolean dictionaryDecides =
+                    hasLongValues() && values.heldBytes() >= SAMPLE_BYTES && values.jobDictionary() == null;
+            recurring = attemptDictionary() || !dictionaryDecides;
         }
-        // Rows that repeat often are for a dictionary, unless it is too late to begin one: plain numbers would hide
-        // their repeats from zstd.
+        attemptWithoutDictionary(recurring);
+        return candidates;
+    }
+
+    /** @param recurring whether the column may have few distinct values */
+    private void attemptWithoutDictionary(boolean recurring) {
+        // Rows that repeat often get no deltas, but a dictionary. If it is too late to begin one, deltas are tried
+        // after all, because zstd misses the repeats of plain numbers.
         boolean deltas = version2 && (rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows() || !chunk.isNew());
         if (deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
-            attempt(ValueEncoding.PLAIN, Effort.HUFFMAN);
+            attempt(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
-            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
         } else if (version2 && values.is(PrimitiveTypeName.BINARY) && !recurring) {
-            // Arrow cannot read these as a dictionary, which its users ask for if a column has few values.
+            // Not for values that recur: Arrow's users ask for those as a dictionary, which it cannot make of these
+            // encodings.
             attemptBinaries(ValueEncoding.DELTA_LENGTHS);
             if (!hasLongValues()) {
-                attempt(ValueEncoding.DELTA_STRINGS, Effort.HUFFMAN);
+                attempt(ValueEncoding.DELTA_STRINGS, Effort.SEARCH_AND_HUFFMAN);
             }
         } else if (values.areNumbers() || rows.hasCycles()) {
             attempt(
                     ValueEncoding.PLAIN,
-                    rows.hasCycles() ? Effort.THOROUGH : Effort.KNOWN_MATCHES,
-                    Effort.MATCHES,
-                    Effort.HUFFMAN);
+                    rows.hasCycles() ? Effort.THOROUGH_SEARCH : Effort.KNOWN_MATCHES,
+                    Effort.SEARCH,
+                    Effort.SEARCH_AND_HUFFMAN);
         } else {
             attemptBinaries(ValueEncoding.PLAIN);
         }
-        return candidates;
     }
 
     private boolean hasLongValues() {
@@ -156,13 +173,13 @@ final class EncodingTrial {
      */
     private void attemptBinaries(ValueEncoding encoding) {
         if (!hasLongValues()) {
-            attempt(encoding, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.HUFFMAN);
+            attempt(encoding, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.SEARCH_AND_HUFFMAN);
             return;
         }
-        attempt(encoding, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+        attempt(encoding, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
         Candidate searched = candidates.get(candidates.size() - 1);
         candidates.add(new Candidate(
-                new Choice(encoding, Effort.HUFFMAN, 0, true),
+                new Choice(encoding, Effort.SEARCH_AND_HUFFMAN, 0, true),
                 searched.bytes() * (1 + SearchBudget.EXTRA_SIZE),
                 searched.nanos() * PARTLY_SEARCHED_TIME));
     }
@@ -211,15 +228,12 @@ final class EncodingTrial {
     }
 
     private void attempt(ValueEncoding encoding, Effort... efforts) {
-        attempt(encoding, new Candidate(Choice.PLAIN, 0, 0), 1, efforts);
+        attempt(encoding, DictionaryCost.NONE, efforts);
     }
 
-    /**
-     * @param dictionary the costs and the limit of the dictionary itself
-     * @param growth by how much the ids of later pages will be wider
-     */
-    private void attempt(ValueEncoding encoding, Candidate dictionary, double growth, Effort... efforts) {
-        double scale = growth * (double) rows.expandedSize() / (double) sample.expandedSize();
+    /** Encodes the sample, compresses it with each effort, and adds a candidate for each. */
+    private void attempt(ValueEncoding encoding, DictionaryCost dictionary, Effort... efforts) {
+        double scale = dictionary.idGrowth() * (double) rows.expandedSize() / (double) sample.expandedSize();
         double encoded = encoding.hasRuns() ? rows.indexes().size() : (double) rows.expandedSize();
         double nanos = dictionary.nanos() + encoded * values.count() / leaf.rows() * nanosPerValue(encoding);
         double rawBytes = 0;
@@ -233,7 +247,7 @@ final class EncodingTrial {
             double pageBytes = scale * encoder.compressedSize(effort) / (findsRepeats ? unseenRepeats : 1);
             double bytes = dictionary.bytes() + pageBytes;
             candidates.add(new Candidate(
-                    new Choice(encoding, effort, dictionary.choice().maxEntries()),
+                    new Choice(encoding, effort, dictionary.maxEntries()),
                     bytes,
                     nanos + zstdNanos(encoding, effort, rawBytes, pageBytes) + NANOS_PER_STORED_BYTE * bytes));
         }
@@ -297,30 +311,28 @@ final class EncodingTrial {
         if (entries > MAX_ENTRIES) {
             return true;
         }
-        Candidate own = costOf(dictionary, entries);
-        double growth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
-                / RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
+        DictionaryCost cost = costOf(dictionary, entries);
         if (rows.expandedSize() < (long) MIN_REPEATS_TO_COMPRESS * leaf.rows()) {
-            attempt(ValueEncoding.DICTIONARY, own, growth, Effort.NONE, Effort.HUFFMAN);
+            attempt(ValueEncoding.DICTIONARY, cost, Effort.NONE, Effort.SEARCH_AND_HUFFMAN);
         } else {
-            attempt(ValueEncoding.DICTIONARY, own, growth, Effort.HUFFMAN);
+            attempt(ValueEncoding.DICTIONARY, cost, Effort.SEARCH_AND_HUFFMAN);
         }
-        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, own, growth, Effort.KNOWN_MATCHES, Effort.HUFFMAN);
+        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, cost, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
         return true;
     }
 
     /** One buffer's part of the costs of a dictionary that grows to that size. */
-    private Candidate costOf(HashDictionary dictionary, double entries) {
+    private DictionaryCost costOf(HashDictionary dictionary, double entries) {
         int sampled = Math.min(dictionary.entries().count(), WINDOW_VALUES);
         int rawBytes = encoder.encodeEntries(dictionary.entries(), sampled);
-        int bytes = encoder.compressedSize(Effort.HUFFMAN);
+        int bytes = encoder.compressedSize(Effort.SEARCH_AND_HUFFMAN);
         double scale = entries / sampled / buffers;
         double lookUpNanos = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 6 : 16;
         double nanos = lookUpNanos * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount()
-                + scale * (30.0 * sampled + zstdNanos(ValueEncoding.PLAIN, Effort.HUFFMAN, rawBytes, bytes));
-        Choice limit =
-                new Choice(ValueEncoding.DICTIONARY, Effort.HUFFMAN, (int) Math.max(CACHED_ENTRIES, 4 * entries));
-        return new Candidate(limit, scale * bytes, nanos);
+                + scale * (30.0 * sampled + zstdNanos(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN, rawBytes, bytes));
+        double idGrowth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
+                / RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
+        return new DictionaryCost(scale * bytes, nanos, (int) Math.max(CACHED_ENTRIES, 4 * entries), idGrowth);
     }
 
     private double nanosPerValue(ValueEncoding encoding) {
@@ -345,9 +357,9 @@ final class EncodingTrial {
             case NONE -> 0;
             case KNOWN_MATCHES -> 0.05 * rawBytes;
             case KNOWN_MATCHES_AND_HUFFMAN -> 0.05 * rawBytes + bytes;
-            case MATCHES -> 0.6 * rawBytes + shortMatches;
-            case HUFFMAN, LARGE_TABLE -> 0.6 * rawBytes + 1.2 * bytes + shortMatches;
-            case THOROUGH -> rawBytes + 2 * bytes + 2 * shortMatches;
+            case SEARCH -> 0.6 * rawBytes + shortMatches;
+            case SEARCH_AND_HUFFMAN, LONGER_SEARCH -> 0.6 * rawBytes + 1.2 * bytes + shortMatches;
+            case THOROUGH_SEARCH -> rawBytes + 2 * bytes + 2 * shortMatches;
         };
     }
 }

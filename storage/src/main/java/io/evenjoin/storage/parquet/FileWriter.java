@@ -36,7 +36,7 @@ import org.apache.parquet.format.Util;
  *   background            | write 1  | write 2 ... | write 3, footer, close
  * </pre>
  */
-final class FileWriter implements RowGroupSink, AutoCloseable {
+final class FileWriter implements RowGroups.Sink, AutoCloseable {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
     /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */

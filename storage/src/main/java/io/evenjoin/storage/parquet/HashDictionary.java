@@ -17,7 +17,6 @@ import org.apache.parquet.schema.PrimitiveType;
  * the values that the job's dictionary lacks. The chunk still lists only the values that it has.
  */
 final class HashDictionary implements ChunkDictionary {
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /**
      * Seeded at random, so that no input can force collisions. The ids, and so the files, do not depend on the seed.
@@ -217,7 +216,7 @@ final class HashDictionary implements ChunkDictionary {
     }
 
     private int slotOf(long key) {
-        return (int) (mix(mix(key + HASH.point(), GOLDEN_RATIO), RANDOM_ODD)
+        return (int) (mix(mix(key + HASH.point(), Words.GOLDEN_RATIO), RANDOM_ODD)
                 >>> Long.numberOfLeadingZeros(slots.length - 1));
     }
 

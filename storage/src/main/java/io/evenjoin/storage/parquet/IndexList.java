@@ -1,5 +1,7 @@
 package io.evenjoin.storage.parquet;
 
+import java.util.Arrays;
+
 /**
  * The order in which buffered rows occur in the result. It is a list of indexes, cut into spans that each occur some
  * number of times in succession. That is how the writer keeps a product unexpanded.
@@ -17,9 +19,9 @@ final class IndexList {
     private final IntList times = new IntList();
     private long expandedSize;
     /** The result of {@link #repeatsIn}. It is kept because all columns of a side share one list. */
-    private final Repeats stretches = new Repeats();
+    private final Repeats repeats = new Repeats();
 
-    private boolean stretchesAreFound;
+    private boolean repeatsAreFound;
 
     /** The indexes of all spans. New ones are appended here, and then made a span by {@link #endSpan}. */
     IntList indexes() {
@@ -66,26 +68,26 @@ final class IndexList {
         ends.truncate(0);
         times.truncate(0);
         expandedSize = 0;
-        stretchesAreFound = false;
+        repeatsAreFound = false;
     }
 
     /** Makes a span of the indexes that were appended since the last one, if there are any. */
-    void endSpan(int repeats) {
-        stretchesAreFound = false;
+    void endSpan(int occurrences) {
+        repeatsAreFound = false;
         int last = spans() - 1;
         int length = indexes.size() - from(spans());
-        expandedSize += (long) length * repeats;
-        if (repeats == 1 && last >= 0 && times(last) == 1) {
+        expandedSize += (long) length * occurrences;
+        if (occurrences == 1 && last >= 0 && times(last) == 1) {
             ends.array()[last] = indexes.size();
         } else if (length > 0) {
             ends.add(indexes.size());
-            times.add(repeats);
+            times.add(occurrences);
         }
     }
 
-    void addSpan(int[] source, int from, int to, int repeats) {
+    void addSpan(int[] source, int from, int to, int occurrences) {
         indexes.addAll(source, from, to);
-        endSpan(repeats);
+        endSpan(occurrences);
     }
 
     /** Returns every index as often as it occurs. The result is either this list's own array or that of the scratch. */
@@ -117,16 +119,81 @@ final class IndexList {
      * @param scratch with room for every index
      */
     Repeats repeatsIn(int[] expanded, int[] scratch) {
-        if (!stretchesAreFound) {
-            stretches.find(expanded, (int) expandedSize, scratch);
-            stretchesAreFound = true;
+        if (!repeatsAreFound) {
+            repeats.find(expanded, (int) expandedSize, scratch);
+            repeatsAreFound = true;
         }
-        return stretches;
+        return repeats;
     }
 
     boolean hasSameSpans(IndexList other) {
         return indexes.hasSameContent(other.indexes)
                 && ends.hasSameContent(other.ends)
                 && times.hasSameContent(other.times);
+    }
+
+    /**
+     * The stretches of a list of rows that equal an earlier stretch. The join lists its pairs so that they are long.
+     *
+     * <pre>
+     *   rows      0 1 2 0 1 2 0 1 2 3 4 3 4
+     *   repeats         [3, 9) from 3 back    [11, 13) from 2 back
+     * </pre>
+     */
+    static final class Repeats {
+        static final Repeats NONE = new Repeats();
+
+        private static final int FIELDS = 3;
+
+        private final IntList fields = new IntList();
+
+        int count() {
+            return fields.size() / FIELDS;
+        }
+
+        int start(int repeat) {
+            return fields.array()[FIELDS * repeat];
+        }
+
+        int end(int repeat) {
+            return fields.array()[FIELDS * repeat + 1];
+        }
+
+        int distance(int repeat) {
+            return fields.array()[FIELDS * repeat + 2];
+        }
+
+        /**
+         * Replaces the repeats with those of {@code rows[0 .. count)}.
+         *
+         * @param firstPlaces scratch space, with an int for each row. Its content may be stale, so it is checked.
+         */
+        void find(int[] rows, int count, int[] firstPlaces) {
+            fields.truncate(0);
+            for (int at = skipNew(rows, 0, count, firstPlaces);
+                    at < count;
+                    at = skipNew(rows, at, count, firstPlaces)) {
+                int earlier = firstPlaces[rows[at]];
+                int length = Arrays.mismatch(rows, at, count, rows, earlier, earlier + count - at);
+                int end = length < 0 ? count : at + length;
+                int first = fields.extend(FIELDS);
+                fields.array()[first] = at;
+                fields.array()[first + 1] = end;
+                fields.array()[first + 2] = at - earlier;
+                at = end;
+            }
+        }
+
+        private static int skipNew(int[] rows, int from, int to, int[] firstPlaces) {
+            for (int at = from; at < to; at++) {
+                int row = rows[at];
+                int earlier = firstPlaces[row];
+                if (earlier < at && rows[earlier] == row) {
+                    return at;
+                }
+                firstPlaces[row] = at;
+            }
+            return to;
+        }
     }
 }

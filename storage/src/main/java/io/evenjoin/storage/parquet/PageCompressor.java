@@ -15,6 +15,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
+import org.xerial.snappy.Snappy;
 
 /**
  * Compresses a page's body with zstd, and adds the page header with its checksum.
@@ -30,18 +31,18 @@ final class PageCompressor implements AutoCloseable {
 
         /** Only the matches that the encoder knows of are removed, and none are searched for. */
         KNOWN_MATCHES(0),
-        /** The remaining bytes get a Huffman code. */
+        /** The same, and the remaining bytes get a Huffman code. */
         KNOWN_MATCHES_AND_HUFFMAN(0),
         /** The library searches for matches, which takes little time if they come in long stretches. */
-        MATCHES(-1),
+        SEARCH(-1),
 
-        /** The remaining bytes get Huffman codes as well. On most columns, no higher level does better. */
-        HUFFMAN(1),
+        /** The same, and the remaining bytes get a Huffman code. On most columns, no higher level does better. */
+        SEARCH_AND_HUFFMAN(1),
 
         /** The same with a larger hash table, which finds more words in long text. */
-        LARGE_TABLE(1),
+        LONGER_SEARCH(1),
         /** For long repeats among many short ones, such as numbers' high bytes, which the lower levels miss. */
-        THOROUGH(3);
+        THOROUGH_SEARCH(3);
 
         private final int level;
 
@@ -56,7 +57,7 @@ final class PageCompressor implements AutoCloseable {
 
         /** The equivalent effort for a body whose matches are not known, and must be searched for. */
         Effort withSearch() {
-            return this == KNOWN_MATCHES ? MATCHES : this == KNOWN_MATCHES_AND_HUFFMAN ? HUFFMAN : this;
+            return this == KNOWN_MATCHES ? SEARCH : this == KNOWN_MATCHES_AND_HUFFMAN ? SEARCH_AND_HUFFMAN : this;
         }
     }
 
@@ -81,6 +82,13 @@ final class PageCompressor implements AutoCloseable {
 
     /** Null unless the files are to have that codec. */
     private final SnappyPages snappy;
+
+    /** A page after compression. It is a function, so that a body which is stored as it is need not be copied first. */
+    private record Content(int bytes, Consumer<ZstdFrames.Target> writer) {
+        static Content of(ByteList list) {
+            return new Content(list.size(), out -> out.write(list.array(), 0, list.size()));
+        }
+    }
 
     PageCompressor(boolean snappy) {
         this.snappy = snappy ? new SnappyPages() : null;
@@ -108,19 +116,19 @@ final class PageCompressor implements AutoCloseable {
         int copiedBytes = Math.multiplyExact(cycleBytes, moreCycles);
         if (copiedBytes < ZstdFrames.MIN_COPIED_BYTES || effort == Effort.NONE) {
             body.literals().repeatFrom(body.literals().size() - cycleBytes, 1 + moreCycles);
-            return page(header, body, effort, memory);
+            return page(header, body.size(), frameOf(body, effort), memory);
         }
         compress(body, effort);
         extendedFrame.truncate(0);
         ZstdFrames.extend(frame, body.size(), cycleBytes, copiedBytes, extendedFrame);
-        return page(header, body.size() + copiedBytes, extendedFrame, memory);
+        return page(header, body.size() + copiedBytes, Content.of(extendedFrame), memory);
     }
 
     Page dictionaryPage(PageBody body, int entries, PageMemory memory) {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN));
-        return page(header, body, Effort.HUFFMAN, memory);
+        return page(header, body.size(), frameOf(body, Effort.SEARCH_AND_HUFFMAN), memory);
     }
 
     /** Returns the size of the body's frame. */
@@ -143,51 +151,34 @@ final class PageCompressor implements AutoCloseable {
     }
 
     private void search(ByteList body, Effort effort) {
-        boolean thorough = effort == Effort.THOROUGH;
+        boolean thorough = effort == Effort.THOROUGH_SEARCH;
         zstd.setLevel(effort.level);
         int hashBits = thorough || body.size() > SMALL_PAGE_BYTES ? 0 : SMALL_HASH_BITS;
         ZstdParameters.set(
-                zstd, thorough ? 0 : MIN_MATCH_BYTES, effort == Effort.LARGE_TABLE ? LARGE_HASH_BITS : hashBits);
+                zstd, thorough ? 0 : MIN_MATCH_BYTES, effort == Effort.LONGER_SEARCH ? LARGE_HASH_BITS : hashBits);
         frame.extend(Zstd.compressBound(body.size()));
         frame.truncate(zstd.compressByteArray(frame.array(), 0, frame.size(), body.array(), 0, body.size()));
     }
 
-    private Page page(PageHeader header, PageBody body, Effort effort, PageMemory memory) {
-        int size = compress(body, effort);
+    private Content frameOf(PageBody body, Effort effort) {
+        int bytes = compress(body, effort);
         return effort == Effort.NONE
-                ? page(header, body.size(), size, out -> ZstdFrames.store(body.literals(), frame, out), memory)
-                : page(header, body.size(), frame, memory);
+                ? new Content(bytes, out -> ZstdFrames.store(body.literals(), frame, out))
+                : Content.of(frame);
     }
 
-    private Page page(PageHeader header, int rawBytes, ByteList compressed, PageMemory memory) {
-        return page(
-                header,
-                rawBytes,
-                compressed.size(),
-                out -> out.write(compressed.array(), 0, compressed.size()),
-                memory);
-    }
-
-    private Page page(
-            PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
-        if (snappy == null) {
-            return store(header, rawBytes, bytes, content, memory);
-        }
-        ByteList converted = snappy.convert(content, rawBytes);
-        return store(
-                header, rawBytes, converted.size(), out -> out.write(converted.array(), 0, converted.size()), memory);
-    }
-
-    private Page store(
-            PageHeader header, int rawBytes, int bytes, Consumer<ZstdFrames.Target> content, PageMemory memory) {
+    /** Completes the header, and stores it in the memory, followed by the frame in the files' codec. */
+    private Page page(PageHeader header, int rawBytes, Content zstdFrame, PageMemory memory) {
+        Content content = snappy == null ? zstdFrame : Content.of(snappy.convert(zstdFrame.writer(), rawBytes));
         crc.reset();
-        content.accept(crc::update);
+        content.writer().accept(crc::update);
         serialize(header.setUncompressed_page_size(rawBytes)
-                .setCompressed_page_size(bytes)
+                .setCompressed_page_size(content.bytes())
                 .setCrc((int) crc.getValue()));
-        Page page = new Page(memory, memory.size(), headerBytes.size() + bytes, headerBytes.size() + rawBytes);
+        Page page =
+                new Page(memory, memory.size(), headerBytes.size() + content.bytes(), headerBytes.size() + rawBytes);
         memory.add(headerBytes.array(), 0, headerBytes.size());
-        content.accept(memory::add);
+        content.writer().accept(memory::add);
         return page;
     }
 
@@ -197,6 +188,35 @@ final class PageCompressor implements AutoCloseable {
             Util.writePageHeader(header, headerBytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Turns a page's zstd frame into Snappy. The encoders leave a page's repeats to zstd and never write them out, so the
+     * frame is the only whole form of the page. A page that a tile repeats is still converted only once.
+     */
+    private static final class SnappyPages {
+        private final ByteList compressed = new ByteList();
+        private final ByteList raw = new ByteList();
+
+        /** The result is valid until the next call. */
+        ByteList convert(Consumer<ZstdFrames.Target> frame, int rawBytes) {
+            compressed.truncate(0);
+            frame.accept(compressed::write);
+            raw.truncate(0);
+            raw.extend(rawBytes);
+            long found = Zstd.decompressByteArray(raw.array(), 0, rawBytes, compressed.array(), 0, compressed.size());
+            if (found != rawBytes) {
+                throw new IllegalStateException("A page of " + rawBytes + " bytes gave " + found);
+            }
+            compressed.truncate(0);
+            compressed.extend(Snappy.maxCompressedLength(rawBytes));
+            try {
+                compressed.truncate(Snappy.compress(raw.array(), 0, rawBytes, compressed.array(), 0));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return compressed;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
+import io.evenjoin.storage.parquet.IndexList.Repeats;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import java.util.function.Consumer;
 import org.apache.parquet.format.CompressionCodec;

@@ -10,14 +10,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.stream.IntStream;
 
-/** Computes and encodes the further columns of an {@link ExtendedTile}, for one slice after another. Only they have a value for each pair. */
+/** Computes and encodes the pair columns of an {@link ExtendedTile}, for one slice after another. Only they have a value for each pair. */
 final class PairColumnEncoder {
     private final RowGroups groups;
     private final SideEncoder encoder;
 
     PairColumnEncoder(RowGroups groups, ExtendedTile first) {
         this.groups = groups;
-        encoder = new SideEncoder(first::isFurther, groups, groups.limits().pageBytes());
+        encoder = new SideEncoder(first::isPairColumn, groups, groups.limits().pageBytes());
     }
 
     /**

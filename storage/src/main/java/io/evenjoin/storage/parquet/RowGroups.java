@@ -5,17 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.schema.MessageType;
 
-/** The row groups of one writer, and the files that they go to. */
+/**
+ * One writer's open row groups, and the {@link Sink} that takes the finished ones. It gives their encoders what they
+ * need of the {@link WriterPool}, and checks that no row is lost on the way.
+ */
 final class RowGroups {
     private final WriterPool pool;
     private final MessageType schema;
     private final int leaves;
-    private final RowGroupSink files;
+    private final Sink files;
     private final List<RowGroupEncoder> encoders = new ArrayList<>();
     private long expectedRows;
     private long writtenRows;
 
-    RowGroups(WriterPool pool, RowGroupSink files) {
+    RowGroups(WriterPool pool, Sink files) {
         this.pool = pool;
         this.schema = pool.layout().schema();
         this.leaves = schema.getPaths().size();
@@ -88,7 +91,7 @@ final class RowGroups {
         pool.keepWithinMemory();
     }
 
-    /** See {@link RowGroupSink#awaitUnwrittenAtMost}. */
+    /** See {@link Sink#awaitUnwrittenAtMost}. */
     long awaitUnwrittenAtMost(long bytes) {
         return files.awaitUnwrittenAtMost(bytes);
     }
@@ -99,5 +102,17 @@ final class RowGroups {
         if (writtenRows != expectedRows) {
             throw new IllegalStateException("Wrote " + writtenRows + " of " + expectedRows + " rows");
         }
+    }
+
+    /** Where encoded row groups go: to the files of one result, or of several. */
+    interface Sink {
+        /** May return before the row group is written. The caller bounds the memory with {@link #awaitUnwrittenAtMost}. */
+        void append(EncodedRowGroup group);
+
+        /** Runs an action in the background, once the row groups that were appended so far are no longer read. */
+        void afterWrites(Runnable action);
+
+        /** Waits until the row groups that are still to be written take no more than that much memory, and returns what they take. */
+        long awaitUnwrittenAtMost(long bytes);
     }
 }

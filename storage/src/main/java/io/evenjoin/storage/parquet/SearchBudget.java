@@ -41,20 +41,22 @@ final class SearchBudget {
 
     Effort effortFor(long rawBytes) {
         if (pages % PAGES_PER_SEARCH == 0) {
-            return pages / PAGES_PER_SEARCH % SEARCHES_PER_USUAL == 0 ? Effort.HUFFMAN : Effort.LARGE_TABLE;
+            return pages / PAGES_PER_SEARCH % SEARCHES_PER_USUAL == 0
+                    ? Effort.SEARCH_AND_HUFFMAN
+                    : Effort.LONGER_SEARCH;
         }
         if ((unsearchedRatio - allowedRatio()) * (double) rawBytes <= spareBytes) {
             return Effort.KNOWN_MATCHES_AND_HUFFMAN;
         }
         boolean longerPays = unsearchedRatio - longerRatio > LONGER_SEARCH_TIME * (unsearchedRatio - usualRatio);
-        return longerPays ? Effort.LARGE_TABLE : Effort.HUFFMAN;
+        return longerPays ? Effort.LONGER_SEARCH : Effort.SEARCH_AND_HUFFMAN;
     }
 
     void record(Effort effort, long rawBytes, long bytes) {
         double ratio = (double) bytes / (double) rawBytes;
         switch (effort) {
-            case HUFFMAN -> usualRatio = Math.min(ratio, MAX_RISE * usualRatio);
-            case LARGE_TABLE -> {
+            case SEARCH_AND_HUFFMAN -> usualRatio = Math.min(ratio, MAX_RISE * usualRatio);
+            case LONGER_SEARCH -> {
                 longerRatio = ratio;
                 usualRatio = Math.min(usualRatio, MAX_LONGER_SEARCH_GAIN * ratio);
             }

@@ -90,7 +90,7 @@ public final class SharedWriter implements AutoCloseable {
     }
 
     /** Gives each result its columns of a row group. */
-    private record Copies(List<Result> takers) implements RowGroupSink {
+    private record Copies(List<Result> takers) implements RowGroups.Sink {
         /** A narrow result that lags would keep whole row groups in memory, so each has at most one that is not written. */
         @Override
         public void append(EncodedRowGroup group) {

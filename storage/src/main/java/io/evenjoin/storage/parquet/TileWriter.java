@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ExtendedTile;
 import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Writes tiles at a cost that follows the size of their chunks, not of their product. The longer side of a tile is the
@@ -28,7 +30,7 @@ import java.util.Map;
  *              strip             ^----- Small slices, and small tiles, share row groups.
  * </pre>
  *
- * A large slice of an {@link ExtendedTile} gets its further columns from a {@link PairColumnEncoder}. It ends
+ * A large slice of an {@link ExtendedTile} gets its pair columns from a {@link PairColumnEncoder}. It ends
  * early if they fill the row group; the rest of its last outer row is then listed as pairs, as a small slice is.
  */
 final class TileWriter {
@@ -40,7 +42,7 @@ final class TileWriter {
     private final RowGroupEncoder shared;
 
     /** Null unless its tiles are extended. */
-    private final PairColumnEncoder further;
+    private final PairColumnEncoder pairColumns;
 
     private final PairWriter pairs;
     private ExtendedTile extended;
@@ -50,13 +52,13 @@ final class TileWriter {
         this.pairs = pairs;
         SliceEncoders encoders = groups.pool().slices(() -> SliceEncoders.of(groups, first));
         this.slices = encoders.sides();
-        this.further = encoders.further();
+        this.pairColumns = encoders.pairColumns();
         this.shared = groups.newEncoder();
     }
 
     void write(OutputBatch output) {
-        extended = further == null ? null : (ExtendedTile) output;
-        Tile tile = further == null ? (Tile) output : extended.tile();
+        extended = pairColumns == null ? null : (ExtendedTile) output;
+        Tile tile = pairColumns == null ? (Tile) output : extended.tile();
         Side innerSide = tile.left().rows() >= tile.right().rows() ? Side.LEFT : Side.RIGHT;
         for (Chunk inner : cut(innerSide, tile.chunk(innerSide), stripRows(groups.maxRows()))) {
             writeStrip(innerSide, inner, tile.chunk(innerSide.other()));
@@ -87,7 +89,8 @@ final class TileWriter {
             }
             PageMemory ownMemory = new PageMemory();
             ColumnChunk[] columns = groups.newColumns();
-            int taken = extended == null ? rows : further.encode(extended, innerSide, inner, outer, columns, ownMemory);
+            int taken =
+                    extended == null ? rows : pairColumns.encode(extended, innerSide, inner, outer, columns, ownMemory);
             if (taken == rows) {
                 ColumnChunk[] innerColumns = innerByRepeats.computeIfAbsent(outer.rows(), repeats -> {
                     slices.on(innerSide).addInner(inner, repeats);
@@ -130,7 +133,7 @@ final class TileWriter {
      * slices must be listed pair by pair.
      */
     private int minSliceRows() {
-        return Math.min(groups.limits().minGroupRows(), groups.maxRows()) / (further == null ? 2 : 32);
+        return Math.min(groups.limits().minGroupRows(), groups.maxRows()) / (pairColumns == null ? 2 : 32);
     }
 
     /** Encodes the buffered side of a slice, and adds its chunks to the columns. */
@@ -179,5 +182,24 @@ final class TileWriter {
 
     private static Chunk part(Chunk all, int from, int maxRows) {
         return new Chunk(all.batch(), all.positions(), from, from + Math.min(maxRows, all.to() - from));
+    }
+
+    /**
+     * The encoders of a tile's slice that is a row group of its own.
+     *
+     * @param pairColumns null unless the tiles are extended
+     */
+    record SliceEncoders(Both<SideEncoder> sides, PairColumnEncoder pairColumns) {
+        /** @param first a tile or an extended one. All others must be of the same kind, with the same pair columns. */
+        static SliceEncoders of(RowGroups groups, OutputBatch first) {
+            Predicate<ResultColumn> isPairColumn =
+                    first instanceof ExtendedTile tile ? tile::isPairColumn : column -> false;
+            return new SliceEncoders(
+                    Both.of(side -> new SideEncoder(
+                            column -> column.side() == side && !isPairColumn.test(column),
+                            groups,
+                            groups.limits().tilePageBytes())),
+                    first instanceof ExtendedTile tile ? new PairColumnEncoder(groups, tile) : null);
+        }
     }
 }

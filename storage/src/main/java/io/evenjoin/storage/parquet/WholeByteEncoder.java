@@ -1,6 +1,7 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Words;
+import io.evenjoin.storage.parquet.IndexList.Repeats;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.storage.parquet.TileWriter.SliceEncoders;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

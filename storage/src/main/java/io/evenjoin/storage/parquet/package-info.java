@@ -10,8 +10,16 @@
  *   <li>{@code ChunkEncoder} has {@code PageEncoder} make a page of each full buffer, in the encoding that
  *       {@code EncodingChooser} picked from the column's {@code EncodingTrial}. Rows that repeat become matches
  *       in its {@code PageBody}, which {@code ZstdFrames} compresses without a search.
- *   <li>{@code FileWriter} writes each {@code EncodedRowGroup} in the background. {@code RowGroups} keeps the memory
+ *   <li>{@code FileWriter} writes each {@code EncodedRowGroup} in the background. {@code WriterPool} keeps the memory
  *       within the {@code WriterLimits}.
  * </ol>
+ *
+ * The other classes each write one part of a format:
+ *
+ * <pre>
+ *   Parquet's encodings   RleBitPackingEncoder, DeltaEncoder, WholeByteEncoder, BinaryEncoder
+ *   its dictionaries      HashDictionary, DeBruijnDictionary
+ *   zstd, RFC 8878        ZstdFrames, ZstdLiterals (HuffmanCode, HuffmanEncoder), ZstdSequences (FseEncoder)
+ * </pre>
  */
 package io.evenjoin.storage.parquet;

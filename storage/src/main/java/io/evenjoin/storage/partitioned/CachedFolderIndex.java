@@ -22,7 +22,6 @@ import java.util.List;
 public final class CachedFolderIndex implements FolderIndex {
     private static final int SLOT_BITS = 10;
     private static final int MAX_TEXT_BYTES = 15;
-    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     /** The top byte of a value's second word says what it is. That of an empty slot is zero. */
     private static final int KIND_SHIFT = 56;
@@ -55,7 +54,7 @@ public final class CachedFolderIndex implements FolderIndex {
             if (!setKey(i, isLeft ? left : right, isLeft ? leftRow : rightRow)) {
                 return index.of(left, leftRow, right, rightRow);
             }
-            hash = ((hash ^ key[2 * i]) * MULTIPLIER ^ key[2 * i + 1]) * MULTIPLIER;
+            hash = ((hash ^ key[2 * i]) * Words.GOLDEN_RATIO ^ key[2 * i + 1]) * Words.GOLDEN_RATIO;
         }
         int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
         for (int word = 0; word < key.length; word++) {

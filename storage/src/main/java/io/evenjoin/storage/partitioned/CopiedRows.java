@@ -23,12 +23,10 @@ import java.util.stream.IntStream;
 final class CopiedRows {
     private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES;
 
-    private final Both<List<ColumnType>> types;
     private final Both<BatchBuilder> sides;
     private boolean product;
 
     CopiedRows(Both<List<ColumnType>> types) {
-        this.types = types;
         this.sides = types.map(ofSide -> new BatchBuilder(ofSide, 0));
     }
 
@@ -89,17 +87,9 @@ final class CopiedRows {
                 to++;
             }
             if (padding) {
-                appendNulls(side, to - from);
+                copies.appendNulls(to - from);
             } else {
                 copies.gather(rows.batch(), positions, from, to);
-            }
-        }
-    }
-
-    private void appendNulls(Side side, int rows) {
-        for (int column = 0; column < types.on(side).size(); column++) {
-            for (int row = 0; row < rows; row++) {
-                sides.on(side).column(column).appendNull();
             }
         }
     }

@@ -71,7 +71,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             cut(tile, this::write);
         } else if (!(output instanceof ExtendedTile extended)) {
             partition((RowPairs) output);
-        } else if (columns.stream().anyMatch(extended::isFurther)) {
+        } else if (columns.stream().anyMatch(extended::isPairColumn)) {
             extended.columns().expand(extended.tile(), this::accept);
         } else {
             cut(extended.tile(), (folder, part) -> write(folder, extended.with(part)));

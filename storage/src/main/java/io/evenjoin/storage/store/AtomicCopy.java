@@ -106,8 +106,8 @@ public final class AtomicCopy {
 
     private void publish(Path staged) throws IOException {
         if (to instanceof DistributedFileSystem hdfs) {
-            hdfs.rename(
-                    staged, target, Rename.NONE); // The plain rename would move it into a folder that came meanwhile.
+            // The plain rename would move it into a folder that has appeared meanwhile.
+            hdfs.rename(staged, target, Rename.NONE);
         } else {
             Files.move(
                     Paths.get(staged.toUri().getPath()),

@@ -114,8 +114,9 @@ class EncodingsTest {
         for (int from = 0; from < rows; from += 100) {
             sample.addPairs(IntStream.range(from, from + 100).toArray(), new int[100]);
         }
-        long searched =
-                writeAs(ValueEncoding.PLAIN, sample, Effort.HUFFMAN).get(0).bytes();
+        long searched = writeAs(ValueEncoding.PLAIN, sample, Effort.SEARCH_AND_HUFFMAN)
+                .get(0)
+                .bytes();
 
         ReadBack result = write(sample, new WriterLimits(MIB / 8, MIB, MIB, 16 * MIB, MIB, MIB, 1 << 30));
 

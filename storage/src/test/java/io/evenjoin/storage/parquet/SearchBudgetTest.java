@@ -46,8 +46,8 @@ class SearchBudgetTest {
             double usualRatio = usual.applyAsDouble(page);
             Effort effort = budget.effortFor(RAW_BYTES);
             double ratio = switch (effort) {
-                case HUFFMAN -> usualRatio;
-                case LARGE_TABLE -> usualRatio * longerOverUsual;
+                case SEARCH_AND_HUFFMAN -> usualRatio;
+                case LONGER_SEARCH -> usualRatio * longerOverUsual;
                 default -> unsearched;
             };
             budget.record(effort, RAW_BYTES, (long) (ratio * RAW_BYTES));
