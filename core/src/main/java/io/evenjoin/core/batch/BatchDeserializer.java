@@ -44,8 +44,8 @@ public final class BatchDeserializer {
     }
 
     /**
-     * Deserialises the wanted columns, and leaves hexadecimal ids packed. Of the other columns it leaves out all but what
-     * {@link BatchSerializer#count} reads.
+     * Deserialises the wanted columns, and leaves hexadecimal ids packed. Of the other columns it leaves out all but
+     * what {@link BatchSerializer#count} reads.
      */
     public Batch deserializePacked(Header header, IntPredicate isWanted) {
         Column[] columns = new Column[header.format().columns().size()];

@@ -9,8 +9,8 @@ import java.util.Optional;
  *   value = least + step * (the bits)        5000, 9000, 6000:  least 5000, step 1000, and 0, 4, 1 in three bits
  * </pre>
  *
- * A double differs from another in nearly all its bits. But most doubles in tables are short decimals, such as prices, and the
- * field then holds their digits, as in ALP (Afroozeh, Kuffo and Boncz): 2.5 and 4.99 are 250 and 499.
+ * A double differs from another in nearly all its bits. But most doubles in tables are short decimals, such as prices,
+ * and the field then holds their digits, as in ALP (Afroozeh, Kuffo and Boncz): 2.5 and 4.99 are 250 and 499.
  *
  * @param places how many of those digits follow the decimal point, or {@link #INTEGERS}
  */
@@ -130,7 +130,9 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         return bits == 0 ? 0 : -1L >>> (Long.SIZE - bits);
     }
 
-    /** Returns the inverse of an odd number modulo 2^64, by Newton's method. Multiplying by it divides its multiples. */
+    /**
+     * Returns the inverse of an odd number modulo 2^64, by Newton's method. Multiplying by it divides its multiples.
+     */
     private static long inverse(long odd) {
         long inverse = odd;
         while (odd * inverse != 1) {
@@ -144,8 +146,8 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
     }
 
     /**
-     * Finds out whether all values are the bits of short decimals. It knows no types: a value is one if its digits give the same
-     * bits back. Nearly every integer fails at once.
+     * Finds out whether all values are the bits of short decimals. It knows no types: a value is one if its digits give
+     * the same bits back. Nearly every integer fails at once.
      */
     private static final class Decimals {
         /**

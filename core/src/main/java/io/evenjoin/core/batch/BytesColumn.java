@@ -9,8 +9,8 @@ import java.util.function.IntUnaryOperator;
  * themselves, and a decimal of over 18 digits is its unscaled value in the fewest big-endian two's-complement bytes.
  * Any other type, nested ones included, is opaque to all but the code that made the batch.
  *
- * @param fixedLength the length of every value, a null's included, or {@link #VARIABLE} if they may differ. Ids and codes
- *     usually have one length, and then need neither their offsets nor a branch.
+ * @param fixedLength the length of every value, a null's included, or {@link #VARIABLE} if they may differ. Ids and
+ *     codes usually have one length, and then need neither their offsets nor a branch.
  */
 public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls, int fixedLength) implements Column {
     /** Spare bytes after the last value, so that short values can be copied and hashed in whole words. */
@@ -82,7 +82,8 @@ public record BytesColumn(int[] offsets, byte[] bytes, boolean[] nulls, int fixe
     /** Builds a {@link BytesColumn}. It replaces the ids of a {@link DictionaryColumn} by their values. */
     public static final class Builder extends Column.Builder {
         /**
-         * Caps the growth that is guessed from the rows so far, so that one long value early on does not reserve gigabytes.
+         * Caps the growth that is guessed from the rows so far, so that one long value early on does not reserve
+         * gigabytes.
          */
         private static final long MAX_GUESS_BYTES = 16 << 20;
 

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 /**
  * The frequent values of one column of bytes, numbered from zero. It is fixed before any row moves and is the same in
  * every task of a job, so an id can stand for its value from the input's pages through the shuffle to the result's.
- * Only the dictionary of a computed column is {@link #growing}. It belongs to one task, and an id keeps its value there.
+ * Only the dictionary of a computed column is {@link #growing}. It belongs to one task, and an id keeps its value
+ * there.
  *
  * <p>It affects speed only: a value that it lacks travels as itself. For that reason it may refuse any value, and does
  * refuse one whose hash falls into a crowded part of its index. No choice of values can make a look-up slow.

@@ -59,7 +59,10 @@ public record DictionaryColumn(Dictionary dictionary, int[] ids, BytesColumn oth
         return Math.max(Integer.BYTES + dictionary.maxLength(), others.maxValueBytes(rows));
     }
 
-    /** Builds a {@link DictionaryColumn}. It looks up the values of a plain column in its dictionary, and takes no ids of another. */
+    /**
+     * Builds a {@link DictionaryColumn}. It looks up the values of a plain column in its dictionary, and takes no ids
+     * of another.
+     */
     static final class Builder extends Column.Builder {
         private final Dictionary dictionary;
         private final BytesColumn.Builder others;

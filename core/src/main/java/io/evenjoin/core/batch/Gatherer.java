@@ -3,7 +3,10 @@ package io.evenjoin.core.batch;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Copies some rows of one batch after another into arrays that it reuses. Dictionary ids stay ids. All batches must have the same types. */
+/**
+ * Copies some rows of one batch after another into arrays that it reuses. Dictionary ids stay ids. All batches must
+ * have the same types.
+ */
 public final class Gatherer {
     private final List<Column.Builder> builders = new ArrayList<>();
     private final List<int[]> ids = new ArrayList<>();

@@ -127,8 +127,8 @@ public final class HexPattern {
     }
 
     /**
-     * Up to eight characters of each value, which are converted at once in one word. Its loops are short and have no branch,
-     * so the compiler vectorises them.
+     * Up to eight characters of each value, which are converted at once in one word. Its loops are short and have no
+     * branch, so the compiler vectorises them.
      *
      * @param from where the characters begin in a value
      * @param shift where their digits are in each byte of the number

@@ -16,8 +16,8 @@ import java.util.List;
  *                                       | id:18 | time:27 | device's length:0 | site's id:15 length:5 null:1 |
  * </pre>
  *
- * The widths follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes. The last columns
- * may be the numbers that a {@link HexPacker} has made.
+ * The widths follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes. The last
+ * columns may be the numbers that a {@link HexPacker} has made.
  */
 public final class RowFormat {
     private static final int BYTES = 1;

@@ -4,7 +4,10 @@ package io.evenjoin.core.batch;
 public final class SortedLongs {
     private SortedLongs() {}
 
-    /** How many of the first {@code count} values are below this one. It has no branch on them, which would be mispredicted. */
+    /**
+     * How many of the first {@code count} values are below this one. It has no branch on them, which would be
+     * mispredicted.
+     */
     public static int below(long[] sorted, int count, long value) {
         int low = 0;
         int left = count;

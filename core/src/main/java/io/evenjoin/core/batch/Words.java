@@ -171,7 +171,10 @@ public final class Words {
         }
     }
 
-    /** Copies a value to where nothing follows it yet. It may overwrite the slack, and so has no branch on a short length. */
+    /**
+     * Copies a value to where nothing follows it yet. It may overwrite the slack, and so has no branch on a short
+     * length.
+     */
     public static void copyWithSlack(byte[] source, int from, byte[] target, int to, int length) {
         if (length > BytesColumn.SLACK_BYTES) {
             copy(source, from, target, to, length);

@@ -17,9 +17,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Decides whether to broadcast the smaller side, so that the larger is never shuffled. A unit of such a join cannot pass rows on, as a
- * bucket does with a heavy key. So the decision rests on exact counts, which short stages take once the estimates look promising.
- * Any "no" means the ordinary shuffle, which copes with every skew.
+ * Decides whether to broadcast the smaller side, so that the larger is never shuffled. A unit of such a join cannot
+ * pass rows on, as a bucket does with a heavy key. So the decision rests on exact counts, which short stages take once
+ * the estimates look promising. Any "no" means the ordinary shuffle, which copes with every skew.
  *
  * <pre>
  *   the profile and the footers        Is one side small beside each split of the other?
@@ -58,7 +58,10 @@ public final class BroadcastPlanner {
     /** The small side takes at most a task's memory divided by this, and so does a slice. */
     private static final int PARTS_OF_MEMORY = 8;
 
-    /** The sizes of a slice to try. The small side is grouped and written again for each slice, but a smaller one takes less memory. */
+    /**
+     * The sizes of a slice to try. The small side is grouped and written again for each slice, but a smaller one takes
+     * less memory.
+     */
     private static final List<Integer> SLICES_IN_SMALL_SIDES = List.of(4, 16, 64);
 
     /**

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * How many rows and bytes a small side has of each key, in an open-addressing table by routing hash. Looking up the large side's keys
- * in it tells, before any row moves, what each of its splits would emit. Keys with equal hashes count as one, which can only make that
- * too high.
+ * How many rows and bytes a small side has of each key, in an open-addressing table by routing hash. Looking up the
+ * large side's keys in it tells, before any row moves, what each of its splits would emit. Keys with equal hashes count
+ * as one, which can only make that too high.
  *
  * @param cells two words for each key: its hash, and then its rows in the high 24 bits and its bytes in the low 40. The
  *     counts of a side that is small enough to broadcast fit in those.
@@ -48,8 +48,8 @@ public record Partners(KeyHash hash, long[] cells) {
     }
 
     /**
-     * The partners of some rows of the large side, where a partner is any row with the same key. The rows' bytes are those of the
-     * columns that were read.
+     * The partners of some rows of the large side, where a partner is any row with the same key. The rows' bytes are
+     * those of the columns that were read.
      *
      * @param matched the scanned rows that have a partner
      * @param paired those rows, once for each partner

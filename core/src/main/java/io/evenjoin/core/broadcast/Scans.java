@@ -6,7 +6,10 @@ import java.util.List;
 
 /** What {@link BroadcastPlanner} asks of the inputs. Each count is one stage on the cluster. */
 public interface Scans {
-    /** Returns a side's splits: this many or more, if it has the rows. A side that is not read straight from files has none. */
+    /**
+     * Returns a side's splits: this many or more, if it has the rows. A side that is not read straight from files has
+     * none.
+     */
     List<Split> splits(Side side, int atLeast);
 
     /** Lists a side's rows, with one result for each of the mappers that would route it. */

@@ -147,8 +147,8 @@ final class BucketJoin {
         private static final int MAX_KEYS = 16;
 
         /**
-         * Returns the hot keys. Their counts are exact if the rows fit in memory. If not, a few keys fill the buffers, and
-         * a sample finds them.
+         * Returns the hot keys. Their counts are exact if the rows fit in memory. If not, a few keys fill the buffers,
+         * and a sample finds them.
          */
         List<KeyCount> in(BufferJoin join, Both<SpillableBuffer> buffers) {
             if (!spec.visitsPairs()

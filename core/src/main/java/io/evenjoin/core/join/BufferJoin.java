@@ -36,7 +36,10 @@ final class BufferJoin {
     private final TileShare share;
     private Grouped grouped;
 
-    /** Two slices, ready to be paired. The windows are null if there is no band, and the nearest partners unless it is as-of. */
+    /**
+     * Two slices, ready to be paired. The windows are null if there is no band, and the nearest partners unless it is
+     * as-of.
+     */
     private record Grouped(Both<Slice> slices, KeyGroups groups, BandWindows windows, NearestPartners nearest) {}
 
     BufferJoin(JoinSpec spec, PairFilter filter, Both<SpillableBuffer> buffers, TaskResources resources) {

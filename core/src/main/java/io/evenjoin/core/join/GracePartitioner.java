@@ -40,7 +40,10 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
      */
     private static final int CACHES_PER_PART = 64;
 
-    /** Receives a fetch as one part if its frames fit in memory, and otherwise as parts that should each fit with room to spare. */
+    /**
+     * Receives a fetch as one part if its frames fit in memory, and otherwise as parts that should each fit with room
+     * to spare.
+     */
     List<Both<SpillableBuffer>> receive(Fetch fetch, Iterator<Frame> frames) {
         Both<SpillableBuffer> held = Both.of(side -> new SpillableBuffer(spec, side, resources));
         Both<BatchDeserializer> deserializers = spec.dictionaries().map(BatchDeserializer::new);

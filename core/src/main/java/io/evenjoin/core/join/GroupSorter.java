@@ -4,7 +4,9 @@ import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.key.KeyGroups.Members;
 import java.util.Arrays;
 
-/** Sorts the positions of one key's rows by their values in a band, in place. Rows with equal values keep their order. */
+/**
+ * Sorts the positions of one key's rows by their values in a band, in place. Rows with equal values keep their order.
+ */
 final class GroupSorter {
     private static final int MAX_INSERTED_ROWS = 16;
 
@@ -20,7 +22,10 @@ final class GroupSorter {
         this.inversion = inversion;
     }
 
-    /** Returns an array that starts with the group's values, ascending after their inversion. It is valid until the next call. */
+    /**
+     * Returns an array that starts with the group's values, ascending after their inversion. It is valid until the next
+     * call.
+     */
     long[] sort(int group) {
         if (members.rows(group) <= MAX_INSERTED_ROWS) {
             sortByInsertion(members.positions(), members.starts()[group], members.rows(group));

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
 /**
- * A segment tree of maxima, which finds the next value above a bound in logarithmic time. {@link BandWindows} uses it to
- * skip rows that fail a band's second bound. A leaf stands for several values, to keep the tree small.
+ * A segment tree of maxima, which finds the next value above a bound in logarithmic time. {@link BandWindows} uses it
+ * to skip rows that fail a band's second bound. A leaf stands for several values, to keep the tree small.
  *
  * <pre>
  *                 9                 from the second leaf on, above 5:

@@ -15,8 +15,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * The pairs of one left slice in an as-of join. Nearly always the right side is one slice. If it is several, each offers
- * its {@link NearestPartners}, and no pair is emitted until all have.
+ * The pairs of one left slice in an as-of join. Nearly always the right side is one slice. If it is several, each
+ * offers its {@link NearestPartners}, and no pair is emitted until all have.
  *
  * <pre>
  *   left row          a   b   c

@@ -23,8 +23,8 @@ import java.util.Arrays;
  *   click 5, shown &lt;= click                          ^ starts here
  * </pre>
  *
- * A {@link MaxTree} skips the rows that fail the second bound. The filter gets one candidate of each row at a time, so it
- * sees no pair beyond a row's partner.
+ * A {@link MaxTree} skips the rows that fail the second bound. The filter gets one candidate of each row at a time, so
+ * it sees no pair beyond a row's partner.
  */
 final class NearestPartners {
     static final int NONE = -1;
@@ -139,7 +139,10 @@ final class NearestPartners {
         }
     }
 
-    /** Returns the first index from this one whose row passes the second bound, if there is such a bound; or at least the end. */
+    /**
+     * Returns the first index from this one whose row passes the second bound, if there is such a bound; or at least
+     * the end.
+     */
     private int withinSecondBound(int row, int from, int end) {
         if (spec.band().bounds().size() == 1) {
             return from;

@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
  *                                         +--> ...    --+
  * </pre>
  *
- * The parts wait in their serialised form, with their hexadecimal ids still packed, which is often less than half as large
- * as columns. Each is then deserialised into the same arrays. So a bucket need not fit in memory as columns.
+ * The parts wait in their serialised form, with their hexadecimal ids still packed, which is often less than half as
+ * large as columns. Each is then deserialised into the same arrays. So a bucket need not fit in memory as columns.
  */
 final class RadixPartitioner {
     /** The most parts. While they are written, the cache must hold the line at the end of each. */
@@ -58,8 +58,8 @@ final class RadixPartitioner {
     }
 
     /**
-     * Returns the parts, each of which is valid until another is asked for, or nothing if they would not fit in memory. Once it
-     * has made several parts, it discards the buffers.
+     * Returns the parts, each of which is valid until another is asked for, or nothing if they would not fit in memory.
+     * Once it has made several parts, it discards the buffers.
      */
     Optional<List<Both<SpillableBuffer>>> partition() {
         resources.stopIfKilled();

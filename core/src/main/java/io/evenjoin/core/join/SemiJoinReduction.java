@@ -10,8 +10,9 @@ import java.util.BitSet;
 import java.util.Iterator;
 
 /**
- * Reduces a part of an as-of join's right side to the rows that are some left row's nearest partner in that part. A row's partner in
- * the whole side is its nearest in one of the parts, so the reduced parts together give the same result.
+ * Reduces a part of an as-of join's right side to the rows that are some left row's nearest partner in that part. A
+ * row's partner in the whole side is its nearest in one of the parts, so the reduced parts together give the same
+ * result.
  *
  * <pre>
  *   left rows       a b

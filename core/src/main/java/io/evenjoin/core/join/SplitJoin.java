@@ -11,9 +11,9 @@ import java.util.Iterator;
 import java.util.stream.IntStream;
 
 /**
- * Runs a unit of a broadcast join: it scans a split of the large side, and joins one slice after another with the whole small side. A
- * row of the split meets all its partners at once, and is padded here. A row of the small side may match in any unit, so its matches
- * are only reported.
+ * Runs a unit of a broadcast join: it scans a split of the large side, and joins one slice after another with the whole
+ * small side. A row of the split meets all its partners at once, and is padded here. A row of the small side may match
+ * in any unit, so its matches are only reported.
  *
  * <pre>
  *                  +--> slice 1 x small side --> pairs and padding --+

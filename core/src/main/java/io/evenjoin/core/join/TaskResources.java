@@ -88,8 +88,8 @@ public final class TaskResources implements AutoCloseable {
     }
 
     /**
-     * The large arrays that a task's buckets use one after another. A new array would be zeroed through memory first, and a
-     * few hundred of them make the garbage collector run. They are part of each bucket's working memory.
+     * The large arrays that a task's buckets use one after another. A new array would be zeroed through memory first,
+     * and a few hundred of them make the garbage collector run. They are part of each bucket's working memory.
      */
     public static final class ReusedArrays {
         private static final byte[] NONE = {};

@@ -12,9 +12,9 @@ import java.util.Deque;
 import java.util.stream.IntStream;
 
 /**
- * Covers the windows of one key with tiles, so that an aggregate need not list their pairs. It halves the sorted inner rows
- * again and again, as a segment tree does. The outer rows whose windows hold a whole part make a tile with it, and those that
- * hold some of it go on to its halves. So each row is in about log n tiles.
+ * Covers the windows of one key with tiles, so that an aggregate need not list their pairs. It halves the sorted inner
+ * rows again and again, as a segment tree does. The outer rows whose windows hold a whole part make a tile with it, and
+ * those that hold some of it go on to its halves. So each row is in about log n tiles.
  *
  * <pre>
  *                 inner rows, sorted
@@ -73,7 +73,9 @@ final class WindowTiles {
         return null;
     }
 
-    /** Returns the outer rows whose windows hold the whole part, and passes those that hold some of it to its halves. */
+    /**
+     * Returns the outer rows whose windows hold the whole part, and passes those that hold some of it to its halves.
+     */
     private int[] divide(Part part) {
         int[] whole = new int[part.outer().length];
         int[] some = new int[whole.length];

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * A hash table that assigns a group id, from zero, to each distinct row of a series of batches. Null is a value like any
- * other. It takes a few hundred rows at a time, in three passes:
+ * A hash table that assigns a group id, from zero, to each distinct row of a series of batches. Null is a value like
+ * any other. It takes a few hundred rows at a time, in three passes:
  *
  * <pre>
  *   1. look up their hashes, and begin a group for each new one      a cell has a group id, and a tag from its hash
@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
  *   3. compare each row with its group's key, a column at a time
  * </pre>
  *
- * Each loop is short and hardly branches, so its cache misses overlap. A key that finds another key with its tag fails the
- * third pass, and gets its group from a search tree. So a look-up takes logarithmic time even if all keys collide.
+ * Each loop is short and hardly branches, so its cache misses overlap. A key that finds another key with its tag fails
+ * the third pass, and gets its group from a search tree. So a look-up takes logarithmic time even if all keys collide.
  */
 public final class GroupByHash {
     private static final int STEP_ROWS = 512;
@@ -40,7 +40,9 @@ public final class GroupByHash {
     /** The first row of each group that the current step has begun. */
     private final int[] firstRows = new int[STEP_ROWS + 1];
 
-    /** Each is {@link #FREE}, or has the {@link #tagOf tag} of a hash in its high half and a group id in its low half. */
+    /**
+     * Each is {@link #FREE}, or has the {@link #tagOf tag} of a hash in its high half and a group id in its low half.
+     */
     private long[] cells = new long[0];
 
     private long[] groupHashes = new long[0];

@@ -27,8 +27,8 @@ public record KeyGroups(int count, long pairs, Both<Members> members) {
     private static final int SHAPES = (MAX_SORTED_ROWS + 1) * (MAX_SORTED_ROWS + 1);
 
     /**
-     * Group {@code g} has the rows at {@code positions[starts[g] .. starts[g + 1])}, in the batch's order. The rows of no
-     * group follow, key by key.
+     * Group {@code g} has the rows at {@code positions[starts[g] .. starts[g + 1])}, in the batch's order. The rows of
+     * no group follow, key by key.
      */
     public record Members(int[] starts, int[] positions) {
         public int rows(int group) {

@@ -11,8 +11,8 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /**
- * One job's hash function for keys: a polynomial hash modulo the prime 2^61 - 1 (Carter and Wegman), then {@link Key#mix}.
- * Keys come from outside, so no two of them may collide under every seed.
+ * One job's hash function for keys: a polynomial hash modulo the prime 2^61 - 1 (Carter and Wegman), then
+ * {@link Key#mix}. Keys come from outside, so no two of them may collide under every seed.
  *
  * <pre>
  *   key      ( 'abcdefghijk',                7,       null             )

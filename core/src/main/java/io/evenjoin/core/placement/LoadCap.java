@@ -5,10 +5,10 @@ import io.evenjoin.core.task.TaskCost;
 import java.util.Collection;
 
 /**
- * The rule that keeps the load even. A worker declines a task that would bring it above the cap. As a multiple of the average load,
- * the cap is 1.15 plus the share of the cluster's cores that are idle, and at most 1.7. So a few fast
- * workers wait for the rest, which costs little, but the rest never wait for a few that are slow or busy. The cap holds in rows and in
- * bytes, for the stage and for the job so far.
+ * The rule that keeps the load even. A worker declines a task that would bring it above the cap. As a multiple of the
+ * average load, the cap is 1.15 plus the share of the cluster's cores that are idle, and at most 1.7. So a few fast
+ * workers wait for the rest, which costs little, but the rest never wait for a few that are slow or busy. The cap holds
+ * in rows and in bytes, for the stage and for the job so far.
  *
  * <pre>
  *              earlier stages   this stage      1.15    1.7
@@ -67,8 +67,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
     }
 
     /**
-     * The last resort for a task that every worker declines, because each has room in some measures and not in others. It admits
-     * a worker whose load is at most the average when all measures are added up, and some worker's always is.
+     * The last resort for a task that every worker declines, because each has room in some measures and not in others.
+     * It admits a worker whose load is at most the average when all measures are added up, and some worker's always is.
      */
     public boolean admitsOnBalance(Load load, TaskCost task) {
         Volume excess = excess(inputOf(load.taken()), inputOf(task), input)

@@ -13,10 +13,12 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 
 /**
- * The host that each task of a stage prefers: one that has its input, as long as that leaves the host its even part of the rows. Spark
- * offers a task to its own hosts first, so one that a host must decline would come back to it again and again.
+ * The host that each task of a stage prefers: one that has its input, as long as that leaves the host its even part of
+ * the rows. Spark offers a task to its own hosts first, so one that a host must decline would come back to it again and
+ * again.
  *
- * <p>It names hosts, and not executors. Those of one host read each other's disks, and Spark would wait twice for a busy one.
+ * <p>It names hosts, and not executors. Those of one host read each other's disks, and Spark would wait twice for a
+ * busy one.
  */
 public final class Locality {
     private final List<TaskCost> tasks;

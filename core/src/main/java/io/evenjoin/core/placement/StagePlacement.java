@@ -15,11 +15,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Applies the {@link LoadCap} to each attempt of one stage, as the scheduler launches it. It keeps the attempts that it has admitted,
- * and reads their state from the scheduler's own records, so it is never behind.
+ * Applies the {@link LoadCap} to each attempt of one stage, as the scheduler launches it. It keeps the attempts that it
+ * has admitted, and reads their state from the scheduler's own records, so it is never behind.
  *
- * <p>The load is shared by the workers that were up when the stage was submitted, and those that have come since. One that is lost
- * meanwhile still counts, since it may be back soon. If the others have no room for its tasks, the stage stalls and is submitted again.
+ * <p>The load is shared by the workers that were up when the stage was submitted, and those that have come since. One
+ * that is lost meanwhile still counts, since it may be back soon. If the others have no room for its tasks, the stage
+ * stalls and is submitted again.
  */
 public final class StagePlacement {
     /**
@@ -95,7 +96,10 @@ public final class StagePlacement {
         cap = LoadCap.of(shared, earlier.values(), Math.max(1, members.size()));
     }
 
-    /** Admits an attempt, or returns how long it should wait before it is declined, so that the scheduler is not kept busy. */
+    /**
+     * Admits an attempt, or returns how long it should wait before it is declined, so that the scheduler is not kept
+     * busy.
+     */
     public synchronized Optional<Duration> decline(TaskAttempt attempt) {
         List<TaskAttempt> ofTask = admittedByTask.computeIfAbsent(attempt.task(), any -> new ArrayList<>());
         // The scheduler launches a task again only if the output of its ended attempts is lost.

@@ -9,7 +9,9 @@ public interface TaskAttempt {
 
     Worker executor();
 
-    /** Whether the scheduler has begun the stage again by itself, which it does after making lost shuffle blocks again. */
+    /**
+     * Whether the scheduler has begun the stage again by itself, which it does after making lost shuffle blocks again.
+     */
     boolean followsLoss();
 
     boolean isSpeculative();

@@ -22,8 +22,8 @@ public final class WorkerHistory {
     private Set<Worker> absent = Set.of();
 
     /**
-     * @param onePerHost whether the cluster gives a job one executor on each machine. A second is then a replacement, even if the
-     *     first is never found to be lost.
+     * @param onePerHost whether the cluster gives a job one executor on each machine. A second is then a replacement,
+     *     even if the first is never found to be lost.
      */
     public WorkerHistory(List<Worker> atStart, boolean onePerHost) {
         this.onePerHost =
@@ -55,7 +55,9 @@ public final class WorkerHistory {
         return List.copyOf(workers);
     }
 
-    /** Returns the worker that an executor counts as. It may have come, or come and gone, since the last {@link #note}. */
+    /**
+     * Returns the worker that an executor counts as. It may have come, or come and gone, since the last {@link #note}.
+     */
     public synchronized Worker workerOf(String name) {
         return Optional.ofNullable(byExecutor.get(name))
                 .or(() -> firstOn(Worker.hostOf(name), onePerHost ? workers : absent))

@@ -16,9 +16,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Plans the first round of a join with a band, from the profile's sample of band values. It estimates which part of a key's pairs lies
- * within the band, so that a key can be hot by its pairs, and it gives a large key ranges at once. A key that it misjudges is
- * range-partitioned in the next round, from what the mappers saw.
+ * Plans the first round of a join with a band, from the profile's sample of band values. It estimates which part of a
+ * key's pairs lies within the band, so that a key can be hot by its pairs, and it gives a large key ranges at once. A
+ * key that it misjudges is range-partitioned in the next round, from what the mappers saw.
  *
  * <pre>
  *   a key with enough sampled rows on both sides     judged by its own rows, so that a burst is seen
@@ -70,7 +70,9 @@ final class BandPlanner {
                 : spec.pairs(key.leftRows(), key.rightRows());
     }
 
-    /** Returns the range boundaries of those keys that need several tiles and have the rows for several ranges, by hash. */
+    /**
+     * Returns the range boundaries of those keys that need several tiles and have the rows for several ranges, by hash.
+     */
     Map<Long, Both<long[]>> boundaries(List<KeyCount> hotKeys, TaskLimits limits) {
         Map<Long, Both<long[]>> boundaries = new HashMap<>();
         for (KeyCount key : hotKeys) {

@@ -42,7 +42,10 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      */
     private static final List<Integer> TILE_SIZES = List.of(1, 3, 5);
 
-    /** The size of a bucket that is fastest to route and join. A few wide rows are still worth buckets of half that size. */
+    /**
+     * The size of a bucket that is fastest to route and join. A few wide rows are still worth buckets of half that
+     * size.
+     */
     private static final long BUCKET_BYTES = 48 << 20;
 
     /**

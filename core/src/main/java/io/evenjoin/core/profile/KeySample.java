@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 /**
  * The key hashes that one task has sampled, to be counted together with those of all other tasks.
  *
- * <p>A task's own {@link KeySampler#profile profile} lists only the keys that it has sampled twice. That misses a key of 20,000 x 20,000
- * rows of which each task has 50, although its product is larger than many a whole join.
+ * <p>A task's own {@link KeySampler#profile profile} lists only the keys that it has sampled twice. That misses a key
+ * of 20,000 x 20,000 rows of which each task has 50, although its product is larger than many a whole join.
  *
  * <pre>
  *   task 0   a c e b  --+--> part 0:  a c | a | a c   too few
@@ -58,7 +58,10 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
                 .toList();
     }
 
-    /** Returns the profile of one part of all tasks' samples, whatever their order. It lists the keys with the largest products. */
+    /**
+     * Returns the profile of one part of all tasks' samples, whatever their order. It lists the keys with the largest
+     * products.
+     */
     public static Profile count(List<KeySample> samples) {
         long[] frequent = frequentHashes(samples);
         KeyIndex index = new KeyIndex(frequent);

@@ -3,7 +3,8 @@ package io.evenjoin.core.report;
 import java.util.List;
 
 /**
- * Where the cores' time went, in milliseconds summed over all cores. A task's time passes whether or not its thread is on a processor.
+ * Where the cores' time went, in milliseconds summed over all cores. A task's time passes whether or not its thread is
+ * on a processor.
  *
  * @param computing the rest of the time of the attempts that won
  * @param fetching waiting for shuffle blocks

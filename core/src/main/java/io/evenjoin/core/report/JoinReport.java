@@ -72,7 +72,10 @@ public record JoinReport(
                 seed);
     }
 
-    /** Returns this report with more output for some workers, by their names. One that has been replaced counts for its host. */
+    /**
+     * Returns this report with more output for some workers, by their names. One that has been replaced counts for its
+     * host.
+     */
     public JoinReport withOutput(Map<String, Volume> byWorker) {
         List<WorkerLoad> loads = new ArrayList<>(workers);
         byWorker.forEach((name, output) -> IntStream.range(0, loads.size())

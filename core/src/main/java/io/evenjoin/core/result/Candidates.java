@@ -7,12 +7,14 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Rows that a join offers to its {@link io.evenjoin.core.spec.JoinSpec#narrowerJoins narrower joins}. They are no part of its own result.
+ * Rows that a join offers to its {@link io.evenjoin.core.spec.JoinSpec#narrowerJoins narrower joins}. They are no part
+ * of its own result.
  *
  * <ul>
- *   <li>It offers all its pairs. Each narrower join keeps some, and marks their rows before it takes the next output batch.
- *   <li>It offers each row of a side that it pads, beside padding, once and only when all the row's marks are known. Marks travel
- *       between tiles together with the join's own matches.
+ *   <li>It offers all its pairs. Each narrower join keeps some, and marks their rows before it takes the next output
+ *       batch.
+ *   <li>It offers each row of a side that it pads, beside padding, once and only when all the row's marks are known.
+ *       Marks travel between tiles together with the join's own matches.
  * </ul>
  *
  * @param offered a {@link Tile} or {@link RowPairs}

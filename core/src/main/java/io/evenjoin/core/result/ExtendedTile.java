@@ -13,7 +13,10 @@ public record ExtendedTile(Tile tile, Side side, PairColumns columns) implements
     public interface PairColumns {
         int count();
 
-        /** Returns them alone, with a row for each pair; or for the first few, if the values are large. The batch is valid until the next call. */
+        /**
+         * Returns them alone, with a row for each pair; or for the first few, if the values are large. The batch is
+         * valid until the next call.
+         */
         Batch of(RowPairs pairs);
 
         /** Lists the pairs of some part of the tile, with the pair columns in their place. */

@@ -10,7 +10,9 @@ import java.util.function.Consumer;
 public interface Projection {
     Projection NONE = (rows, next) -> next.accept(rows);
 
-    /** Hands on what becomes of these rows, in any number of output batches. Each is valid until {@code next} returns. */
+    /**
+     * Hands on what becomes of these rows, in any number of output batches. Each is valid until {@code next} returns.
+     */
     void apply(OutputBatch rows, Consumer<OutputBatch> next);
 
     /** Hands on any rows that it has held back. */

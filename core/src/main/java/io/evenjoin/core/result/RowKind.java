@@ -5,7 +5,9 @@ import io.evenjoin.core.spec.JoinType;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** The kinds of rows that a result consists of. Joins that differ only in their type have the same rows of each kind. */
+/**
+ * The kinds of rows that a result consists of. Joins that differ only in their type have the same rows of each kind.
+ */
 public enum RowKind {
     PAIRS,
     UNMATCHED_LEFT,

@@ -6,8 +6,8 @@ import java.util.Arrays;
 
 /**
  * Result rows listed one by one: row {@code i} is {@code left[leftRows[i]]} beside {@code right[rightRows[i]]}. The
- * rows of a key are close together, so a position often repeats. A side's positions are either all {@link #PADDING}, and then
- * its batch may be empty, or none of them is.
+ * rows of a key are close together, so a position often repeats. A side's positions are either all {@link #PADDING},
+ * and then its batch may be empty, or none of them is.
  */
 public record RowPairs(Batch left, int[] leftRows, Batch right, int[] rightRows, int count) implements OutputBatch {
     /** The position that stands for a row of nulls. */

@@ -19,11 +19,11 @@ import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * The stages of a join whose rows are pulled by a consumer later on. It routes at once, but only collects the units that would join,
- * so that each runs once, when its rows are asked for.
+ * The stages of a join whose rows are pulled by a consumer later on. It routes at once, but only collects the units
+ * that would join, so that each runs once, when its rows are asked for.
  *
- * <p>The rounds go on from what a unit reports, and that is nearly always known without running it. Such a join defers nothing, so
- * the only open question is which rows of a split key find a match:
+ * <p>The rounds go on from what a unit reports, and that is nearly always known without running it. Such a join defers
+ * nothing, so the only open question is which rows of a split key find a match:
  *
  * <pre>
  *   a bucket, or a tile that owns its padding    nobody needs to know
@@ -31,7 +31,8 @@ import org.roaringbitmap.RoaringBitmap;
  *   a tile of a split key, under a condition     it runs now without output, in the stage "match"
  * </pre>
  *
- * The last kind runs a second time for its pairs. In a semi or anti join it has none, and its rows come from the padding.
+ * The last kind runs a second time for its pairs. In a semi or anti join it has none, and its rows come from the
+ * padding.
  */
 public final class LazyStages implements Stages {
     private final JoinSpec spec;
@@ -42,7 +43,8 @@ public final class LazyStages implements Stages {
 
     /**
      * @param cluster runs the routings and the stage "match", and discards that stage's output
-     * @param triesCondition whether all pairs must meet the condition before any row is released, because its errors are only counted
+     * @param triesCondition whether all pairs must meet the condition before any row is released, because its errors
+     *     are only counted
      */
     public LazyStages(JoinSpec spec, Stages cluster, boolean triesCondition) {
         this.spec = spec;
@@ -118,7 +120,10 @@ public final class LazyStages implements Stages {
         return outcomes;
     }
 
-    /** Returns what the rounds need of the outcome of a unit that has not run: it takes care of the rows that it owns, and the others match. */
+    /**
+     * Returns what the rounds need of the outcome of a unit that has not run: it takes care of the rows that it owns,
+     * and the others match.
+     */
     private TileOutcome foreseen(WorkUnit unit) {
         Map<ShuffleBlock.Id, RoaringBitmap> matched = new HashMap<>();
         for (Side side : Side.values()) {

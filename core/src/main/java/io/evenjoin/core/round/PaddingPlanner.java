@@ -29,8 +29,8 @@ import org.roaringbitmap.RoaringBitmap;
  * </pre>
  *
  * The matched rows of a semi join are emitted in the same way. A block with no row to emit gets no task. So an outer
- * join without a condition needs none for a key that both sides have, since all its rows match. With narrower joins every
- * block gets one, because only they know which of its rows they emit.
+ * join without a condition needs none for a key that both sides have, since all its rows match. With narrower joins
+ * every block gets one, because only they know which of its rows they emit.
  */
 final class PaddingPlanner {
     private final JoinSpec spec;

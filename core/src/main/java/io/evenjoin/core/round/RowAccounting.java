@@ -137,7 +137,10 @@ public final class RowAccounting {
         }
     }
 
-    /** Counts a unit's output and load. For a lazy join the consumer calls this, since the units run only after the rounds. */
+    /**
+     * Counts a unit's output and load. For a lazy join the consumer calls this, since the units run only after the
+     * rounds.
+     */
     public void emitted(String worker, WorkUnit unit, TileOutcome outcome) {
         unpairedRows +=
                 outcome.rows().left().unpaired() + outcome.rows().right().unpaired();

@@ -16,7 +16,8 @@ public interface Stages {
     /**
      * The input of one mapper of a later round: some deferred rows in the previous round's shuffle.
      *
-     * @param reduces whether the mapper routes only what a {@link io.evenjoin.core.join.SemiJoinReduction} keeps of them
+     * @param reduces whether the mapper routes only what a {@link io.evenjoin.core.join.SemiJoinReduction} keeps of
+     *     them
      */
     record Source(Fetch fetch, TaskCost cost, boolean reduces) implements Serializable {
         Source(Fetch fetch, TaskCost cost) {
@@ -24,7 +25,9 @@ public interface Stages {
         }
     }
 
-    /** The winning attempt of a task, with an outcome for each of its units, or for the first few if blocks were lost. */
+    /**
+     * The winning attempt of a task, with an outcome for each of its units, or for the first few if blocks were lost.
+     */
     record Finished(String worker, List<TileOutcome> outcomes) implements Serializable {
         /**
          * The result of a task that did not run, and whose units the caller must pack into new tasks. It never occurs

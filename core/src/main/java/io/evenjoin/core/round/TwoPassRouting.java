@@ -19,9 +19,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * The first routing on a cluster of thousands of cores. A shuffle has a block for each mapper and bucket, and both grow with the
- * cores, so its blocks become tiny. Here the input is first divided into a few ranges of the key hash, which is round 0. Each worker
- * then routes its own rows of one range in one mapper, and a bucket gets one block from each worker.
+ * The first routing on a cluster of thousands of cores. A shuffle has a block for each mapper and bucket, and both grow
+ * with the cores, so its blocks become tiny. Here the input is first divided into a few ranges of the key hash, which
+ * is round 0. Each worker then routes its own rows of one range in one mapper, and a bucket gets one block from each
+ * worker.
  *
  * <pre>
  *                 route 0: few ranges           route 1, on the same worker
@@ -30,8 +31,8 @@ import java.util.stream.IntStream;
  *                 mapper  [ a | b ]
  * </pre>
  *
- * Round 0 drops no row and knows no hot key, so round 1 is as it would be without it. No row crosses the network twice, but each is
- * written to a local disk twice.
+ * Round 0 drops no row and knows no hot key, so round 1 is as it would be without it. No row crosses the network twice,
+ * but each is written to a local disk twice.
  */
 public final class TwoPassRouting {
     /** The scan has about this many mappers for each core, and so has the second pass. */

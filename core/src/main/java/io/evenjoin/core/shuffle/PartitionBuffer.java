@@ -89,7 +89,10 @@ public final class PartitionBuffer {
         return rows.sizeBytes() >= capacityBytes;
     }
 
-    /** Empties the buffer, the frames of {@link #DROP} included. Each partition's rows keep their order. The payloads are valid until it is drained again. */
+    /**
+     * Empties the buffer, the frames of {@link #DROP} included. Each partition's rows keep their order. The payloads
+     * are valid until it is drained again.
+     */
     public void drain(Output output) {
         if (rows.rows() == 0) {
             return;

@@ -173,9 +173,9 @@ final class Router {
     }
 
     /**
-     * Finds the key that has most of a bucket's bytes, by the majority vote of Boyer and Moore. A bucket that is still too
-     * large after its keys have been hashed again must have such a key. The profile cannot find it, because it reads only
-     * the key columns.
+     * Finds the key that has most of a bucket's bytes, by the majority vote of Boyer and Moore. A bucket that is still
+     * too large after its keys have been hashed again must have such a key. The profile cannot find it, because it
+     * reads only the key columns.
      */
     private static final class DominantKeys {
         private static final int MAX_REPORTED = 64;

@@ -17,7 +17,8 @@ import java.util.List;
  *                                                  left sub-partitions | right sub-partitions
  * </pre>
  *
- * @param buckets their number; zero in a broadcast join, and in a later round unless a bucket has deferred more than single keys
+ * @param buckets their number; zero in a broadcast join, and in a later round unless a bucket has deferred more than
+ *     single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
  */
 public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
@@ -71,8 +72,8 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
     }
 
     /**
-     * The one sub-partition of a side of an as-of join's key after a semi-join reduction. Each left block is a chunk, and its right rows
-     * are in the blocks of the mappers that follow its own, up to the next left block's.
+     * The one sub-partition of a side of an as-of join's key after a semi-join reduction. Each left block is a chunk,
+     * and its right rows are in the blocks of the mappers that follow its own, up to the next left block's.
      */
     public record Reduced(int firstPartition) implements SubPartitions {
         @Override

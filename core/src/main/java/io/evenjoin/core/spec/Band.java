@@ -18,8 +18,8 @@ import java.util.List;
  * Rows are sorted and range-partitioned by their value in the first bound. A second bound, if any, points the other
  * way.
  *
- * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose value
- *     in the first bound is closest to its own
+ * @param asOf whether a left row pairs only with its nearest partner: of all that pass the condition, the one whose
+ *     value in the first bound is closest to its own
  * @param ties which of several equally near partners that is
  * @param filtersOnlyEndless whether the join's filter can reject a pair within the band only if one of the pair's
  *     values in the second bound is {@code Long.MIN_VALUE} or {@code Long.MAX_VALUE}

@@ -19,8 +19,8 @@ import java.util.Map;
  * @param filtered whether pairs must also pass a condition that only the caller can evaluate
  * @param hash the job's hash function, seeded at random so that nobody can choose keys that share a bucket
  * @param dictionaries by column, for those whose values travel as ids; no key has one
- * @param narrowerJoins how many other joins take their pairs from this one's, which keeps their matches and offers them its rows as
- *     {@link io.evenjoin.core.result.Candidates}
+ * @param narrowerJoins how many other joins take their pairs from this one's, which keeps their matches and offers them
+ *     its rows as {@link io.evenjoin.core.result.Candidates}
  */
 public record JoinSpec(
         JoinType type,
@@ -106,7 +106,10 @@ public record JoinSpec(
         return narrowerJoins > 0 && tuning.workers() > 1;
     }
 
-    /** How many pairs take about as long as {@link Tuning#maxTaskRows} rows. Testing a pair takes longer than writing it in a tile. */
+    /**
+     * How many pairs take about as long as {@link Tuning#maxTaskRows} rows. Testing a pair takes longer than writing it
+     * in a tile.
+     */
     public double maxTaskPairs() {
         return (double) tuning.maxTaskRows() * (conditional() ? 16 : 256);
     }
@@ -116,7 +119,10 @@ public record JoinSpec(
         return tuning.fixedOrder();
     }
 
-    /** Whether a unit may leave work to a later stage. A lazy or aggregating one may run long after the last of them was planned. */
+    /**
+     * Whether a unit may leave work to a later stage. A lazy or aggregating one may run long after the last of them was
+     * planned.
+     */
     public boolean defers() {
         return !isLazy() && !packing.aggregated();
     }
@@ -131,19 +137,26 @@ public record JoinSpec(
         return !type.emitsPairs() && !conditional();
     }
 
-    /** Whether this is an as-of join whose partners follow from the band alone, so that its work grows only with its rows. */
+    /**
+     * Whether this is an as-of join whose partners follow from the band alone, so that its work grows only with its
+     * rows.
+     */
     public boolean isPlainAsOf() {
         return band.asOf() && !filtered;
     }
 
-    /** Whether one row of this side can stand for all that have its key and band values, so that a mapper may drop the others. */
+    /**
+     * Whether one row of this side can stand for all that have its key and band values, so that a mapper may drop the
+     * others.
+     */
     public boolean dropsRepeats(Side side) {
         return side == Side.RIGHT && (asksOnlyExistence() || isPlainAsOf());
     }
 
     /**
-     * Whether the plan may take rows on one hot route to match without joining them, and so must know that they have one key: in a packed
-     * result, in a lazy join's padding, and where a band's blocks are left out because a better row is known to match.
+     * Whether the plan may take rows on one hot route to match without joining them, and so must know that they have
+     * one key: in a packed result, in a lazy join's padding, and where a band's blocks are left out because a better
+     * row is known to match.
      */
     public boolean comparesHotKeys() {
         return packing.storesChunks() || (band.exists() ? band.asOf() || !visitsPairs() : isLazy() && !filtered);

@@ -13,10 +13,12 @@ import java.io.Serializable;
  * @param maxFanOut the most sub-partitions that one mapper divides a key's side into in one round
  * @param sampleStride the profile looks at one row in this many
  * @param maxBuckets the most buckets of a round; one that then exceeds a task's memory is partitioned again on disk
- * @param fixedOrder whether every run must put each row in the same task and position. The plan then ignores where mappers ran, and
- *     a task's order depends neither on the arrival of its blocks nor on the memory that happens to be free.
+ * @param fixedOrder whether every run must put each row in the same task and position. The plan then ignores where
+ *     mappers ran, and a task's order depends neither on the arrival of its blocks nor on the memory that happens to be
+ *     free.
  * @param workers how many disks the shuffle's blocks lie on. If that is unknown, each core counts as one.
- * @param maxTaskRows about the most rows that a task should read, or their worth in pairs, so that other users get its core soon
+ * @param maxTaskRows about the most rows that a task should read, or their worth in pairs, so that other users get its
+ *     core soon
  */
 public record Tuning(
         int cores,

@@ -5,8 +5,9 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 
 /**
- * How large one unit of a task may be: an eighth of a core's load, so that there are parts small enough to even out. Rows and
- * pairs have separate limits, because a pair in a tile takes a hundredth of the time of a row that is shuffled.
+ * How large one unit of a task may be: an eighth of a core's load, so that there are parts small enough to even out.
+ * Rows and pairs have separate limits, because a pair in a tile takes a hundredth of the time of a row that is
+ * shuffled.
  *
  * @param taskRows the rows that a task may read
  * @param taskPairs the candidate pairs that it may examine, whether they pass the condition or not
@@ -32,7 +33,9 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
      */
     private static final int EVEN_KEYS_PER_CORE = 128;
 
-    /** A task may have this many times its part of the bytes. A pair is two rows wide, and keys differ a little anyway. */
+    /**
+     * A task may have this many times its part of the bytes. A pair is two rows wide, and keys differ a little anyway.
+     */
     private static final int TOLERATED_WIDTH = 2;
 
     /** The most rows of a task, which numbers them with ints. */

@@ -18,12 +18,13 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Packs a stage's units into about two tasks for each core. A task writes one file, and fetches each unit while it joins the one
- * before, so it should have many.
+ * Packs a stage's units into about two tasks for each core. A task writes one file, and fetches each unit while it
+ * joins the one before, so it should have many.
  *
- * <p>The units go largest first, each to the task that has least of the measure that the unit has most of. So all tasks get the same
- * mixture of buckets and products. Their time and their load are then in proportion, and a reader, who splits the result by its bytes,
- * gets even parts too. The tasks that run last are smaller, so that the cores finish together.
+ * <p>The units go largest first, each to the task that has least of the measure that the unit has most of. So all tasks
+ * get the same mixture of buckets and products. Their time and their load are then in proportion, and a reader, who
+ * splits the result by its bytes, gets even parts too. The tasks that run last are smaller, so that the cores finish
+ * together.
  *
  * <pre>
  *   core 1   [ tile | tile | in place | bucket | bucket | bucket ]   [ tile | bucket | bucket ]

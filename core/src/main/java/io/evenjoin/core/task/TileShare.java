@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
  *             2  | 1 | 2 | 0 |
  * </pre>
  *
- * @param dividesRight false for an as-of join, whose left rows must meet all their partners: a share is then one left stripe
+ * @param dividesRight false for an as-of join, whose left rows must meet all their partners: a share is then one left
+ *     stripe
  */
 public record TileShare(int index, int count, boolean dividesRight) implements Serializable {
     public static final TileShare WHOLE = new TileShare(0, 1, true);

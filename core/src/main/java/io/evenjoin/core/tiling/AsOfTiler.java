@@ -36,9 +36,10 @@ import java.util.stream.LongStream;
  *                   this row matches the whole chunk, so no earlier one is nearest
  * </pre>
  *
- * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys share
- * the route, no row is known to match, and no block is too early. If a tile then needs too many right rows, they are cut into parts for a
- * {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with what is left of them.
+ * The blocks' least and greatest values are those of real rows, so this is exact. Under most filters, or if two keys
+ * share the route, no row is known to match, and no block is too early. If a tile then needs too many right rows, they
+ * are cut into parts for a {@link io.evenjoin.core.join.SemiJoinReduction}, and the next round has the same tiles with
+ * what is left of them.
  */
 final class AsOfTiler {
     /**

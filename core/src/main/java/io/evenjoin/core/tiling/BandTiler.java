@@ -39,8 +39,9 @@ import java.util.List;
  *                         +---+
  * </pre>
  *
- * Blocks from sorted files, or from the ranges that the profile gave the key, make such a diagonal at once. Any others all
- * span the whole range, and would give a full grid; that is noticed early, and the key is range-partitioned in the next round.
+ * Blocks from sorted files, or from the ranges that the profile gave the key, make such a diagonal at once. Any others
+ * all span the whole range, and would give a full grid; that is noticed early, and the key is range-partitioned in the
+ * next round.
  */
 final class BandTiler {
     private static final int ESTIMATE_SAMPLE = 2048;

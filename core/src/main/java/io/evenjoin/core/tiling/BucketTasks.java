@@ -22,16 +22,16 @@ public final class BucketTasks {
     private static final int MAX_SIZE_IN_TASKS = 4;
 
     /**
-     * The limits on input and output are at least these multiples of the mean bucket's input, so that an ordinary bucket
-     * passes even if each core has only a few buckets.
+     * The limits on input and output are at least these multiples of the mean bucket's input, so that an ordinary
+     * bucket passes even if each core has only a few buckets.
      */
     private static final int MIN_INPUT_IN_MEANS = 3;
 
     private static final int MIN_OUTPUT_IN_MEANS = 6;
 
     /**
-     * The limit on output is also at least this multiple of {@link BucketPairs#median}. A bucket without skew emits about
-     * twice that median, and the median of a few buckets is a rough estimate.
+     * The limit on output is also at least this multiple of {@link BucketPairs#median}. A bucket without skew emits
+     * about twice that median, and the median of a few buckets is a rough estimate.
      */
     private static final int MIN_OUTPUT_IN_MEDIANS = 16;
 

@@ -37,7 +37,8 @@ import java.util.stream.Stream;
  * </pre>
  *
  * {@link BroadcastPolicy} chooses between the last two. A key whose blocks are too large for its grid is repartitioned
- * in the next round. {@link BandTiler} takes the keys of a join with a band, and {@link AsOfTiler} those of an as-of join.
+ * in the next round. {@link BandTiler} takes the keys of a join with a band, and {@link AsOfTiler} those of an as-of
+ * join.
  */
 public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
     private static final int TOLERATED_OVERLOAD = 2;

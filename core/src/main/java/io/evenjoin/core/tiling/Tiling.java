@@ -26,7 +26,9 @@ public sealed interface Tiling {
     /** The key's shuffle blocks overlap along the band: the next round range-partitions them at these values. */
     record RepartitionByRange(Both<long[]> boundaries) implements Tiling {}
 
-    /** Some tiles of an as-of join need too many right rows: the next round's mappers reduce each tile's, part by part. */
+    /**
+     * Some tiles of an as-of join need too many right rows: the next round's mappers reduce each tile's, part by part.
+     */
     record Reduce(List<TileParts> tiles) implements Tiling {}
 
     /** A left chunk, and the right rows that it needs in parts of a task's size. */

@@ -39,7 +39,10 @@ public record PinnedTable(
     /** The snapshot id in the location of a table that has no snapshot yet. */
     private static final String EMPTY = "none";
 
-    /** Opens {@code iceberg:NAME} at its current snapshot, or {@code iceberg:NAME@SNAPSHOT} at an older one. The path of a {@link TablePartition} may follow. */
+    /**
+     * Opens {@code iceberg:NAME} at its current snapshot, or {@code iceberg:NAME@SNAPSHOT} at an older one. The path of
+     * a {@link TablePartition} may follow.
+     */
     public static PinnedTable open(Tables tables, String location) {
         String[] parts =
                 TablePartition.tableIn(location).substring(SCHEME.length()).split("[@#]", 3);

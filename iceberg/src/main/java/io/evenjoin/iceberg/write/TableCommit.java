@@ -160,7 +160,8 @@ final class TableCommit implements PendingCommit {
     }
 
     /**
-     * Rebuilds the pending metadata on the table's current history, properties and other partitions. Creating a table is tried only once.
+     * Rebuilds the pending metadata on the table's current history, properties and other partitions. Creating a table
+     * is tried only once.
      */
     private void rebase(Optional<Table> found, int attempt) {
         if (found.isPresent() && attempt <= replacement.attempts()) {

@@ -23,7 +23,10 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.hadoop.HadoopCatalog;
 import org.apache.spark.sql.types.StructType;
 
-/** An output table, or one partition of it. It decides whether a job may write there, by the rules of a {@link FolderOutput}. */
+/**
+ * An output table, or one partition of it. It decides whether a job may write there, by the rules of a
+ * {@link FolderOutput}.
+ */
 public final class TableOutput implements Output {
     private final Tables tables;
     private final TableIdentifier name;

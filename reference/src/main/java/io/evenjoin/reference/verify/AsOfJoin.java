@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The SQL of an as-of join of two sides' groups, by DuckDB's {@code ASOF JOIN}. That breaks ties as it likes, and takes no further
- * condition. So it is given only the preferred right row of each time. The few left rows whose nearest row then fails {@code --where}
- * are joined once more, with all their partners.
+ * The SQL of an as-of join of two sides' groups, by DuckDB's {@code ASOF JOIN}. That breaks ties as it likes, and takes
+ * no further condition. So it is given only the preferred right row of each time. The few left rows whose nearest row
+ * then fails {@code --where} are joined once more, with all their partners.
  *
  * @param comparison of the tables "left" and "right"
  * @param time the right column in it

@@ -47,7 +47,9 @@ public final class DistributedDuckDb {
     /** The name of the view through which a query reads its task's files. */
     static final String TASK_FILES = "task_files";
 
-    /** As many rows as fit in a task's DuckDB. Few partitions are best, since each costs every mapper a shuffle block. */
+    /**
+     * As many rows as fit in a task's DuckDB. Few partitions are best, since each costs every mapper a shuffle block.
+     */
     private static final long ROWS_PER_PARTITION = 8_000_000;
 
     /** The most partitions. With more, the shuffle's blocks would cost more than DuckDB's spilling does. */
@@ -113,7 +115,10 @@ public final class DistributedDuckDb {
         });
     }
 
-    /** Gives each task files of one machine until it has {@code minBytes}, and prefers that machine. The tasks are in the order of their first files. */
+    /**
+     * Gives each task files of one machine until it has {@code minBytes}, and prefers that machine. The tasks are in
+     * the order of their first files.
+     */
     private JavaRDD<List<FileStatus>> tasks(TableFiles table, long minBytes) throws IOException {
         Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
         List<Tuple2<List<FileStatus>, Seq<String>>> tasks = new ArrayList<>();

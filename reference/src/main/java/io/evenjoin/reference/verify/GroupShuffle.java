@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import scala.Tuple2;
 
 /**
- * The map and reduce sides of the distributed reference's shuffle. A mapper writes the groups of its input files as a small
- * Parquet file per partition, and a reducer joins one partition's files.
+ * The map and reduce sides of the distributed reference's shuffle. A mapper writes the groups of its input files as a
+ * small Parquet file per partition, and a reducer joins one partition's files.
  *
  * @param groups each side's query, which reads {@link DistributedDuckDb#TASK_FILES}
  * @param types the types of those queries' columns

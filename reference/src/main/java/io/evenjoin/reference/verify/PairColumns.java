@@ -6,12 +6,14 @@ import io.evenjoin.storage.definition.ColumnNames;
 import java.util.Optional;
 
 /**
- * Verifies the columns that belong to neither side's hash. They enter a {@link Fingerprint}'s two sums as further factors,
- * and each method gives the SQL to append to a product: for the left side that of the first sum, and for the right the second's.
+ * Verifies the columns that belong to neither side's hash. They enter a {@link Fingerprint}'s two sums as further
+ * factors, and each method gives the SQL to append to a product: for the left side that of the first sum, and for the
+ * right the second's.
  *
- * @param indicator the column of {@code --indicator}: a left-only row counts negatively in the first sum, and a right-only
- *     row in the second
- * @param computed the columns that read both sides: each sum takes 24 other bits of their hash, which leaves room for 2^40 rows
+ * @param indicator the column of {@code --indicator}: a left-only row counts negatively in the first sum, and a
+ *     right-only row in the second
+ * @param computed the columns that read both sides: each sum takes 24 other bits of their hash, which leaves room for
+ *     2^40 rows
  */
 record PairColumns(Optional<String> indicator, RowHash computed) {
     String factorsInResult(Side side) {

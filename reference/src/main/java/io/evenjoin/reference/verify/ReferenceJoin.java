@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 
 /**
  * Computes the fingerprint of the true result with DuckDB's own join. Rows that agree on every column that the ON
- * clause or a column of the pair reads have the same partners, so each side is first aggregated into groups, and the groups are joined:
+ * clause or a column of the pair reads have the same partners, so each side is first aggregated into groups, and the
+ * groups are joined:
  *
  * <pre>
  *   left    key  rows  sum h         right   key  rows  sum g          rows   sum h * g
@@ -171,7 +172,9 @@ record ReferenceJoin(
                 sums);
     }
 
-    /** What one side contributes to a fingerprint's row count and two sums. A missing side counts as one row of nulls. */
+    /**
+     * What one side contributes to a fingerprint's row count and two sums. A missing side counts as one row of nulls.
+     */
     private List<String> factors(Side side) {
         String padding = "(SELECT " + query.hashes().get(side).ofInputRow() + " FROM "
                 + sides.get(side).padding() + ")";

@@ -120,7 +120,10 @@ record ReferenceQuery(
         return read;
     }
 
-    /** The columns of a side that are read after its rows have been grouped: by the condition, by a column of the pair, or to find the nearest row. */
+    /**
+     * The columns of a side that are read after its rows have been grouped: by the condition, by a column of the pair,
+     * or to find the nearest row.
+     */
     List<String> readOnPairs(ReferenceSide side, Optional<AsOfCondition> asOf) {
         List<DuckDbExpression> expressions = new ArrayList<>(condition.stream().toList());
         pairHash.values().forEach(value -> expressions.add(value.expression()));

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What the user has said of a join's expressions, where the translation from Spark SQL does not suffice. All are in DuckDB's SQL.
+ * What the user has said of a join's expressions, where the translation from Spark SQL does not suffice. All are in
+ * DuckDB's SQL.
  *
  * @param ignored the names of columns that are not compared, such as random ones
  */

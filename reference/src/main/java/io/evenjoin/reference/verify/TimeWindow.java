@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Bounds on a column of one side, by a column of the other plus constants, that follow from a condition. DuckDB can use them for an
- * inequality join, which it cannot do with a difference. It still tests the whole condition, so they add no pair.
+ * Bounds on a column of one side, by a column of the other plus constants, that follow from a condition. DuckDB can use
+ * them for an inequality join, which it cannot do with a difference. It still tests the whole condition, so they add no
+ * pair.
  *
  * <pre>
  *   the whole condition                       from              to

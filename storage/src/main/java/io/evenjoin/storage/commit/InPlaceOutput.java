@@ -89,7 +89,9 @@ public final class InPlaceOutput implements Output {
                 .recover();
     }
 
-    /** The error for a commit that may have stopped halfway. Running a complete append again would add its rows twice. */
+    /**
+     * The error for a commit that may have stopped halfway. Running a complete append again would add its rows twice.
+     */
     public static EvenJoinException unknown(Object out, Throwable failure) {
         return new EvenJoinException(
                 ErrorCode.COMMIT_UNKNOWN,

@@ -169,7 +169,9 @@ record JobFolder(Store store, String out, String jobId) {
         return manifest.isPresent() && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
     }
 
-    /** Whether the files that this interrupted commit has moved in are there, and those that it replaces are unchanged. */
+    /**
+     * Whether the files that this interrupted commit has moved in are there, and those that it replaces are unchanged.
+     */
     boolean isAsItWasLeft(Moves moves, Manifest manifest) throws IOException {
         Set<String> staged = stagedFiles();
         for (DataFile file : manifest.files()) {

@@ -16,8 +16,9 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /**
- * The command line's output folder on an object store. A {@link CommitterCommit} makes its files appear one by one, so readers must
- * wait for {@code _SUCCESS}. This adds the manifest, so that running a command again settles its outcome, as it does on HDFS.
+ * The command line's output folder on an object store. A {@link CommitterCommit} makes its files appear one by one, so
+ * readers must wait for {@code _SUCCESS}. This adds the manifest, so that running a command again settles its outcome,
+ * as it does on HDFS.
  *
  * <pre>
  *   _pending-JOB --> _SUCCESS goes --> new files appear --> old files go --> _manifest.json --> _SUCCESS --> _pending-JOB goes

@@ -30,7 +30,9 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
     /** How often a swap is tried, because other jobs may create the partition again between its two renames. */
     private static final int SWAP_ATTEMPTS = 10;
 
-    /** Makes the folders that the renames need, durably. A partition without new files is replaced by an empty folder. */
+    /**
+     * Makes the folders that the renames need, durably. A partition without new files is replaced by an empty folder.
+     */
     void prepare() throws IOException {
         for (String folder : folders) {
             makeIfAbsent(job + JobFolder.RESULT + "/", PartitionFolders.ancestors(folder + "/"));
@@ -50,7 +52,9 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         }
     }
 
-    /** Puts back the old partition that a fenced job has set aside and not replaced. Returns false if its name is taken. */
+    /**
+     * Puts back the old partition that a fenced job has set aside and not replaced. Returns false if its name is taken.
+     */
     boolean putBack() throws IOException {
         boolean done = true;
         for (int i = 0; i < folders.size(); i++) {

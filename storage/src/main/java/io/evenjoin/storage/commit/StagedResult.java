@@ -101,7 +101,9 @@ final class StagedResult implements AutoCloseable {
         store.force("");
     }
 
-    /** Deletes the losing attempts' files and the replaced partitions. What it cannot delete is left to {@link #close}. */
+    /**
+     * Deletes the losing attempts' files and the replaced partitions. What it cannot delete is left to {@link #close}.
+     */
     void deleteSpareFiles() {
         try {
             store.delete(folder.attempts());

@@ -34,7 +34,10 @@ public final class ColumnNames {
                 .toList();
     }
 
-    /** Splits a list whose items may also be expressions, with commas in their brackets and strings. Those stay as written. */
+    /**
+     * Splits a list whose items may also be expressions, with commas in their brackets and strings. Those stay as
+     * written.
+     */
     public static List<String> splitSelection(String list) {
         List<String> items = new ArrayList<>();
         int start = 0;

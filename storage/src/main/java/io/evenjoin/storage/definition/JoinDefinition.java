@@ -34,7 +34,9 @@ public record JoinDefinition(
     /** The manifest's option for the time zone that the condition was evaluated in, unless that was UTC. */
     public static final String TIME_ZONE = "time-zone";
 
-    /** The option that adds a last column, named by its value, of "both", "left_only" or "right_only". Not if packed. */
+    /**
+     * The option that adds a last column, named by its value, of "both", "left_only" or "right_only". Not if packed.
+     */
     public static final String INDICATOR = "indicator";
 
     public JoinDefinition {

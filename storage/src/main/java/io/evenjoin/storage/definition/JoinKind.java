@@ -9,7 +9,8 @@ import java.util.Locale;
 
 /**
  * The values of the command line's {@code --how}. Their names are passed as they are to Spark, and to DuckDB by
- * {@code verify}, so both must know them. The operator's own type is {@code JoinType}, which it derives from Spark's plan.
+ * {@code verify}, so both must know them. The operator's own type is {@code JoinType}, which it derives from Spark's
+ * plan.
  */
 public enum JoinKind {
     INNER,

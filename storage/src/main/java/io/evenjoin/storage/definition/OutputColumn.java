@@ -76,7 +76,10 @@ public sealed interface OutputColumn {
         return ColumnNames.find(name, taken).isPresent() ? suffixed(name + "_right", taken) : name;
     }
 
-    /** An item is a name in the result, or else {@code left.NAME}, {@code right.NAME}, {@code left.*}, {@code right.*} or {@code EXPRESSION AS NAME}. */
+    /**
+     * An item is a name in the result, or else {@code left.NAME}, {@code right.NAME}, {@code left.*}, {@code right.*}
+     * or {@code EXPRESSION AS NAME}.
+     */
     private static List<? extends OutputColumn> matching(String item, List<Plain> all, JoinKind how) {
         List<Plain> named = all.stream()
                 .filter(column -> column.name.equalsIgnoreCase(item))

@@ -18,8 +18,9 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * for one page fills several identical pages, which are encoded and compressed once.
  *
  * <p>The {@link EncodingChooser} gives a chunk its encoding when the first value arrives, and another if the dictionary
- * overflows or the rows begin to repeat more. A choice serves a few chunks of similar rows. A chunk may leave its dictionary, but never begins one after a page of
- * other values: Spark sets a dictionary for a whole batch, and might misread those.
+ * overflows or the rows begin to repeat more. A choice serves a few chunks of similar rows. A chunk may leave its
+ * dictionary, but never begins one after a page of other values: Spark sets a dictionary for a whole batch, and might
+ * misread those.
  */
 final class ChunkEncoder {
     /** Values that repeat more often than this are never expanded, not even for a trial. */

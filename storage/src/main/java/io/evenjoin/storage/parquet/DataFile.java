@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param name its path within the result, including any partition folders
  * @param partition the values of the partition columns as text, outermost first; a null stands for SQL's NULL
- * @param statistics {@link FileStatistics#NONE} unless the layout {@linkplain ResultLayout#withStatistics asks for them}
+ * @param statistics {@link FileStatistics#NONE} unless the layout {@linkplain ResultLayout#withStatistics asks for
+ *     them}
  */
 @JsonIgnoreProperties({"partition", "statistics"})
 public record DataFile(String name, long rows, long bytes, List<String> partition, FileStatistics statistics)

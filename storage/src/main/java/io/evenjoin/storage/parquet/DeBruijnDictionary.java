@@ -18,7 +18,8 @@ import org.apache.parquet.schema.PrimitiveType;
  * </pre>
  *
  * <p>Row {@code i} gets the {@code i}-th such id, whether or not its value is new, and spare entries repeat the first
- * value. That is only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep it encoded.
+ * value. That is only done to numbers: Arrow misreads a dictionary of strings that has duplicates, when asked to keep
+ * it encoded.
  */
 final class DeBruijnDictionary implements ChunkDictionary {
     private final Values entries;

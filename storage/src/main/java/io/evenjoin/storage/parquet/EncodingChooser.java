@@ -123,8 +123,8 @@ final class EncodingChooser {
     }
 
     /**
-     * Lets the writers of a task's partition folders use each other's trials. Their rows are alike, and their chunks so small
-     * that a trial for each would cost half as much as the encoding.
+     * Lets the writers of a task's partition folders use each other's trials. Their rows are alike, and their chunks so
+     * small that a trial for each would cost half as much as the encoding.
      */
     private static final class SharedChoices {
         private static final int CHUNKS_PER_TRIAL = 16;

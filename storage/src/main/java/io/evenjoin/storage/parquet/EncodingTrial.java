@@ -97,7 +97,10 @@ final class EncodingTrial {
     private final IndexList sample = new IndexList();
     private final List<Candidate> candidates = new ArrayList<>();
 
-    /** How many times more often a row occurs in the buffer than in the sample, whose windows may be shorter than a cycle. */
+    /**
+     * How many times more often a row occurs in the buffer than in the sample, whose windows may be shorter than a
+     * cycle.
+     */
     private double unseenRepeats;
 
     /** @param buffers how many the chunk is expected to have, with this one */

@@ -43,7 +43,9 @@ public record FileStatistics(List<Long> rowGroupOffsets, List<Column> columns) i
      */
     public record Bounds(byte[] min, byte[] max) {}
 
-    /** Decodes a decimal's bound. Up to 9 digits are stored as an int, up to 18 as a long, and more as big-endian bytes. */
+    /**
+     * Decodes a decimal's bound. Up to 9 digits are stored as an int, up to 18 as a long, and more as big-endian bytes.
+     */
     public static BigDecimal decimal(byte[] bound, int precision, int scale) {
         if (precision > 18) {
             return new BigDecimal(new BigInteger(bound), scale);

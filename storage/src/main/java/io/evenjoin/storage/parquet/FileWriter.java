@@ -28,8 +28,8 @@ import org.apache.parquet.format.Util;
  * Writes encoded row groups to Parquet files, and starts a new file when one reaches its limit of rows, bytes or footer
  * size. An I/O failure is thrown as an {@link UncheckedIOException}, by a later call.
  *
- * <p>The caller's thread creates the files and keeps their footers. A background thread writes and closes them, in order, so
- * that the task computes while it waits for a disk or for other machines.
+ * <p>The caller's thread creates the files and keeps their footers. A background thread writes and closes them, in
+ * order, so that the task computes while it waits for a disk or for other machines.
  *
  * <pre>
  *   task         encode 1 | encode 2 | encode 3 | wait       | finish
@@ -239,7 +239,9 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
             }
         }
 
-        /** Waits for the write in progress, since a stream is not safe for two threads, and closes all that are open. */
+        /**
+         * Waits for the write in progress, since a stream is not safe for two threads, and closes all that are open.
+         */
         void abandon() {
             stopped = true;
             latest.exceptionally(failure -> null).join();

@@ -3,9 +3,9 @@ package io.evenjoin.storage.parquet;
 import java.util.Arrays;
 
 /**
- * A finite state entropy code with a fixed distribution, as zstd has them (RFC 8878, section 4.1). A reader's state gives a
- * symbol, and with some further bits the next state. So a writer goes from the last symbol to the first, and looks up which of a
- * symbol's states leads to the state that it has already chosen.
+ * A finite state entropy code with a fixed distribution, as zstd has them (RFC 8878, section 4.1). A reader's state
+ * gives a symbol, and with some further bits the next state. So a writer goes from the last symbol to the first, and
+ * looks up which of a symbol's states leads to the state that it has already chosen.
  */
 final class FseEncoder {
     /** The count that stands for the format's probability "less than 1". Such a symbol gets one state. */

@@ -13,8 +13,8 @@ import org.apache.parquet.schema.PrimitiveType;
  * A number is its own key, and so is a binary of up to seven bytes. A longer binary's key is a negative hash, and only
  * then are bytes compared.
  *
- * <p>If the first values come as ids in the job's dictionary, an array translates those ids, and the hash table has only
- * the values that the job's dictionary lacks. The chunk still lists only the values that it has.
+ * <p>If the first values come as ids in the job's dictionary, an array translates those ids, and the hash table has
+ * only the values that the job's dictionary lacks. The chunk still lists only the values that it has.
  */
 final class HashDictionary implements ChunkDictionary {
 

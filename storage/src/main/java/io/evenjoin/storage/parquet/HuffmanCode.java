@@ -123,7 +123,8 @@ final class HuffmanCode {
     }
 
     /**
-     * Builds the tree from two queues, of leaves and of inner nodes, and returns each node's depth. The first leaf is the deepest.
+     * Builds the tree from two queues, of leaves and of inner nodes, and returns each node's depth. The first leaf is
+     * the deepest.
      *
      * @param leastCount what a rarer byte is counted as, which shortens the longest codes
      */

@@ -3,8 +3,8 @@ package io.evenjoin.storage.parquet;
 import io.evenjoin.core.batch.Words;
 
 /**
- * Writes bytes in a {@link HuffmanCode}, from the last to the first. It looks up two bytes at once, and writes eight at once if all are
- * frequent and their codes fit in a word. That is nearly always so for text.
+ * Writes bytes in a {@link HuffmanCode}, from the last to the first. It looks up two bytes at once, and writes eight at
+ * once if all are frequent and their codes fit in a word. That is nearly always so for text.
  */
 final class HuffmanEncoder {
     /**
@@ -62,7 +62,10 @@ final class HuffmanEncoder {
         return true;
     }
 
-    /** Writes groups of eight bytes for as long as it can, and returns where it stopped. It keeps the stream's state in registers. */
+    /**
+     * Writes groups of eight bytes for as long as it can, and returns where it stopped. It keeps the stream's state in
+     * registers.
+     */
     private int writeGroups(byte[] bytes, int from, int to, BitWriter stream) {
         int[] table = pairs;
         byte[] target = stream.target;

@@ -12,8 +12,8 @@ import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 
 /**
- * Copies a nested field into the buffers of its leaf columns. The field's {@link Shredder} takes each value apart, and may
- * leave the levels to parquet-java. That is done once for each row, which then repeats as cheaply as a flat one.
+ * Copies a nested field into the buffers of its leaf columns. The field's {@link Shredder} takes each value apart, and
+ * may leave the levels to parquet-java. That is done once for each row, which then repeats as cheaply as a flat one.
  */
 final class NestedField implements ColumnWriteStore {
     private final List<LeafBuffer> leaves;

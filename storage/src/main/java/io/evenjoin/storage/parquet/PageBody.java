@@ -3,8 +3,9 @@ package io.evenjoin.storage.parquet;
 import java.util.Arrays;
 
 /**
- * A page before compression. Bytes that are known to repeat earlier ones need not be written out: a <i>match</i> says how many they
- * are, and how far back they begin. It may overlap what it repeats. The other bytes are the <i>literals</i>.
+ * A page before compression. Bytes that are known to repeat earlier ones need not be written out: a <i>match</i> says
+ * how many they are, and how far back they begin. It may overlap what it repeats. The other bytes are the
+ * <i>literals</i>.
  *
  * <pre>
  *   content    a b c a b c a b c d e d e

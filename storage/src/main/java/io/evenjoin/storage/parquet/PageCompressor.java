@@ -192,8 +192,8 @@ final class PageCompressor implements AutoCloseable {
     }
 
     /**
-     * Turns a page's zstd frame into Snappy. The encoders leave a page's repeats to zstd and never write them out, so the
-     * frame is the only whole form of the page. A page that a tile repeats is still converted only once.
+     * Turns a page's zstd frame into Snappy. The encoders leave a page's repeats to zstd and never write them out, so
+     * the frame is the only whole form of the page. A page that a tile repeats is still converted only once.
      */
     private static final class SnappyPages {
         private final ByteList compressed = new ByteList();

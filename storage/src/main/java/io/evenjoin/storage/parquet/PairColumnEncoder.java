@@ -10,7 +10,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.stream.IntStream;
 
-/** Computes and encodes the pair columns of an {@link ExtendedTile}, for one slice after another. Only they have a value for each pair. */
+/**
+ * Computes and encodes the pair columns of an {@link ExtendedTile}, for one slice after another. Only they have a value
+ * for each pair.
+ */
 final class PairColumnEncoder {
     private final RowGroups groups;
     private final SideEncoder encoder;
@@ -21,8 +24,9 @@ final class PairColumnEncoder {
     }
 
     /**
-     * Adds a slice's chunks to the columns. As in those of the sides, each outer row goes beside all the inner ones in turn.
-     * Their size is not known in advance, so it stops once they fill a row group, and returns the number of pairs that it has taken.
+     * Adds a slice's chunks to the columns. As in those of the sides, each outer row goes beside all the inner ones in
+     * turn. Their size is not known in advance, so it stops once they fill a row group, and returns the number of pairs
+     * that it has taken.
      */
     int encode(ExtendedTile tile, Side innerSide, Chunk inner, Chunk outer, ColumnChunk[] columns, PageMemory memory) {
         int[] innerRows = Arrays.copyOfRange(inner.positions(), inner.from(), inner.to());

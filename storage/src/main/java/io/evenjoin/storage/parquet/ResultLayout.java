@@ -119,7 +119,10 @@ public final class ResultLayout implements Serializable {
         return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings, options);
     }
 
-    /** Returns a layout that has each column of the others once. It is only for encoding, so two fields may have one name. */
+    /**
+     * Returns a layout that has each column of the others once. It is only for encoding, so two fields may have one
+     * name.
+     */
     static ResultLayout union(List<ResultLayout> layouts) {
         if (!layouts.stream().allMatch(layout -> layout.options.equals(FileOptions.DEFAULT))) {
             throw new IllegalArgumentException("Files with options of their own cannot share their pages");

@@ -15,8 +15,9 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Writes one task attempt's files of several results that differ only in their columns, and in the kinds of rows that they have. A
- * column chunk holds no name and no offset, so it is encoded once and its bytes are copied into each result.
+ * Writes one task attempt's files of several results that differ only in their columns, and in the kinds of rows that
+ * they have. A column chunk holds no name and no offset, so it is encoded once and its bytes are copied into each
+ * result.
  *
  * <pre>
  *                      columns a b c d
@@ -91,7 +92,9 @@ public final class SharedWriter implements AutoCloseable {
 
     /** Gives each result its columns of a row group. */
     private record Copies(List<Result> takers) implements RowGroups.Sink {
-        /** A narrow result that lags would keep whole row groups in memory, so each has at most one that is not written. */
+        /**
+         * A narrow result that lags would keep whole row groups in memory, so each has at most one that is not written.
+         */
         @Override
         public void append(EncodedRowGroup group) {
             for (Result taker : takers) {

@@ -5,8 +5,9 @@ import io.evenjoin.storage.parquet.IndexList.Repeats;
 import java.util.Arrays;
 
 /**
- * The encodings that give every number the same whole bytes. Rows that repeat then give bytes that repeat, so only a stretch's first
- * occurrence is encoded, and the others become matches. Parquet wants a header before each block of values, which cuts a match in two.
+ * The encodings that give every number the same whole bytes. Rows that repeat then give bytes that repeat, so only a
+ * stretch's first occurrence is encoded, and the others become matches. Parquet wants a header before each block of
+ * values, which cuts a match in two.
  *
  * <pre>
  *   rows       x y z x y z x y | z u v u v
@@ -115,7 +116,10 @@ abstract class WholeByteEncoder {
 
     abstract void writeHeader(int blockValues, ByteList out);
 
-    /** Puts the values of {@code rows[from .. to)}. It writes a whole word for each, whose extra bytes the next one overwrites. */
+    /**
+     * Puts the values of {@code rows[from .. to)}. It writes a whole word for each, whose extra bytes the next one
+     * overwrites.
+     */
     abstract void put(int from, int to, byte[] target, int start);
 
     /** @param multiple the values are filled up with zeros to a multiple of this */

@@ -78,7 +78,10 @@ record WriterLimits(
         return clamp(attemptRows / GROUPS_PER_ATTEMPT, minGroupRows, maxGroupRows);
     }
 
-    /** A file of products has few bytes, so it may have many rows; but fewer than 2^31, which some readers count in an integer. */
+    /**
+     * A file of products has few bytes, so it may have many rows; but fewer than 2^31, which some readers count in an
+     * integer.
+     */
     long fileRows() {
         return (long) GROUPS_PER_FILE * maxGroupRows;
     }

@@ -101,7 +101,9 @@ public final class WriterPool implements AutoCloseable {
         return limits.groupRows(attemptRows);
     }
 
-    /** Ends the largest open row group if it is full, or all are too large together, and waits for the disk if it must. */
+    /**
+     * Ends the largest open row group if it is full, or all are too large together, and waits for the disk if it must.
+     */
     void keepWithinMemory() {
         long fullBytes = limits.groupBytes();
         long maxOpenBytes = fullBytes + fullBytes / 2 + (maxWriters - 1L) * limits.furtherGroupBytes();

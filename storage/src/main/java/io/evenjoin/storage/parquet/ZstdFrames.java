@@ -87,7 +87,8 @@ final class ZstdFrames {
     }
 
     /**
-     * Writes a frame whose content is that of another, followed by further bytes that each repeat the one a period before.
+     * Writes a frame whose content is that of another, followed by further bytes that each repeat the one a period
+     * before.
      *
      * @param frame as the library writes it, without a checksum, from {@code bodyBytes} bytes
      */

@@ -3,13 +3,16 @@ package io.evenjoin.storage.parquet;
 import java.util.Arrays;
 
 /**
- * Writes the sequences of a zstd block (RFC 8878, section 3.1.1.3.2). Each says how many literals come next, and then how many bytes
- * to copy from how far back. They are few, so the format's predefined distributions will do.
+ * Writes the sequences of a zstd block (RFC 8878, section 3.1.1.3.2). Each says how many literals come next, and then
+ * how many bytes to copy from how far back. They are few, so the format's predefined distributions will do.
  */
 final class ZstdSequences {
     private static final int MIN_MATCH_BYTES = 3;
 
-    /** The offset that stands for the previous distance, after at least one literal. Any other is its distance plus three. */
+    /**
+     * The offset that stands for the previous distance, after at least one literal. Any other is its distance plus
+     * three.
+     */
     private static final int SAME_DISTANCE = 1;
 
     private static final int OFFSET_BIAS = 3;

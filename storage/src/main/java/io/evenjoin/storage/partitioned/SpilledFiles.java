@@ -55,8 +55,8 @@ final class SpilledFiles implements FileSource, AutoCloseable {
     }
 
     /**
-     * Copies a finished file to the target, and returns it under the name that it has there. Another thread writes it, so
-     * that a killed task does not wait for a lost data node.
+     * Copies a finished file to the target, and returns it under the name that it has there. Another thread writes it,
+     * so that a killed task does not wait for a lost data node.
      */
     DataFile upload(DataFile file) {
         try {

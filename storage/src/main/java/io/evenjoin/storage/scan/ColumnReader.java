@@ -113,7 +113,9 @@ final class ColumnReader {
         return new BytesColumn(offsets, bytes, windowHasNulls ? nulls : null, fixedLength);
     }
 
-    /** Moves the ids out of the window, and leaves empty ranges in their place. Returns whether any other range remains. */
+    /**
+     * Moves the ids out of the window, and leaves empty ranges in their place. Returns whether any other range remains.
+     */
     private static boolean takeIds(long[] window, int rows, int[] ids) {
         for (int row = 0; row < rows; row++) {
             ids[row] = ByteRange.id(window[row]);

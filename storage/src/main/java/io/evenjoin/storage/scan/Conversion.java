@@ -64,7 +64,9 @@ enum Conversion {
         return ByteRange.of(start, end - start);
     }
 
-    /** Decodes unsigned 64-bit numbers as decimals, as Spark does: a zero byte for the sign, then the big-endian value. */
+    /**
+     * Decodes unsigned 64-bit numbers as decimals, as Spark does: a zero byte for the sign, then the big-endian value.
+     */
     private static final class UnsignedDecoder implements Decoder {
         private static final int WIDTH = 1 + Long.BYTES;
 

@@ -19,7 +19,9 @@ record DecodedDictionary(long[] entries, byte[] bytes) {
         return new DecodedDictionary(entries, page.bytes());
     }
 
-    /** Replaces each entry that the job's dictionary has by its id there. The rows then need no look-up of their own. */
+    /**
+     * Replaces each entry that the job's dictionary has by its id there. The rows then need no look-up of their own.
+     */
     void translate(Dictionary job) {
         for (int i = 0; i < entries.length; i++) {
             int length = ByteRange.length(entries[i]);

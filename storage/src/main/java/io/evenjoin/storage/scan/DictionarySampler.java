@@ -18,8 +18,8 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 
 /**
- * Chooses a job's {@link Dictionary} for a column of text, from the dictionary pages of a few row groups. Whoever wrote the
- * files has already found the values that repeat, so no row is read.
+ * Chooses a job's {@link Dictionary} for a column of text, from the dictionary pages of a few row groups. Whoever wrote
+ * the files has already found the values that repeat, so no row is read.
  *
  * <pre>
  *   page 1   US DE FR

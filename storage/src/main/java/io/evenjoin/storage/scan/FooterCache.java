@@ -8,8 +8,9 @@ import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * The footers of one table's files, as they are stored. The driver needs each for the table's schema and again for the scan, and
- * fetching one from HDFS costs it 3 ms of CPU. A footer is kept under its file's version, so it is never that of another file.
+ * The footers of one table's files, as they are stored. The driver needs each for the table's schema and again for the
+ * scan, and fetching one from HDFS costs it 3 ms of CPU. A footer is kept under its file's version, so it is never that
+ * of another file.
  */
 public final class FooterCache {
     public static final FooterCache NONE = new FooterCache(0);

@@ -55,8 +55,8 @@ public final class Splits {
     }
 
     /**
-     * Orders the files so that those of one host are together, and a task of several files can read them all locally. Each file
-     * goes to that of its hosts which has the fewest rows so far. Files without a host keep their order.
+     * Orders the files so that those of one host are together, and a task of several files can read them all locally.
+     * Each file goes to that of its hosts which has the fewest rows so far. Files without a host keep their order.
      */
     public static List<FileRows> byHost(List<FileRows> files, Function<RowRange, List<String>> hostsOf) {
         Map<String, List<FileRows>> filesByHost = new TreeMap<>();

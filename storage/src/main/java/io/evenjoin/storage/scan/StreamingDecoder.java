@@ -9,9 +9,9 @@ import java.io.InputStream;
 import org.apache.parquet.format.SchemaElement;
 
 /**
- * Decodes a giant page of PLAIN byte arrays while it fetches and decompresses it, about a megabyte at a time. DuckDB writes long
- * values in pages of up to 100 MB. To allocate, clear and collect an array of that size takes longer than to fill it, and a task that
- * wants only the page's first rows need not decompress the rest.
+ * Decodes a giant page of PLAIN byte arrays while it fetches and decompresses it, about a megabyte at a time. DuckDB
+ * writes long values in pages of up to 100 MB. To allocate, clear and collect an array of that size takes longer than
+ * to fill it, and a task that wants only the page's first rows need not decompress the rest.
  *
  * <pre>
  *   the column chunk --> zstd --> [ decoded | value | value | val ]    limit() says how many values are whole,
@@ -41,7 +41,10 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
         }
     }
 
-    /** Returns the definition levels with which a version 1 page begins. They are stored like a value, after their length. */
+    /**
+     * Returns the definition levels with which a version 1 page begins. They are stored like a value, after their
+     * length.
+     */
     ByteCursor levels() {
         limit(1);
         return buffer.copy(buffer.readInt());
@@ -100,7 +103,10 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
         return Integer.BYTES + Integer.toUnsignedLong((int) Words.get(buffer.bytes(), at));
     }
 
-    /** Moves what is left to the start of the buffer, which grows if the next value needs that, and decompresses more behind it. */
+    /**
+     * Moves what is left to the start of the buffer, which grows if the next value needs that, and decompresses more
+     * behind it.
+     */
     private void fill() {
         int kept = buffer.remaining();
         long wanted = Math.max(BUFFER_BYTES, kept < Integer.BYTES ? 0 : storedBytes(buffer.position()));

@@ -10,7 +10,8 @@
  *   InputParquetFile   the footer, and bytes by position
  * </pre>
  *
- * <p>Whatever its type, a value is decoded to one {@code long}: itself, or a {@link io.evenjoin.storage.scan.Decoder.ByteRange}
- * that says where its bytes are. So dictionaries, nulls and skipping are written once, and bytes are copied once.
+ * <p>Whatever its type, a value is decoded to one {@code long}: itself, or a
+ * {@link io.evenjoin.storage.scan.Decoder.ByteRange} that says where its bytes are. So dictionaries, nulls and skipping
+ * are written once, and bytes are copied once.
  */
 package io.evenjoin.storage.scan;

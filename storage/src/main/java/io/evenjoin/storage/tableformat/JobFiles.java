@@ -17,7 +17,9 @@ public interface JobFiles {
 
     String folder();
 
-    /** Where a winner's file is after {@link #keepOnly}. The table lists its partition, so it needs no folder for that. */
+    /**
+     * Where a winner's file is after {@link #keepOnly}. The table lists its partition, so it needs no folder for that.
+     */
     default String location(DataFile file) {
         return folder() + "/" + file.baseName();
     }

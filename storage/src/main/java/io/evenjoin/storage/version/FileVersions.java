@@ -55,7 +55,10 @@ public record FileVersions(Map<Path, FileVersion> byPath) implements Serializabl
         return new FileVersions(versions);
     }
 
-    /** The versions of listed files. A file whose length has changed since the listing gets {@link FileVersion#MISSING}, since a scan takes only names and lengths from there. */
+    /**
+     * The versions of listed files. A file whose length has changed since the listing gets {@link FileVersion#MISSING},
+     * since a scan takes only names and lengths from there.
+     */
     public static FileVersions asListed(Collection<FileStatus> listing, Configuration hadoop) {
         FileVersions now = of(listing.stream().map(FileStatus::getPath).toList(), hadoop);
         listing.stream()
