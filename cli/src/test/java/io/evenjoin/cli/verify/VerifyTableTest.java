@@ -82,5 +82,14 @@ class VerifyTableTest {
         assertThat(ofNull.succeeded().get("rows").asInt()).isEqualTo(7);
         Run ofEmpty = Run.of("verify", "iceberg:ads.sites/site=", catalog);
         assertThat(ofEmpty.succeeded().get("rows").asInt()).isEqualTo(2);
+        Run.of(
+                        "join",
+                        "iceberg:ads.sites/site",
+                        workspace.path("right"),
+                        "--on=k",
+                        "--out=" + folder.resolve("out"),
+                        "--master=local[2]",
+                        catalog)
+                .failed(2, "BAD_OPTION", "COLUMN=VALUE");
     }
 }

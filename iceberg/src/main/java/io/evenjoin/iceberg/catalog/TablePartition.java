@@ -147,6 +147,12 @@ public record TablePartition(List<Value> values) {
     }
 
     private static Value value(String folder, Optional<Schema> schema) {
+        if (!folder.contains("=")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "'" + folder + "' does not name a partition.",
+                    "Name one as NAME/COLUMN=VALUE.");
+        }
         String column = new PartitionColumn(folder.split("=", 2)[0], PartitionType.STRING).name();
         Optional<String> text = PartitionColumn.valueIn(folder);
         Type type = schema.map(columns -> typeOf(column, columns)).orElseGet(() -> inferredType(text));
