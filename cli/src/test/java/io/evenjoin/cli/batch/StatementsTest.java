@@ -186,6 +186,17 @@ class StatementsTest {
     }
 
     @Test
+    void leavesOtherFormatsAndOtherQueriesToSpark() throws Exception {
+        batch(TABLES + """
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT count(*) n FROM l JOIN r USING (k);
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING csv SELECT v, w FROM l JOIN r USING (k);
+                """).succeeded();
+
+        assertRows("FROM 'DIR/1/*.parquet'", "SELECT count(*) FROM l JOIN r USING (k)");
+        assertRows("FROM read_csv('DIR/2/*.csv', header = false)", "SELECT v, w FROM l JOIN r USING (k)");
+    }
+
+    @Test
     void aStatementHasTheSettingsBeforeIt() throws Exception {
         JsonNode result = batch(TABLES + """
                 INSERT INTO t SELECT v, w, v % 2 FROM l JOIN r USING (k);

@@ -1,6 +1,7 @@
 package io.evenjoin.harness.s3;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -54,14 +56,19 @@ public final class S3Proxy implements AutoCloseable {
     /** The keys of the Parquet files that begin with the prefix, up to 1,000. */
     public List<String> list(String prefix) throws IOException, InterruptedException {
         return PARQUET_KEY
-                .matcher(send("GET", "?prefix=" + prefix, BodyHandlers.ofString()))
+                .matcher(send("GET", "?prefix=" + prefix, BodyHandlers.ofString())
+                        .body())
                 .results()
                 .map(key -> key.group(1))
                 .toList();
     }
 
     public InputStream open(String key) throws IOException, InterruptedException {
-        return send("GET", "/" + key, BodyHandlers.ofInputStream());
+        HttpResponse<byte[]> response = send("GET", "/" + key, BodyHandlers.ofByteArray());
+        if (response.statusCode() != 200) {
+            throw new IOException(key + " has the status " + response.statusCode());
+        }
+        return new ByteArrayInputStream(response.body());
     }
 
     /** Copies the bucket's Parquet files into a folder. */
@@ -94,10 +101,11 @@ public final class S3Proxy implements AutoCloseable {
         server.destroyForcibly().onExit().join();
     }
 
-    private <T> T send(String method, String path, BodyHandler<T> body) throws IOException, InterruptedException {
+    private <T> HttpResponse<T> send(String method, String path, BodyHandler<T> body)
+            throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(endpoint + "/out" + path))
                 .method(method, BodyPublishers.noBody())
                 .build();
-        return client.send(request, body).body();
+        return client.send(request, body);
     }
 }

@@ -236,11 +236,14 @@ class InterruptedAppendTest {
         assertThatThrownBy(() -> append(query)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", RERUN.key());
         assertThat(sorted(table())).isEqualTo(seen);
 
+        String[] arrived = table().inputFiles();
         choice = answer;
         append(query);
         assertThat(table().count())
                 .isEqualTo(answer.equals("complete") ? first : second + (answer.equals("keep") ? seen.size() : 0));
-        if (!answer.equals("replace")) {
+        if (answer.equals("replace")) {
+            assertThat(table().inputFiles()).doesNotContain(arrived);
+        } else {
             assertThat(sorted(table())).containsAll(seen);
         }
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));

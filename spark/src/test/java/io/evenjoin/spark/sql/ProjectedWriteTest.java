@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Columns, filters and lookups between the join and our write. Key 0 has 200 rows on the left and 100 on the right. */
@@ -83,8 +84,9 @@ class ProjectedWriteTest {
 
     /** Some values share a slot. The texts of the widest fill their dictionary, and the task then goes on without its cache. */
     @ParameterizedTest
-    @ValueSource(strings = {"id div 6", "id % 50 * 65537", "id", "nullif(id % 9, 3)"})
-    void aCachedResultIsThatOfItsOwnValue(String value) {
+    @CsvSource({"id div 6, 512", "id % 50 * 65537, 512", "id, 512", "'nullif(id % 9, 3)', 512", "id div 6, 8", "id, 8"})
+    void aCachedResultIsThatOfItsOwnValue(String value, long memoryMegabytes) {
+        spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), memoryMegabytes << 20);
         spark.conf().set(Setting.CORES.key(), 1);
         spark.range(0, 60_000, 1, 1)
                 .selectExpr("id div 6 AS k", value + " AS v")

@@ -15,21 +15,24 @@ import java.util.stream.Stream;
  *   a new folder                    nothing, or the whole result
  *   a flat folder replaced          also an earlier version, or an error on a missing file
  *   a partitioned folder replaced   also part of one version, but only if the plan says "not atomic"
+ *   a table with rows, or S3        any part, but no damaged file
  * </pre>
  */
 record ReaderChecks(StatementUnderFaults tested, Execution execution) {
     static Stream<String> broken(History history) {
         return StatementUnderFaults.ours(history)
-                .filter(tested -> tested.mustBeOurWrite()
-                        && tested.execution().request().sink() != Sink.S3_APPEND
-                        && !tested.execution().request().sink().hasOldRows())
+                .filter(StatementUnderFaults::mustBeOurWrite)
                 .flatMap(tested -> tested.reads().stream()
                         .filter(read -> !new ReaderChecks(tested, tested.execution()).allow(read))
                         .map(read -> "%s showed %s %s".formatted(tested, read.rows(), read.error())));
     }
 
     private boolean allow(Read read) {
-        boolean overwrites = execution.request().sink().overwrites();
+        Sink sink = execution.request().sink();
+        if (sink == Sink.S3_APPEND || sink.hasOldRows()) {
+            return read.observation() != Observation.DAMAGED;
+        }
+        boolean overwrites = sink.overwrites();
         return switch (read.observation()) {
             case NOTHING -> true;
             case DAMAGED -> false;

@@ -204,9 +204,10 @@ class StatementChecksTest {
         assertBroken(Promise.ALL_OR_NOTHING);
     }
 
-    @Test
-    void catchesDamagedFiles() {
-        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER)
+    @ParameterizedTest
+    @ValueSource(strings = {"WRITE", "APPEND", "S3_APPEND"})
+    void catchesDamagedFiles(Sink sink) {
+        execute(SPARK_WITH_JAR, sink, 0, 10, WRITTEN, INNER)
                 .read(5, POLL, Observation.DAMAGED)
                 .audit(11, INNER, "a");
         assertBroken(Promise.ALL_OR_NOTHING);
