@@ -15,11 +15,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
@@ -177,6 +179,8 @@ public final class ReplicaCheck {
                 in.transferTo(out);
             }
             hdfs.rename(copy, file, Options.Rename.OVERWRITE);
+        } catch (BlockMissingException | ChecksumException lastReplicaLost) {
+            throw tooFew(file, 0, required);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

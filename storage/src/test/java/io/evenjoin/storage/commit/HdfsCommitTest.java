@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class HdfsCommitTest extends CommitContract {
@@ -81,14 +84,17 @@ class HdfsCommitTest extends CommitContract {
         assertFails(ErrorCode.TOO_FEW_MACHINES, "on 3 of the 4 data nodes", () -> small.run("first", KEEP));
     }
 
-    @Test
-    void commitsNothingIfAllReplicasWereLost() throws IOException {
+    /** A loss that the name node does not know of shows when the last replica is read. */
+    @ParameterizedTest
+    @ValueSource(ints = {DATA_NODES, DATA_NODES - 1})
+    void commitsNothingIfAllReplicasWereLost(int reported) throws IOException {
         DistributedFileSystem hdfs = cluster.getFileSystem();
         try (FolderCommit commit = fixture.begin("first", KEEP)) {
             DataFile file = fixture.write(commit, "a", "first");
-            LocatedBlock block = firstBlock(commit.staging().folder(), file);
+            LocatedBlock block = awaitReplicas(DATA_NODES, commit, file);
             cluster.corruptBlockOnDataNodes(block.getBlock());
-            hdfs.getClient().reportBadBlocks(new LocatedBlock[] {block});
+            LocatedBlock bad = new LocatedBlock(block.getBlock(), Arrays.copyOf(block.getLocations(), reported));
+            hdfs.getClient().reportBadBlocks(new LocatedBlock[] {bad});
 
             assertFails(
                     ErrorCode.TOO_FEW_MACHINES,
@@ -103,17 +109,14 @@ class HdfsCommitTest extends CommitContract {
         DistributedFileSystem hdfs = cluster.getFileSystem();
         try (FolderCommit commit = fixture.begin("first", KEEP)) {
             List<DataFile> files = List.of(fixture.write(commit, "a", "first"), fixture.write(commit, "b", "first"));
-            LocatedBlock block = firstBlock(commit.staging().folder(), files.get(0));
+            LocatedBlock block = awaitReplicas(DATA_NODES, commit, files.get(0));
 
             hdfs.setReplication(
                     new Path(
                             fixture.root(),
                             commit.staging().folder() + "/" + files.get(0).name()),
                     (short) 1);
-            for (Polling polling = new Polling(Duration.ofMinutes(1));
-                    firstBlock(commit.staging().folder(), files.get(0)).getLocations().length > 1; ) {
-                assertThat(polling.pause()).isTrue();
-            }
+            awaitReplicas(1, commit, files.get(0));
             commit.publish(files, CommitFixture.report(2), step -> {});
 
             assertThat(firstBlock("out", files.get(0)).getBlock()).isNotEqualTo(block.getBlock());
@@ -137,6 +140,17 @@ class HdfsCommitTest extends CommitContract {
                     .isTrue();
         } finally {
             cluster.setLeasePeriod(60_000, Long.MAX_VALUE);
+        }
+    }
+
+    /** A file is closed once one data node has reported its block. The others' reports may come later. */
+    private LocatedBlock awaitReplicas(int count, FolderCommit commit, DataFile file) throws IOException {
+        for (Polling polling = new Polling(Duration.ofMinutes(1)); ; ) {
+            LocatedBlock block = firstBlock(commit.staging().folder(), file);
+            if (block.getLocations().length == count) {
+                return block;
+            }
+            assertThat(polling.pause()).isTrue();
         }
     }
 
