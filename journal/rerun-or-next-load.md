@@ -35,13 +35,14 @@ Two runs are of one statement if they have the same *form*: the operators and th
 and shows whether a row is there already with another date or another answer of a UDF.
 
 - **The same rows** complete the first run. So does a part of them, on unchanged inputs: a window that has moved on, or a UDF that skips the rows that the table has.
-- **No row that has arrived** is a new load. On unchanged inputs we also complete the first run, since the clock will never select its rows again.
+- **No row that has arrived** is a new load, unless chance may have chosen the rows. On unchanged inputs we also complete the first run, since the clock will never select its rows again.
 - **Nothing is completed by comparison** if a later file in the folder has one of the missing rows. Somebody has mended it by hand.
 - **A source without versions** used to fail always. Now the same rows complete the first run. Other rows still fail, since a database may give the same rows with a newer time.
 
 Chance needs no comparison, even in a filter: the first run's sample is one that this run could have drawn.
 But a UDF or the clock beside it forces the comparison, and two small samples have no row in common. An audit found such a rerun taken for a new load, which left both samples in the table.
-So other rows always ask if `rand()`, `TABLESAMPLE` or a `LIMIT` without an order has chosen them.
+The first mend asked if `rand()`, `TABLESAMPLE` or a `LIMIT` without an order had chosen the rows. The next audit doubled a table all the same, with a random UDF in the filter, and with sums of doubles in a struct, which differed in every row.
+So now chance is assumed wherever it cannot be ruled out: in a user's function, an aggregate, a window function, any `LIMIT`, a deduplication and an as-of join. Other rows then ask. The price is a question after a crash, for a job that filters by a lookup or by `row_number()`.
 
 **The recorded time is a judgement.** The same rows with another `now()` may be a retry, or the next night's copy of an unchanged table. Within 30 minutes of the interruption we complete the first run, so every row is there once, with
 the earlier time. After that we ask. A date or an hour that differs always asks.

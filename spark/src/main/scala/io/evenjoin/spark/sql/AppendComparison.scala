@@ -34,7 +34,7 @@ private final class AppendComparison(spark: SparkSession, root: Path, write: Ins
     val sources = RunningStatement.query(spark).map(new ColumnSources(_).columns).getOrElse(write.outputColumns.map(_ => Set[Source](Varying)))
     val mayDiffer = Set[Source](Chance) ++ Seq(Time).filter(_ => ignoresTime)
     def isIgnored(column: Int) = sources(column).exists(mayDiffer) && sources(column).forall(source => mayDiffer(source) || source == Inputs && sameInputs)
-    // A sum of floating-point numbers depends on their order.
+    // A function of floating-point numbers may round otherwise on another machine.
     def isStable(column: Int) = sources(column).forall(_ == Inputs) && !Seq(FloatType, DoubleType).contains(write.outputColumns(column).dataType)
     def read(names: java.util.List[String]) = hashes(names.asScala.map(name => root.suffix(s"/$name")).toSeq, !isIgnored(_), isStable)
 

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.storage.commit.InPlaceOutput.Reads
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, CTERelationDef, CTERelationRef, GlobalLimit, LogicalPlan, Project, Sample, ScriptTransformation, Sort, Union}
+import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.types.StringType
 import scala.collection.mutable
@@ -14,9 +14,11 @@ import scala.collection.mutable
  * {{{
  *   cost * 1.1, 'x'          Inputs
  *   uuid()                   Chance
+ *   collect_list(cost)       Inputs and Chance: any aggregate or window function may depend on the order of its rows
  *   now()                    Time
  *   current_date()           Varying, like all that follows
- *   f(cost), now() - ts
+ *   now() - ts
+ *   f(cost)                  with Chance, since a user's function may be random without saying so
  *   sum(cost), over rows that a function, chance or the clock has selected
  * }}}
  *
@@ -45,9 +47,7 @@ private final class ColumnSources(query: LogicalPlan) {
   /** How far the query's use of the clock keeps it from being repeatable. */
   def reads: Reads = found
 
-  /**
-   * Whether its rows are chosen partly at random, as by TABLESAMPLE, `rand()` in a filter, or a LIMIT without an order.
-   */
+  /** Whether chance may have a part in choosing its rows. */
   def isSample: Boolean = sampled
 
   private def visit(plan: LogicalPlan): Unit = {
@@ -60,7 +60,7 @@ private final class ColumnSources(query: LogicalPlan) {
       case _ => expressions
     }
     val used = mixed(deciding.flatMap(of).toSet + Inputs)
-    sampled ||= used(Chance) || plan.isInstanceOf[Sample] || (plan.isInstanceOf[GlobalLimit] && !plan.exists(_.isInstanceOf[Sort]))
+    sampled ||= used(Chance) || picksAmongEqualRows(plan)
     rowsVary ||= used != Set(Inputs) || plan.isInstanceOf[Sample] || plan.isInstanceOf[ScriptTransformation]
     for (alias <- plan.expressions.flatMap(_.collect { case alias: Alias => alias }); value = withClocks(alias.child)) {
       add(alias.exprId, of(value))
@@ -92,15 +92,17 @@ private final class ColumnSources(query: LogicalPlan) {
     case _ if ClockUse.dependsOnClockAlone(expression) =>
       if (ClockUse.changesEachSecond(expression)) noted(Reads.TIME, Time) else Set(Varying)
     case _: Literal => Set.empty
-    case _: UserDefinedExpression | _: CallMethodViaReflection => ofParts(expression).filter(_ == Chance) + Varying
+    case _: UserDefinedExpression | _: CallMethodViaReflection => Set(Varying, Chance)
     case _: LeafExpression if expression.containsPattern(CURRENT_LIKE) => noted(Reads.FUNCTIONS, Varying)
     case cast: Cast if isSpecialTime(cast.child) => noted(Reads.FUNCTIONS, Varying)
-    case _: AggregateExpression | _: WindowExpression | _: SubqueryExpression if rowsVary => mixed(ofParts(expression) + Varying)
-    case _: AggregateExpression | _: WindowExpression | _: SubqueryExpression => mixed(ofParts(expression) + Inputs)
+    case _: AggregateExpression | _: WindowExpression => mixed(ofParts(expression) + ofRows + Chance)
+    case _: SubqueryExpression => mixed(ofParts(expression) + ofRows)
     case _: Alias | _: CreateNamedStruct => ofParts(expression)
     case _: Nondeterministic => mixed(ofParts(expression) + Chance)
     case _ => mixed(ofParts(expression))
   }
+
+  private def ofRows: Source = if (rowsVary) Varying else Inputs
 
   private def ofParts(expression: Expression): Set[Source] = {
     val results = Seq(expression).collect { case subquery: SubqueryExpression => subquery.plan.output }.flatten
@@ -136,6 +138,12 @@ private object ColumnSources {
 
   /** Anything else that may differ between two runs on the same inputs. */
   case object Varying extends Source
+
+  private def picksAmongEqualRows(plan: LogicalPlan): Boolean = plan match {
+    case _: Sample | _: GlobalLimit | _: Offset | _: AsOfJoin => true
+    case first: Deduplicate => !first.outputSet.subsetOf(first.references)
+    case _ => false
+  }
 
   /** A text that Spark casts to a time near the present. */
   private def isSpecialTime(value: Expression): Boolean = value match {

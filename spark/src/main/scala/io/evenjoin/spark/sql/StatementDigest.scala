@@ -10,7 +10,7 @@ import java.util.HexFormat
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
@@ -57,6 +57,7 @@ private final class StatementDigest(clock: Option[ClockUse]) {
   private def addForm(plan: LogicalPlan): Unit = {
     plan match {
       case constants @ (_: LocalRelation | _: Range) => addSource(constants.asInstanceOf[LeafNode])
+      case join: Join => text(join.joinType.sql)
       case _ => text(plan.nodeName)
     }
     plan.expressions.foreach(addForm)

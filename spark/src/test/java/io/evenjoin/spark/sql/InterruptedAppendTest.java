@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.apache.spark.sql.functions.desc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -180,14 +181,19 @@ class InterruptedAppendTest {
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
 
+    /** It may be a lookup whose answer has changed, or it may be random. */
     @Test
-    void theNextRunOfALookupWhoseAnswerHasChangedAddsItsOwnRows() throws IOException {
+    void aRunWhoseFunctionSelectsOtherRowsAsksWhatToDo() throws IOException {
         String query = JOIN + " WHERE is_wanted(a) = (a % 2 = 0)";
-        interrupt(query);
+        List<String> seen = interrupt(query);
         Files.createFile(folder.resolve("nothing is wanted"));
 
-        append(query);
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
 
+        choice = "complete";
+        append(query);
+        append(query);
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
@@ -249,23 +255,57 @@ class InterruptedAppendTest {
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
 
-    /** The function only makes sure that the two samples have no row in common, as small ones have by themselves. */
+    /** The clock only makes sure that the two samples have no row in common, as small ones have by themselves. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "(SELECT * FROM l WHERE rand() < 0.5)",
                 "(SELECT * FROM l WHERE rand() * a < unix_timestamp())",
-                "(SELECT * FROM l WHERE day_of_run(bigint(rand())) > 0)",
+                "(SELECT * FROM l WHERE day_of_run(a) > 0)",
+                "(SELECT * FROM l WHERE double(reflect('java.lang.Math', 'random')) < 0.5)",
                 "l TABLESAMPLE (50 PERCENT)",
-                "(SELECT * FROM l LIMIT 100000)"
+                "(SELECT * FROM l LIMIT 100000)",
+                "(SELECT * FROM l ORDER BY day LIMIT 100000)",
+                "(SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY day) n FROM l) WHERE n < 1000)",
+                "first_of_each_a"
             })
     void aRerunThatDrawsAnotherSampleAsksWhatToDo(String sample) throws IOException {
-        String query = "SELECT a, b, day FROM " + sample + " JOIN r USING (k) WHERE is_wanted(a) = (a % 2 = 0)";
+        String query = "SELECT a, b, day FROM %s JOIN r USING (k) WHERE (now() > '%s') = (a %% 2 = 0)"
+                .formatted(sample, Instant.now().plusSeconds(3600).toString().replace("Z", ""));
         List<String> seen = interrupt(query);
-        Files.createFile(folder.resolve("nothing is wanted"));
+        zone = "+12:00";
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(sorted(table())).isEqualTo(seen);
+    }
+
+    /** The input's rows come in the other order, so every list does. */
+    @Test
+    void aRerunWhoseAggregateDependsOnTheOrderOfRowsIsNoNewLoad() throws IOException {
+        String input = folder.resolve("input").toString();
+        String query = "SELECT k, list, b, day FROM (SELECT k, day, collect_list(a) list FROM parquet.`" + input
+                + "` GROUP BY ALL) JOIN r USING (k)";
+        Dataset<Row> rows = session().range(60).selectExpr("id a", "400 + id % 6 k", "int(id % 3) day");
+        rows.coalesce(1).write().parquet(input);
+        List<String> seen = interrupt(query);
+        rows.coalesce(1)
+                .sortWithinPartitions(desc("a"))
+                .write()
+                .mode("overwrite")
+                .parquet(input);
+
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+    }
+
+    @Test
+    void aJoinOfAnotherTypeIsAnotherStatement() throws IOException {
+        List<String> seen = interrupt("SELECT a, b, day FROM l LEFT JOIN r ON l.k = r.k");
+
+        append("SELECT a, b, day FROM l JOIN r ON l.k = r.k");
+
+        assertThat(table().count())
+                .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
     }
 
     /** It may be the next night's copy of the same rows. */
@@ -398,6 +438,7 @@ class InterruptedAppendTest {
         spark.udf().register("is_wanted", isWanted, DataTypes.BooleanType);
         spark.createDataFrame(spark.range(2000).toDF().rdd(), spark.range(0).schema())
                 .createOrReplaceTempView("ids");
+        spark.table("l").dropDuplicates("a").createOrReplaceTempView("first_of_each_a");
         spark.conf().set("spark.sql.session.timeZone", zone);
         long run = ++runs;
         spark.udf().register("day_of_run", (UDF1<Long, Long>) a -> run, DataTypes.LongType);

@@ -91,7 +91,7 @@ public record RerunPolicy(Choice choice, RowComparison comparison, Instant began
         }
         if (overlap.repeatsArrived()
                 || !versioned
-                || own.isSample()
+                || (own.isSample() && overlap.ownHasMore())
                 || (overlap.mended() && overlap.repeatsPending())) {
             return Action.AMBIGUOUS;
         }
