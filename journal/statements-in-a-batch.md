@@ -35,6 +35,13 @@ A record written after the commit leaves a gap in which the rows are there and n
 Before it the commit counts as interrupted, and the second run completes it, knowing it by an id from the checkpoint and not by [its rows](rerun-or-next-load.md). Spark's own writes have no such place.
 For those the checkpoint keeps a digest of the target's files from before, and a second run either finds them unchanged or fails.
 
+## Two runs at once
+
+A scheduler may start the second run while the first is alive. Both then found every statement undone, and both appended. So a batch now locks its checkpoint with a lease (`FolderLock`).
+
+On HDFS a lease expires after a minute of silence, and its holder may wake later. So a batch checks its lock before each statement, and again in each commit, after it has recorded its moves. The new holder waits for recorded moves, and then looks
+whether the statement is done. So one of the two always sees the other. A write of Spark's own has no such step: one that wakes after the next batch has begun the same statement may still add its rows.
+
 ## How it was tried
 
 Beside `StatementsTest`, a batch of 11 appends to one table, 6 overwrites of another and 3 new tables had its driver killed four times in each of five nights, mostly while files were moving. Each night ended with the counts and sums of

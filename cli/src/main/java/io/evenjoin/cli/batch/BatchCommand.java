@@ -13,6 +13,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.script.Checkpoint;
 import io.evenjoin.spark.script.Script;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,9 @@ public final class BatchCommand implements Callable<Integer> {
      * The checkpoint without {@code --checkpoint}: a temporary folder, which serves this command's own resubmissions.
      */
     private Path ownCheckpoint;
+
+    /** One for all the batch's applications, so that no other batch gets in between them. */
+    private Optional<Checkpoint> opened = Optional.empty();
 
     @Spec
     private CommandSpec command;
@@ -127,6 +131,7 @@ public final class BatchCommand implements Callable<Integer> {
             }
             runAll(lines, console, deadline);
         } finally {
+            opened.ifPresent(Checkpoint::close);
             FileUtils.deleteQuietly(ownCheckpoint.toFile());
         }
         writeReport(console, deadline);
@@ -181,15 +186,24 @@ public final class BatchCommand implements Callable<Integer> {
 
     private Session newSession(List<Line> lines) throws IOException {
         SparkSettings settings = sparkOptions.settings().with(FAIR_SHARING).with(Script.Settings());
-        boolean hasStatements = lines.stream().anyMatch(line -> line.statement().isPresent());
-        return new Session(hasStatements ? settings.withExtension() : settings);
+        return new Session(hasStatements(lines) ? settings.withExtension() : settings);
+    }
+
+    private static boolean hasStatements(List<Line> lines) {
+        return lines.stream().anyMatch(line -> line.statement().isPresent());
     }
 
     private List<BatchJob> validate(List<Line> lines, Session session) throws IOException {
         Map<Integer, BatchJob> ended = new TreeMap<>(jobsByLine);
         ended.values().removeIf(BatchJob::needsResubmitting);
-        String folder = checkpoint.orElse(ownCheckpoint.toUri().toString());
-        return new BatchValidator(session, new BatchValidator.Options(!apart, folder, checkpoint.isPresent()), ended)
+        if (opened.isEmpty() && hasStatements(lines)) {
+            opened = Optional.of(new Checkpoint(
+                    session.hadoop(), checkpoint.orElse(ownCheckpoint.toUri().toString())));
+        }
+        if (opened.isPresent() && !explain) {
+            opened.get().lock(Console.of(command)::tell);
+        }
+        return new BatchValidator(session, new BatchValidator.Options(!apart, opened, checkpoint.isPresent()), ended)
                 .validate(lines);
     }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
@@ -34,8 +35,11 @@ final class BatchValidator {
     /** A table is listed once, so that all jobs have the same version of it. */
     private final Map<String, InputTable> tables = new HashMap<>();
 
-    /** @param outlastsTheRun whether the user has named the checkpoint's folder, so that a second run can read it */
-    record Options(boolean shares, String checkpoint, boolean outlastsTheRun) {}
+    /**
+     * @param checkpoint present if the batch has statements
+     * @param outlastsTheRun whether the user has named the checkpoint's folder, so that a second run can read it
+     */
+    record Options(boolean shares, Optional<Checkpoint> checkpoint, boolean outlastsTheRun) {}
 
     /** @param ended the jobs of an earlier application that are not to run again, by line */
     BatchValidator(Session session, Options options, Map<Integer, BatchJob> ended) {
@@ -72,7 +76,7 @@ final class BatchValidator {
         if (lines.isEmpty()) {
             return;
         }
-        Script script = new Script(session.spark(), new Checkpoint(session.hadoop(), options.checkpoint()));
+        Script script = new Script(session.spark(), options.checkpoint().orElseThrow());
         for (Line line : lines) {
             noting(
                     line.number(),

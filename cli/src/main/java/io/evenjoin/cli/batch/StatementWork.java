@@ -94,7 +94,8 @@ final class StatementWork implements Work {
                 planned.inputBytes(),
                 planned::planned,
                 planned::output,
-                progress -> {});
+                progress -> {},
+                run::requireLocked);
         return new JoinJob(source, planned.request(), session.monitor(), () -> {
             run = statement.plan();
             return jobOf(run.join().toOption().get());

@@ -118,7 +118,8 @@ public final class JobOptions {
                 progress -> declared.uniqueSides().forEach(side -> {
                     progress.update("validate", 0);
                     declared.requireUnique(side, query.matchableKeys(side), monitor);
-                }));
+                }),
+                () -> {});
         return new JoinJob(source, request, monitor, () -> prepare(session));
     }
 

@@ -25,6 +25,7 @@ public final class JoinJob {
      *
      * @param output gives the folder or table that the request names
      * @param validation checks the inputs' rows before the join
+     * @param precondition see {@link CommittedJoin}
      */
     public record Source(
             SparkSession spark,
@@ -32,7 +33,8 @@ public final class JoinJob {
             long bytes,
             Supplier<PlannedJoin> planner,
             Supplier<Output> output,
-            Consumer<JoinProgress> validation) {}
+            Consumer<JoinProgress> validation,
+            Runnable precondition) {}
 
     private final Source source;
     private final WriteRequest request;
@@ -85,7 +87,13 @@ public final class JoinJob {
         Supplier<PlannedJoin> planner = () -> Objects.requireNonNullElseGet(ahead.getAndSet(null), source.planner());
         return new JoinJob(
                 new Source(
-                        source.spark(), source.files(), source.bytes(), planner, source.output(), source.validation()),
+                        source.spark(),
+                        source.files(),
+                        source.bytes(),
+                        planner,
+                        source.output(),
+                        source.validation(),
+                        source.precondition()),
                 request,
                 monitor,
                 preparation);
@@ -113,7 +121,7 @@ public final class JoinJob {
     }
 
     public CommittedJoin write() {
-        return new CommittedJoin(source.spark(), source.files(), source.output().get(), request);
+        return new CommittedJoin(source.spark(), source.files(), source.output().get(), request, source.precondition());
     }
 
     /** Runs the job on the versions of its input files that it was prepared with. */

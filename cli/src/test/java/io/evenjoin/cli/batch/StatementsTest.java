@@ -1,16 +1,24 @@
 package io.evenjoin.cli.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.spark.script.Checkpoint;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,6 +167,50 @@ class StatementsTest {
         Files.move(work.path("t/day=1"), work.path("t/_temporary/0/task_202701050000000_0001_m_000000/day=1"));
         batch(jobs).succeeded();
         assertRows("SELECT v FROM 'DIR/t/*/*.parquet'", "SELECT count(*) FROM l JOIN r USING (k)");
+    }
+
+    @Test
+    void aSecondBatchWaitsForTheOneThatHasItsCheckpoint() throws Exception {
+        String jobs = TABLES + "INSERT INTO t SELECT v, w, 1 FROM l JOIN r USING (k);";
+        FutureTask<Run> second = new FutureTask<>(() -> batch(jobs));
+        try (Checkpoint first = new Checkpoint(new Configuration(), located("DIR/checkpoint"))) {
+            first.lock(message -> {});
+            new Thread(second).start();
+
+            assertThatThrownBy(() -> second.get(15, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            assertThat(work.path("t")).doesNotExist();
+        }
+        assertThat(second.get().err()).contains("Waiting for another batch");
+        assertRows("SELECT v, w FROM 'DIR/t/*/*.parquet'", "SELECT v, w FROM l JOIN r USING (k)");
+    }
+
+    /** As if it had been paused during its joins, and another batch had found its lease expired. */
+    @Test
+    void aBatchThatHasLostItsCheckpointCommitsNothing() throws Exception {
+        String lose = "bigint(reflect('" + Rival.class.getName() + "', 'takeOver', 'DIR/checkpoint', w))";
+        String jobs = TABLES + """
+                INSERT INTO t SELECT v, LOSE, 1 FROM l JOIN r USING (k);
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT v, LOSE FROM l JOIN r USING (k);
+                """;
+        Run first = batch(jobs.replace("LOSE", lose));
+
+        assertThat(all(first.json().get("jobs"), "error")).isEqualTo("JOB_FAILED JOB_FAILED");
+        assertThat(first.err()).contains("has taken over its checkpoint");
+        assertThat(work.path("t")).isEmptyDirectory();
+        assertThat(work.path("1")).doesNotExist();
+    }
+
+    public static final class Rival {
+        private Rival() {}
+
+        public static synchronized long takeOver(String checkpoint, long value) throws IOException {
+            try (DirectoryStream<Path> locks = Files.newDirectoryStream(Path.of(checkpoint), ".*.lock")) {
+                for (Path lock : locks) {
+                    Files.delete(lock);
+                }
+            }
+            return value;
+        }
     }
 
     @Test

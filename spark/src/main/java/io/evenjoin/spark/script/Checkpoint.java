@@ -2,6 +2,11 @@ package io.evenjoin.spark.script;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.DaemonThreads;
+import io.evenjoin.storage.store.FolderLock;
+import io.evenjoin.storage.store.Polling;
 import io.evenjoin.storage.store.Store;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
@@ -9,6 +14,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 
 /**
@@ -18,16 +24,58 @@ import org.apache.hadoop.conf.Configuration;
  * <pre>
  *   KEY.begun/STATE-CONTEXT-ID/    the statement may have changed its target, which had that state before
  *   KEY.done/[table.sql]           it is committed. The file defines the table that it made, if the catalog forgets tables.
+ *   .ID.lock                       held by the one batch that may run statements
  * </pre>
  */
-public final class Checkpoint {
+public final class Checkpoint implements AutoCloseable {
     private static final String DEFINITION = "/table.sql";
+    private static final int UNLOCK_MILLIS = 5000;
 
     private final Store store;
+    private volatile Optional<FolderLock> lock = Optional.empty();
 
-    /** The folder is local or in HDFS, and is made by the first statement that begins. */
+    /** The folder is local or in HDFS, and is made by {@link #lock}. */
     public Checkpoint(Configuration hadoop, String folder) throws IOException {
         store = Store.at(TableFiles.qualified(hadoop, folder).toUri(), () -> hadoop);
+    }
+
+    /** Does nothing the second time. It waits long enough for the lock of a dead batch to expire. */
+    public synchronized void lock(Consumer<String> tell) throws IOException {
+        Polling polling = new Polling(Store.LEASE_TIMEOUT);
+        for (int attempt = 0; lock.isEmpty(); attempt++) {
+            if (attempt == 1) {
+                tell.accept("Waiting for another batch that has this checkpoint");
+            }
+            if (attempt > 0 && !polling.pause()) {
+                throw new EvenJoinException(
+                        ErrorCode.JOB_FAILED,
+                        "Another batch is running with the checkpoint " + store.root() + ".",
+                        "Let it finish or kill it, then run this command again.");
+            }
+            lock = FolderLock.tryTake(store);
+        }
+    }
+
+    /** A batch that has lost the lock must change nothing, since the other one may have made that change already. */
+    void requireLocked() throws IOException {
+        if (!lock.orElseThrow().isHeld()) {
+            throw new EvenJoinException(
+                    ErrorCode.JOB_FAILED,
+                    "Another batch has taken this one for dead, and has taken over its checkpoint.",
+                    "Let it finish, then run this command again.");
+        }
+    }
+
+    /** HDFS may be out of reach, and then the lock expires by itself. */
+    @Override
+    public void close() {
+        try {
+            if (lock.isPresent()) {
+                DaemonThreads.closeInBackground(lock.get()).join(UNLOCK_MILLIS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** The state in which the statement's first run found its target. Empty if no run has begun. */
@@ -53,7 +101,6 @@ public final class Checkpoint {
     }
 
     void begin(String key, String state, String context) throws IOException {
-        store.makeRoot();
         store.makeFolder(key + ".begun");
         store.makeFolder(key + ".begun/" + state + "-" + context + "-" + UUID.randomUUID());
         store.force(key + ".begun");

@@ -45,13 +45,21 @@ public final class CommittedJoin {
     private final Output output;
     private final WriteRequest request;
     private final JobDescription job;
+    private final Runnable precondition;
+
+    public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
+        this(spark, inputs, output, request, () -> {});
+    }
 
     /**
      * Refuses an output that overlaps an input.
      *
      * @param output the folder or table that the request names
+     * @param precondition may throw, just before the commit changes what a reader sees
      */
-    public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
+    public CommittedJoin(
+            SparkSession spark, InputFiles inputs, Output output, WriteRequest request, Runnable precondition) {
+        this.precondition = precondition;
         this.spark = spark;
         this.inputs = inputs;
         this.output = output;
@@ -273,9 +281,10 @@ public final class CommittedJoin {
         return outcome;
     }
 
-    private static void reportStep(CommitStep step, CommitLatch<?> latch, JoinProgress progress) {
+    private void reportStep(CommitStep step, CommitLatch<?> latch, JoinProgress progress) {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
+            precondition.run();
             latch.pass();
         }
     }

@@ -51,6 +51,7 @@ final class StatementRun private[script] (statement: Statement) {
    * join, and the statement is now done.
    */
   def begin(): Boolean = spark.withActive {
+    requireLocked()
     val resumes = checkpoint.begun(key).isPresent
     if (!resumes) checkpoint.begin(key, state, statement.context)
     val isMade = resumes && hasHappened
@@ -58,8 +59,12 @@ final class StatementRun private[script] (statement: Statement) {
     val completed = if (isMade) None else join.toOption.flatMap(_.target.finishInterrupted())
     completed.foreach(earlier => finish(earlier.manifest))
     if (isMade) declareAndMarkDone()
-    !isMade && completed.isEmpty
+    // A batch that has lost the lock may have been in its commit, for which finishInterrupted has waited.
+    !statement.isDone
   }
+
+  /** Call it before the join's commit changes anything. */
+  def requireLocked(): Unit = checkpoint.requireLocked()
 
   /** Call it once the join is committed. */
   def finish(result: Manifest): Unit = spark.withActive {

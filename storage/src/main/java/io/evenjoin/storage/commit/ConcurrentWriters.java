@@ -1,6 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.store.Polling;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -70,7 +71,7 @@ record ConcurrentWriters(JobFolder own) {
     List<JobFolder> awaitMoves(Predicate<Moves> such) throws IOException {
         JobPredicate isMoving = other -> other.runningMoves().filter(such).isPresent();
         List<JobFolder> moving = filter(all(), isMoving);
-        Polling polling = new Polling(DeadJobCleaner.LEASE_TIMEOUT);
+        Polling polling = new Polling(Store.LEASE_TIMEOUT);
         while (!moving.isEmpty() && polling.pause()) {
             new DeadJobCleaner(own.store()).cleanUp();
             moving = filter(moving, isMoving);

@@ -5,7 +5,6 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Polling;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.LoggerFactory;
@@ -15,9 +14,6 @@ import org.slf4j.LoggerFactory;
  * same parent folder, because a scheduled job often writes to a new name each time.
  */
 final class DeadJobCleaner {
-    /** How long to wait for another job. It is longer than an HDFS lease outlives its holder. */
-    static final Duration LEASE_TIMEOUT = Duration.ofSeconds(75);
-
     private final Store store;
 
     DeadJobCleaner(Store store) {
@@ -26,7 +22,7 @@ final class DeadJobCleaner {
 
     /** Cleans up, and waits while the output folder is missing only because another job is between its two renames. */
     void recover(String out) throws IOException {
-        Polling polling = new Polling(LEASE_TIMEOUT);
+        Polling polling = new Polling(Store.LEASE_TIMEOUT);
         while (isSetAside(out, cleanUp())) {
             if (!polling.pause()) {
                 throw new EvenJoinException(

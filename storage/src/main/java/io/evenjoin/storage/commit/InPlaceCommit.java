@@ -88,10 +88,11 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             Manifest manifest = staged.complete(files, report, steps);
             Moves moves = prepare(files);
             Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
+            // A caller that checks its lock at the next step knows that any later holder will see these moves.
+            staged.beginMoves(moves);
             steps.accept(CommitStep.CHECKED);
             Committed committed = apply(earlier).orElse(new Committed(manifest, false));
             if (!committed.alreadyThere()) {
-                staged.beginMoves(moves);
                 moveIntoPlace(moves, files);
             }
             steps.accept(CommitStep.PUBLISHED);

@@ -8,7 +8,7 @@ public final class DaemonThreads {
     private DaemonThreads() {}
 
     /** Closes a resource whose content is no longer needed, without waiting and ignoring failures. */
-    public static void closeInBackground(AutoCloseable abandoned) {
+    public static Thread closeInBackground(AutoCloseable abandoned) {
         Runnable close = () -> {
             try {
                 abandoned.close();
@@ -16,7 +16,9 @@ public final class DaemonThreads {
                 LoggerFactory.getLogger(DaemonThreads.class).debug("Could not close", e);
             }
         };
-        named("evenjoin-close").newThread(close).start();
+        Thread thread = named("evenjoin-close").newThread(close);
+        thread.start();
+        return thread;
     }
 
     public static ThreadFactory named(String name) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,9 @@ import org.apache.hadoop.conf.Configuration;
 public interface Store {
     /** A Hadoop setting: how many files the whole cluster will have open at once, if that is unusually many. */
     String OPEN_FILES = "evenjoin.open-files";
+
+    /** How long to wait for another job. It is longer than an HDFS lease outlives its holder. */
+    Duration LEASE_TIMEOUT = Duration.ofSeconds(75);
 
     record Entry(String name, boolean folder, long bytes) {
         public Entry in(String parent) {
