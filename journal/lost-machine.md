@@ -37,7 +37,7 @@ Eight statements on a stock Spark, five of them struck in that stage, were all e
 ## What nearly went wrong
 
 - An aggregate over a join leaves its groups in Spark's cache, by task. A skipped task would be computed when they are read, so its pairs would count twice: 8,000 for 4,000 in
-  a test that we wrote for it. Only an output that says so is packed anew (`TaskOutput.mayPackAnew`).
+  a test that we wrote for it. Only an output that says so is packed anew (`TaskOutput.mayRepack`).
 - The running count for `--max-output-rows` took the most rows of each task number, across stages. A lost attempt's rows now come again under other numbers, so stages are counted apart.
 - Each pass is a new stage to Spark, whose limit on failed attempts would never be reached. So after a pass that finished nothing, the next runs to its end.
 

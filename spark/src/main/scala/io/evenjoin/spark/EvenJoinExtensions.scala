@@ -5,10 +5,13 @@ import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs}
-import io.evenjoin.spark.operator.{ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits, TagReusedPartitioning}
+import io.evenjoin.spark.operator.{
+  ColumnarOutput, CopySubquery, OrderPartialResults, TagLimitedPlans, TagRandomSplits, TagReusedPartitioning}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
-import io.evenjoin.spark.sql.{EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy, ResolveHints, RestoreOutput}
+import io.evenjoin.spark.sql.{
+  EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy,
+  ResolveHints, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap

@@ -39,7 +39,9 @@ import picocli.CommandLine.Spec;
         name = "batch",
         description = {
             "Runs many joins in one Spark application.",
-            "It checks all jobs first. Jobs on the same tables and key share one join. One job's failure does not stop the rest, and a second run redoes only what is not committed. The exit code is the highest of the jobs'."
+            "It checks all jobs first. Jobs on the same tables and key share one join."
+                    + " One job's failure does not stop the rest, and a second run redoes only what is not committed."
+                    + " The exit code is the highest of the jobs'."
         },
         footer = """
                 %nExample:
@@ -67,7 +69,7 @@ public final class BatchCommand implements Callable<Integer> {
     /**
      * The checkpoint without {@code --checkpoint}: a temporary folder, which serves this command's own resubmissions.
      */
-    private Path ownCheckpoint;
+    private Path temporaryCheckpoint;
 
     /** One for all the batch's applications, so that no other batch gets in between them. */
     private Optional<Checkpoint> opened = Optional.empty();
@@ -100,7 +102,7 @@ public final class BatchCommand implements Callable<Integer> {
     private Optional<String> checkpoint = Optional.empty();
 
     @Option(names = "--no-sharing", description = "Runs each job by itself, even if others join the same tables.")
-    private boolean apart;
+    private boolean noSharing;
 
     @Option(
             names = "--explain",
@@ -124,7 +126,7 @@ public final class BatchCommand implements Callable<Integer> {
         Console console = Console.of(command);
         Optional<Deadline> deadline = deadlineTime.map(time -> Deadline.next(time, start));
         List<Line> lines = BatchFile.read(file).lines();
-        ownCheckpoint = Files.createTempDirectory("evenjoin-batch");
+        temporaryCheckpoint = Files.createTempDirectory("evenjoin-batch");
         try {
             if (explain) {
                 return explain(lines, console);
@@ -132,7 +134,7 @@ public final class BatchCommand implements Callable<Integer> {
             runAll(lines, console, deadline);
         } finally {
             opened.ifPresent(Checkpoint::close);
-            FileUtils.deleteQuietly(ownCheckpoint.toFile());
+            FileUtils.deleteQuietly(temporaryCheckpoint.toFile());
         }
         writeReport(console, deadline);
 
@@ -171,7 +173,7 @@ public final class BatchCommand implements Callable<Integer> {
     private void writeReport(Console console, Optional<Deadline> deadline) {
         report.ifPresent(page -> {
             try {
-                new NightPage(
+                new BatchPage(
                                 file.getFileName().toString(),
                                 List.copyOf(jobsByLine.values()),
                                 start,
@@ -198,12 +200,14 @@ public final class BatchCommand implements Callable<Integer> {
         ended.values().removeIf(BatchJob::needsResubmitting);
         if (opened.isEmpty() && hasStatements(lines)) {
             opened = Optional.of(new Checkpoint(
-                    session.hadoop(), checkpoint.orElse(ownCheckpoint.toUri().toString())));
+                    session.hadoop(),
+                    checkpoint.orElse(temporaryCheckpoint.toUri().toString())));
         }
         if (opened.isPresent() && !explain) {
             opened.get().lock(Console.of(command)::tell);
         }
-        return new BatchValidator(session, new BatchValidator.Options(!apart, opened, checkpoint.isPresent()), ended)
+        return new BatchValidator(
+                        session, new BatchValidator.Options(!noSharing, opened, checkpoint.isPresent()), ended)
                 .validate(lines);
     }
 

@@ -215,7 +215,7 @@ final class BatchJob {
 
     /** The job's work. A job that was already committed counts for none, and a failed one has none left. */
     WorkEstimate estimate(int cores) {
-        WorkEstimate estimate = wasCommitted() || work.isDefinition()
+        WorkEstimate estimate = wasCommitted() || work.changesOnlyCatalog()
                 ? WorkEstimate.NONE
                 : WorkEstimate.ofJob(inputBytes(), cores, fractionDone)
                         .times(attempt()

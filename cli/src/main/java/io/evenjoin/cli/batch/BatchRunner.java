@@ -49,7 +49,7 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
         while (!rest.isEmpty() && !spark().isStopped()) {
             List<BatchJob> step = nextStep(rest);
             rest.removeAll(step);
-            run(BatchPlan.of(begun(step)), groupsAtOnce, () -> status(start, cores), onStatus);
+            run(BatchPlan.of(beginAll(step)), groupsAtOnce, () -> status(start, cores), onStatus);
         }
     }
 
@@ -62,12 +62,12 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
                 .filter(job -> Collections.disjoint(job.awaited(), rest))
                 .toList();
         List<BatchJob> quick = ready.stream()
-                .filter(job -> job.work().isDefinition() || job.wasCommitted())
+                .filter(job -> job.work().changesOnlyCatalog() || job.wasCommitted())
                 .toList();
         return quick.isEmpty() ? ready : quick;
     }
 
-    private List<BatchJob> begun(List<BatchJob> step) throws IOException {
+    private List<BatchJob> beginAll(List<BatchJob> step) throws IOException {
         Concurrently.map(step, BatchValidator.LINES_AT_ONCE, BatchJob::begin);
         step.stream().filter(job -> job.error().isPresent()).forEach(job -> console.tell(job.describe()));
         return step.stream().filter(job -> job.error().isEmpty()).toList();

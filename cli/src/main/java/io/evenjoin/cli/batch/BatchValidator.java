@@ -37,9 +37,9 @@ final class BatchValidator {
 
     /**
      * @param checkpoint present if the batch has statements
-     * @param outlastsTheRun whether the user has named the checkpoint's folder, so that a second run can read it
+     * @param isDurable whether the user has named the checkpoint's folder, so that a second run can read it
      */
-    record Options(boolean shares, Optional<Checkpoint> checkpoint, boolean outlastsTheRun) {}
+    record Options(boolean shares, Optional<Checkpoint> checkpoint, boolean isDurable) {}
 
     /** @param ended the jobs of an earlier application that are not to run again, by line */
     BatchValidator(Session session, Options options, Map<Integer, BatchJob> ended) {
@@ -51,18 +51,18 @@ final class BatchValidator {
     List<BatchJob> validate(List<Line> lines) throws IOException {
         addStatements(
                 lines.stream().filter(line -> line.statement().isPresent()).toList());
-        eachAtOnce(
+        inParallel(
                 lines.stream()
                         .filter(line -> line.statement().isEmpty() && !jobs.containsKey(line.number()))
                         .toList(),
-                line -> noting(
+                line -> noteMistakes(
                         line.number(),
                         () -> add(line, new JoinWork(line.options().prepare(session, this::table)))));
         List<BatchJob> all = List.copyOf(jobs.values());
         for (int later = 0; later < all.size(); later++) {
             order(all.get(later), all.subList(0, later));
         }
-        eachAtOnce(all.stream().filter(BatchJob::canBePlanned).toList(), job -> noting(job.line(), job::plan));
+        inParallel(all.stream().filter(BatchJob::canBePlanned).toList(), job -> noteMistakes(job.line(), job::plan));
         if (!mistakes.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
@@ -78,7 +78,7 @@ final class BatchValidator {
         }
         Script script = new Script(session.spark(), options.checkpoint().orElseThrow());
         for (Line line : lines) {
-            noting(
+            noteMistakes(
                     line.number(),
                     () -> script.add(line.statement().orElseThrow())
                             .ifPresent(statement -> add(line, new StatementWork(statement, session))));
@@ -104,7 +104,7 @@ final class BatchValidator {
                     job.line(),
                     "It and line " + job.awaited().get(0).line() + " share a folder that one of them writes.",
                     "Give each its own --out. Write a job that needs another's result as a statement, or put it in a later batch.");
-        } else if (job.work() instanceof StatementWork && !options.outlastsTheRun() && !isRepeatable(job)) {
+        } else if (job.work() instanceof StatementWork && !options.isDurable() && !isRepeatable(job)) {
             note(
                     job.line(),
                     "It appends, or changes what the batch reads, so a second run must know whether it is done.",
@@ -115,9 +115,9 @@ final class BatchValidator {
     private static boolean isRepeatable(BatchJob job) {
         Footprint own = job.work().footprint();
         return !own.appends()
-                && (job.work().isDefinition() || !own.changesInputOf(own))
+                && (job.work().changesOnlyCatalog() || !own.changesInputOf(own))
                 && job.awaited().stream()
-                        .noneMatch(earlier -> !earlier.work().isDefinition()
+                        .noneMatch(earlier -> !earlier.work().changesOnlyCatalog()
                                 && own.changesInputOf(earlier.work().footprint()));
     }
 
@@ -128,7 +128,7 @@ final class BatchValidator {
         return tables.get(location);
     }
 
-    private static <T> void eachAtOnce(List<T> items, IOConsumer<T> check) throws IOException {
+    private static <T> void inParallel(List<T> items, IOConsumer<T> check) throws IOException {
         Concurrently.map(items, LINES_AT_ONCE, item -> {
             check.accept(item);
             return item;
@@ -136,7 +136,7 @@ final class BatchValidator {
     }
 
     /** Notes a mistake of the user's, and throws any other error. */
-    private void noting(int line, IORunnable check) throws IOException {
+    private void noteMistakes(int line, IORunnable check) throws IOException {
         try {
             check.run();
         } catch (RuntimeException failure) {

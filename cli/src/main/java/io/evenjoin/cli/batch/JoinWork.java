@@ -43,7 +43,7 @@ final class JoinWork implements Work {
     }
 
     @Override
-    public boolean isDefinition() {
+    public boolean changesOnlyCatalog() {
         return false;
     }
 

@@ -39,8 +39,8 @@ final class StatementWork implements Work {
     }
 
     @Override
-    public boolean isDefinition() {
-        return statement.isDefinition();
+    public boolean changesOnlyCatalog() {
+        return statement.changesOnlyCatalog();
     }
 
     @Override

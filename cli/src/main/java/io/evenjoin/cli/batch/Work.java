@@ -24,7 +24,7 @@ interface Work {
     Footprint footprint();
 
     /** Whether it only changes the catalog, and so takes no time. */
-    boolean isDefinition();
+    boolean changesOnlyCatalog();
 
     /** Whether an earlier run did the work, as far as is known yet. */
     boolean wasCommitted();

@@ -2,6 +2,7 @@ package io.evenjoin.resilience.detector;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -39,6 +40,16 @@ public final class PortProbe {
             }
         }
         return probes.unanswered;
+    }
+
+    /** Probes one address, and returns whether it accepted a connection in time. */
+    public static boolean accepts(InetSocketAddress address, Duration timeout) {
+        try (Socket socket = new Socket()) {
+            socket.connect(address, (int) timeout.toMillis());
+            return true;
+        } catch (IOException unanswered) {
+            return false;
+        }
     }
 
     private void connect(Peer peer, Selector selector) throws IOException {

@@ -1,8 +1,7 @@
 package io.evenjoin.resilience.hdfs;
 
-import java.io.IOException;
+import io.evenjoin.resilience.detector.PortProbe;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +23,7 @@ final class BrokenLinks {
     private static final Duration CONTROL_PORT_TIMEOUT = Duration.ofMillis(200);
 
     private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
-    private static final Duration A_MOMENT = Duration.ofMillis(200);
+    private static final Duration JUST_NOW = Duration.ofMillis(200);
 
     /** When each data node last failed to answer, by its address and port. */
     private static final Map<String, Long> FAILED_NANOS = new ConcurrentHashMap<>();
@@ -33,8 +32,9 @@ final class BrokenLinks {
 
     /** Returns whether a data node answers, and remembers that. */
     static boolean probe(DatanodeID node, InetSocketAddress dataPort) {
-        boolean answers = accepts(new InetSocketAddress(dataPort.getAddress(), node.getIpcPort()), CONTROL_PORT_TIMEOUT)
-                || accepts(dataPort, CONNECT_TIMEOUT);
+        InetSocketAddress controlPort = new InetSocketAddress(dataPort.getAddress(), node.getIpcPort());
+        boolean answers =
+                PortProbe.accepts(controlPort, CONTROL_PORT_TIMEOUT) || PortProbe.accepts(dataPort, CONNECT_TIMEOUT);
         record(node, answers);
         return answers;
     }
@@ -57,20 +57,11 @@ final class BrokenLinks {
     }
 
     static boolean hasJustFailed(DatanodeID node) {
-        return failedWithin(A_MOMENT, node);
+        return failedWithin(JUST_NOW, node);
     }
 
     private static boolean failedWithin(Duration time, DatanodeID node) {
         Long failedNanos = FAILED_NANOS.get(node.getXferAddr());
         return failedNanos != null && System.nanoTime() - failedNanos < time.toNanos();
-    }
-
-    private static boolean accepts(InetSocketAddress address, Duration timeout) {
-        try (Socket socket = new Socket()) {
-            socket.connect(address, (int) timeout.toMillis());
-            return true;
-        } catch (IOException unanswered) {
-            return false;
-        }
     }
 }

@@ -28,7 +28,7 @@ import org.apache.hadoop.ipc.RemoteException;
  * are left; so a wrong list costs balance and nothing else.
  */
 public final class DataNodeExclusion implements InvocationHandler {
-    private static final int FEWEST_COPIES = 2;
+    private static final int MIN_COPIES = 2;
 
     // Positions among the arguments of ClientProtocol.addBlock.
     private static final int FILE = 0;
@@ -40,17 +40,17 @@ public final class DataNodeExclusion implements InvocationHandler {
     private static volatile Set<String> avoidedAddresses = Set.of();
 
     private final ClientProtocol nameNode;
-    private final BiConsumer<Long, DatanodeInfo[]> offers;
+    private final BiConsumer<Long, DatanodeInfo[]> onNewPipeline;
     /** Only a superuser may list the data nodes, so we learn the avoided ones from the pipelines that we reject. */
     private final Set<DatanodeInfo> rejected = ConcurrentHashMap.newKeySet();
 
     /**
-     * @param offers is called with the file id and the nodes of each new pipeline. It may probe the first node, and
+     * @param onNewPipeline is called with the file id and the nodes of each new pipeline. It may probe the first node, and
      *     record the outcome in {@link BrokenLinks}.
      */
-    DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> offers) {
+    DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> onNewPipeline) {
         this.nameNode = nameNode;
-        this.offers = offers;
+        this.onNewPipeline = onNewPipeline;
     }
 
     /** Replaces the IP addresses to avoid. */
@@ -92,7 +92,7 @@ public final class DataNodeExclusion implements InvocationHandler {
     private LocatedBlock offerBlock(Method addBlock, Object[] arguments) throws Throwable {
         boolean avoidsNone = avoidedAddresses.isEmpty() && BrokenLinks.areNone();
         LocatedBlock block = (LocatedBlock) (avoidsNone ? call(addBlock, arguments) : addBlock(addBlock, arguments));
-        offers.accept((Long) arguments[FILE_ID], block.getLocations());
+        onNewPipeline.accept((Long) arguments[FILE_ID], block.getLocations());
         return block;
     }
 
@@ -110,7 +110,7 @@ public final class DataNodeExclusion implements InvocationHandler {
                 List<DatanodeInfo> pipeline = List.of(block.getLocations());
                 List<DatanodeInfo> avoided =
                         pipeline.stream().filter(DataNodeExclusion::isAvoided).toList();
-                if (avoided.isEmpty() && pipeline.size() >= FEWEST_COPIES) {
+                if (avoided.isEmpty() && pipeline.size() >= MIN_COPIES) {
                     return block;
                 }
                 abandon(block, arguments);

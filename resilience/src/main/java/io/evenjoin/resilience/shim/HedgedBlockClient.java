@@ -1,12 +1,12 @@
 package io.evenjoin.resilience.shim;
 
+import io.evenjoin.resilience.detector.PortProbe;
 import io.evenjoin.resilience.fetch.FetchRequest;
 import io.evenjoin.resilience.fetch.HedgedFetcher;
 import io.evenjoin.resilience.fetch.Proxy;
-import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ import org.apache.spark.network.shuffle.checksum.Cause;
 
 /** The client that Spark's block fetcher calls during one read. It hands each request to the {@link HedgedFetcher}. */
 final class HedgedBlockClient extends BlockStoreClient {
-    private static final int PROBE_MILLIS = 700;
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
 
     private final ExecutorServices executor;
     private final Set<Long> bulkyMaps;
@@ -102,12 +102,7 @@ final class HedgedBlockClient extends BlockStoreClient {
         }
 
         private boolean acceptsConnection() {
-            try (Socket socket = new Socket()) {
-                socket.connect(new InetSocketAddress(blocks.host(), blocks.port()), PROBE_MILLIS);
-                return true;
-            } catch (IOException e) {
-                return false;
-            }
+            return PortProbe.accepts(new InetSocketAddress(blocks.host(), blocks.port()), PROBE_TIMEOUT);
         }
 
         private void deliver(String id, ManagedBuffer data) {

@@ -5,8 +5,6 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.placement.WorkerHistory;
@@ -38,6 +36,7 @@ import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
@@ -316,8 +315,7 @@ public final class JoinRun implements AutoCloseable {
         } catch (ExecutionException failure) {
             return ExceptionUtils.rethrow(failure.getCause());
         } catch (InterruptedException interrupt) {
-            Thread.currentThread().interrupt();
-            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", interrupt);
+            throw JobFailures.interrupted(interrupt);
         }
     }
 

@@ -33,7 +33,7 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     }
 
     @Override
-    public boolean mayPackAnew() {
+    public boolean mayRepack() {
         return true;
     }
 

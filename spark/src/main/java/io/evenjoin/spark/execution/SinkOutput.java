@@ -27,18 +27,18 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
     public MappedRdd<WorkUnit, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         return new MappedRdd<>(
                 tasks,
-                (tiles, context) -> List.of(attempt(work, tiles, context)).iterator());
+                (units, context) -> List.of(attempt(work, units, context)).iterator());
     }
 
     @Override
-    public boolean mayPackAnew() {
+    public boolean mayRepack() {
         return true;
     }
 
-    private Attempt<R> attempt(TaskWork work, Iterator<WorkUnit> tiles, TaskContext context) {
+    private Attempt<R> attempt(TaskWork work, Iterator<WorkUnit> units, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
         String name = "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
-        OutputBatches outputs = work.join(tiles, outcomes::add, context);
+        OutputBatches outputs = work.join(units, outcomes::add, context);
         try (OutputSink<R> sink = sinks.open(name, work.sinkMemoryBytes())) {
             int begun = 0;
             try {

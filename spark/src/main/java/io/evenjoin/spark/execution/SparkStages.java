@@ -68,11 +68,11 @@ final class SparkStages<R extends Serializable> implements Stages {
                 .attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
         // After a worker is lost, skip the tasks that have not run, and let the round repack their units for all cores.
         // Otherwise a few cores would run them whole, while the other tasks' unfinished units waited.
-        boolean packsAnew = advanced
-                && setup.taskOutput().mayPackAnew()
+        boolean repacks = advanced
+                && setup.taskOutput().mayRepack()
                 && tasks.stream().anyMatch(task -> task.units().size() > 1);
         List<Optional<Attempt<R>>> winners = runner.collectEvenly(
-                stage, attempts, tasks.stream().map(Task::cost).toList(), packsAnew);
+                stage, attempts, tasks.stream().map(Task::cost).toList(), repacks);
         winners.stream().flatMap(Optional::stream).forEach(winner -> {
             taskResults.add(winner.result());
             shuffledBytes += winner.fetchedBytes();
@@ -109,7 +109,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                 Collections.frequency(paths, KeyPath.HOT_IN_ONE),
                 tasks.stream()
                         .flatMap(task -> task.units().stream())
-                        .filter(tile -> tile instanceof WorkUnit.Chunks || tile instanceof WorkUnit.Packed)
+                        .filter(unit -> unit instanceof WorkUnit.Chunks || unit instanceof WorkUnit.Packed)
                         .count());
     }
 }

@@ -19,7 +19,7 @@ interface TaskOutput<R> {
      * Whether a task may be skipped, and its units given to other tasks. That is not so if Spark may compute its
      * partition again later, as for a cached RDD.
      */
-    default boolean mayPackAnew() {
+    default boolean mayRepack() {
         return false;
     }
 

@@ -127,28 +127,28 @@ record TaskWork(
                 shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
         ReusedArrays arrays = new ReusedArrays();
-        return OutputBatches.ofEach(units, tile -> {
+        return OutputBatches.ofEach(units, unit -> {
             long wantedBytes = TaskResources.memoryFor(
-                    (long) tile.held().rows(), (long) tile.held().bytes());
+                    (long) unit.held().rows(), (long) unit.held().bytes());
             TaskMemory memory = TaskMemory.reserve(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
-            TileJoin join = new TileJoin(spec, counting(condition, tile), tile, resources);
+            TileJoin join = new TileJoin(spec, counting(condition, unit), unit, resources);
             Iterator<Frame> frames = reader.next();
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()
-                    && tile instanceof WorkUnit.Bucket
-                    && tile.fetch().round() == 1
+                    && unit instanceof WorkUnit.Bucket
+                    && unit.fetch().round() == 1
                     && kept + memory.getUsed() >= wantedBytes) {
                 frames.forEachRemaining(held::add);
             }
-            OutputBatches outputs = tile instanceof WorkUnit.Scan scan
+            OutputBatches outputs = unit instanceof WorkUnit.Scan scan
                     ? join.join(frames, ((SparkScans.ScanSplit) scan.split()).scan(unrouted, context))
                     : join.join(held.isEmpty() ? frames : held.iterator());
             return outputs.thenRun(() -> {
                 if (!held.isEmpty() && join.outcome().defersRows()) {
-                    bucketCache.keep(tile.fetch(), held);
+                    bucketCache.keep(unit.fetch(), held);
                 }
                 outcomes.accept(join.outcome());
 
@@ -162,9 +162,9 @@ record TaskWork(
      * Wraps the condition so that it counts pairs for the progress report, in the plan's terms. Those are the candidate
      * pairs, except in a tile without a budget, which was planned by its output.
      */
-    private PairFilter counting(PairFilter condition, WorkUnit tile) {
+    private PairFilter counting(PairFilter condition, WorkUnit unit) {
         boolean byOutput =
-                tile instanceof WorkUnit.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
+                unit instanceof WorkUnit.Chunks chunks && chunks.budget().equals(Volume.UNLIMITED);
         return candidates -> {
             int passed = condition.retain(candidates);
             pairsTried.add(byOutput ? passed : candidates.count());

@@ -89,6 +89,12 @@ public final class JobFailures {
                 failure);
     }
 
+    /** Sets the thread's interrupt flag again, and returns the error for a join that was interrupted while it waited. */
+    public static EvenJoinException interrupted(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", cause);
+    }
+
     /** The first line of a message, without the codes that Spark puts around it. */
     public static String gist(Throwable failure) {
         String message = Optional.ofNullable(failure.getMessage()).orElseGet(failure::toString);

@@ -14,7 +14,8 @@ import org.apache.hadoop.util.VersionInfo;
 /** Recognises failures of the installation or the settings, which no retry mends. */
 public final class SetupFailures {
     private static final String READERS_OF_SETTINGS =
-            "org\\.apache\\.(spark\\.(internal\\.config\\..*|(ReadOnly)?SparkConf|network\\.util\\.JavaUtils)|hadoop\\.conf\\.Configuration)";
+            "org\\.apache\\.(spark\\.(internal\\.config\\..*|(ReadOnly)?SparkConf|network\\.util\\.JavaUtils)"
+                    + "|hadoop\\.conf\\.Configuration)";
 
     private static final Pattern REFUSED_BY_YARN =
             Pattern.compile("YarnException.*(Failed to submit|does not have permission to submit)"

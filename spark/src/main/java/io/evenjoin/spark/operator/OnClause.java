@@ -8,6 +8,7 @@ import io.evenjoin.spark.band.AsOf;
 import io.evenjoin.spark.band.BandFinder;
 import io.evenjoin.spark.band.Inequality;
 import io.evenjoin.spark.band.Sides;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Infallible;
 import io.evenjoin.spark.rows.NullOnError;
 import io.evenjoin.spark.rows.Operands;
@@ -26,7 +27,7 @@ import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.Literal;
-import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.util.LongAccumulator;
 import scala.Option;
@@ -58,6 +59,14 @@ public final class OnClause {
         this.inputs = inputs;
         sides = Sides.ofColumns(inputs);
         add(condition);
+    }
+
+    /** Splits a condition on the two sides of a logical join. */
+    public static OnClause of(Join join, Expression condition) {
+        return new OnClause(
+                condition,
+                Both.of(side ->
+                        Expressions.list(side.of(join.left(), join.right()).output())));
     }
 
     public boolean hasKeys() {
@@ -110,7 +119,7 @@ public final class OnClause {
 
     /** Whether a conjunct other than the keys calls a UDF. */
     boolean callsUdf() {
-        return predicates.stream().anyMatch(OnClause::hasUdf);
+        return predicates.stream().anyMatch(Expressions::callsUdf);
     }
 
     /**
@@ -210,7 +219,7 @@ public final class OnClause {
         } else if (!(conjunct instanceof OncePerGroup) && !addKey(conjunct)) {
             predicates.add(conjunct);
             sideOf(conjunct)
-                    .filter(side -> !hasUdf(conjunct))
+                    .filter(side -> !Expressions.callsUdf(conjunct))
                     .ifPresent(side -> oneSided.on(side).add(conjunct));
         }
     }
@@ -244,9 +253,5 @@ public final class OnClause {
      */
     private static Expression comparableByBits(Expression key) {
         return SinceSpark40.collationKey(CatalystRules.normalizeFloats(key));
-    }
-
-    private static boolean hasUdf(Expression expression) {
-        return expression.exists(UserDefinedExpression.class::isInstance);
     }
 }

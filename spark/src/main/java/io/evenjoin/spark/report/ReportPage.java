@@ -1,7 +1,7 @@
 package io.evenjoin.spark.report;
 
 import static io.evenjoin.core.report.Units.count;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.evenjoin.spark.report.Html.figure;
 
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
@@ -14,7 +14,6 @@ import io.evenjoin.spark.report.LoadChart.Bar;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.text.StringSubstitutor;
 
 /** Fills report.html from a manifest. The page has no script and loads nothing. */
 public record ReportPage(String name, Manifest manifest, boolean redacted) {
@@ -33,12 +31,7 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
             Set.of("how", "left-on", "right-on", "nulls-equal", "time-zone", "packed", "indicator");
 
     public String html() throws IOException {
-        try (InputStream template = ReportPage.class.getResourceAsStream("report.html")) {
-            Map<String, Html> parts = parts();
-            return new StringSubstitutor(part -> parts.get(part).markup())
-                    .setDisableSubstitutionInValues(true)
-                    .replace(new String(template.readAllBytes(), UTF_8));
-        }
+        return Html.fill(ReportPage.class, "report.html", parts());
     }
 
     private Map<String, Html> parts() {
@@ -98,10 +91,6 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
                 figure(Units.bytes((double) report().spilledBytes()), "spilled")));
     }
 
-    private static Html figure(String value, String label) {
-        return Html.of("<div><b>%s</b>%s</div>", value, label);
-    }
-
     private Bar bar(WorkerLoad worker) {
         long most =
                 report().workers().stream().mapToLong(WorkerLoad::load).max().orElse(0);
@@ -119,7 +108,8 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
     private Html paths() {
         RowCounts counts = report().counts();
         return Html.of(
-                "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one and %s from cold keys; %s are padding.%s",
+                "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one"
+                        + " and %s from cold keys; %s are padding.%s",
                 count(counts.hotInBoth()),
                 count(counts.hotInOne()),
                 count(counts.cold()),
@@ -155,7 +145,8 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
         return time.total() == 0
                 ? Html.of("")
                 : Html.of(
-                        "<p>During these stages the cores were <b>computing</b> for %.0f%% of the time, <b>fetching</b> for %.0f%%, <b>encoding and writing</b> for %.0f%% and <b>idle</b> for %.0f%%.</p>",
+                        "<p>During these stages the cores were <b>computing</b> for %.0f%% of the time, <b>fetching</b> for %.0f%%,"
+                                + " <b>encoding and writing</b> for %.0f%% and <b>idle</b> for %.0f%%.</p>",
                         percent * (double) time.computing(),
                         percent * (double) time.fetching(),
                         percent * (double) time.writing(),

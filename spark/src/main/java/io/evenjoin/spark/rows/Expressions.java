@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.expressions.If;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Predicate$;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression;
 import org.apache.spark.sql.catalyst.expressions.package$;
 import org.apache.spark.sql.types.DataType;
 import scala.Option;
@@ -40,6 +41,10 @@ public final class Expressions {
 
     public static List<Expression> bind(List<? extends Expression> expressions, List<Attribute> input) {
         return expressions.stream().map(expression -> bind(expression, input)).toList();
+    }
+
+    public static boolean callsUdf(Expression expression) {
+        return expression.exists(UserDefinedExpression.class::isInstance);
     }
 
     /** A cast that no time zone affects. */

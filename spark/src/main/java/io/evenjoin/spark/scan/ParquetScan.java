@@ -3,11 +3,10 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
@@ -326,8 +325,7 @@ public final class ParquetScan {
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+            throw JobFailures.interrupted(e);
         } finally {
             threads.shutdownNow();
         }

@@ -30,11 +30,13 @@ public enum Setting {
     DELTA_ENCODINGS(
             "deltaEncodings",
             "true",
-            "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries, for pyarrow's read_dictionary and for old readers."),
+            "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries,"
+                    + " for pyarrow's read_dictionary and for old readers."),
     AMBIGUOUS_RERUN(
             "ambiguousRerun",
             "fail",
-            "What a statement does about an interrupted run of itself that gave other rows: fail; complete that run instead; replace its rows; or keep them and go on."),
+            "What a statement does about an interrupted run of itself that gave other rows:"
+                    + " fail; complete that run instead; replace its rows; or keep them and go on."),
     ALLOW_VENDOR_SPARK(
             "allowVendorSpark",
             "false",
@@ -44,7 +46,8 @@ public enum Setting {
     MAX_TASK_ROWS(
             "maxTaskRows",
             "0",
-            "About the most rows for one task, so that other users of the application get its core soon; 0 is no limit. It makes more and smaller files."),
+            "About the most rows for one task, so that other users of the application get its core soon; 0 is no limit."
+                    + " It makes more and smaller files."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
             "maxBuckets",
@@ -59,15 +62,18 @@ public enum Setting {
     PLACEMENT_WAIT_SECONDS(
             "placementWaitSeconds",
             "3",
-            "How long a stage may do nothing but decline tasks, because the workers that should run them are busy, before the load cap is lifted."),
+            "How long a stage may do nothing but decline tasks, because the workers that should run them are busy,"
+                    + " before the load cap is lifted."),
     TIMEOUT_SECONDS(
             "timeoutSeconds",
             "60",
-            "Under minWorkers, how long a join waits for missing workers, input or name node; for input, once more for every 100 workers, and as long again as it has worked."),
+            "Under minWorkers, how long a join waits for missing workers, input or name node;"
+                    + " for input, once more for every 100 workers, and as long again as it has worked."),
     SEED(
             "seed",
             "0",
-            "Seeds the hash of keys, to repeat a run whose report names its seed; 0 draws one for each write, and one for all other joins."),
+            "Seeds the hash of keys, to repeat a run whose report names its seed;"
+                    + " 0 draws one for each write, and one for all other joins."),
     CORES("cores", "0", "How many tasks at once to plan for; 0 asks the cluster."),
     TASK_MEMORY_BYTES(
             "taskMemoryBytes", "0", "The memory that one task may use; 0 is its core's share of the executor's.");

@@ -1,7 +1,5 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.error.ErrorCode;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Locality;
 import io.evenjoin.core.placement.StagePlacement;
@@ -9,6 +7,7 @@ import io.evenjoin.core.placement.StagePlacement.Rule;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
@@ -164,9 +163,7 @@ public final class StageRunner {
                             pauseAfterStall();
                         }
                     } catch (InterruptedException e) {
-                        Thread.currentThread().interrupt();
-                        throw new EvenJoinException(
-                                ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", e);
+                        throw JobFailures.interrupted(e);
                     } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                         if (!retries.shouldResubmit(failure, finished.getAsInt())) {
                             throw failure;

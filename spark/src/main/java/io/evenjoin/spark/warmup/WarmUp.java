@@ -143,7 +143,7 @@ public final class WarmUp implements Stages {
                     .map(task -> new Finished(
                             WORKER,
                             task.units().stream()
-                                    .map(tile -> join(tile, writer))
+                                    .map(unit -> join(unit, writer))
                                     .toList()))
                     .toList();
             writer.finish();
@@ -172,15 +172,15 @@ public final class WarmUp implements Stages {
         return sampler.profile();
     }
 
-    private TileOutcome join(WorkUnit tile, ResultWriter writer) {
-        Iterator<Frame> frames = tile.fetch().spans().stream()
+    private TileOutcome join(WorkUnit unit, ResultWriter writer) {
+        Iterator<Frame> frames = unit.fetch().spans().stream()
                 .flatMap(span -> shuffle.stream()
                         .filter(frame -> frame.header().partition() == span.partition()
                                 && frame.header().mapper() >= span.fromMapper()
                                 && frame.header().mapper() < span.toMapper()))
                 .iterator();
         try (TaskResources resources = new TaskResources(TUNING.taskMemoryBytes(), null, () -> {})) {
-            TileJoin join = new TileJoin(spec, null, tile, resources);
+            TileJoin join = new TileJoin(spec, null, unit, resources);
             OutputBatches outputs = join.join(frames);
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 writer.accept(output);

@@ -73,7 +73,9 @@ private final class AggregateInOperator(query: AggregateOverJoin) {
       val buffers = inOperator.zip(calls).map((bufferColumns _).tupled)
       val ofColumns = calls.map(call => call.copy(child = column(call.child)))
       val partial = EvenJoinAggregateExec(groups.map(column), ofColumns, single.side, (grouped :+ rows) ++ buffers.flatten, operator)
-      val values = inOperator.zip(buffers).flatMap { case (aggregate, buffer) => aggregate.kind.ofOperator(buffer(0), buffer(1), buffer(2)) }
+      val values = inOperator.zip(buffers).flatMap { case (aggregate, buffer) =>
+        aggregate.kind.ofOperator(buffer(0), buffer(1), buffer(2))
+      }
       node.emitting((spec.groups.map(reading(grouped)) :+ rows) ++ values, partial)
     }
 

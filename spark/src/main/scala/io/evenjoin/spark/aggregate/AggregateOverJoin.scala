@@ -1,12 +1,10 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.core.batch.Both
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.operator.OnClause
-import io.evenjoin.spark.operator.{JoinPolicy, JoinTypes}
-import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.operator.{JoinEligibility, JoinPolicy, JoinTypes}
 import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 
@@ -32,7 +30,7 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
   lazy val hasManyPairs: Boolean = JoinPolicy.reasonToAggregateFirst(join).nonEmpty
 
   /** Whether the operator can aggregate this join, however large it is. */
-  def isSupported: Boolean = JoinPolicy.unsupported(join).isEmpty && (readsEachSideAlone || isBandJoin)
+  def isSupported: Boolean = JoinEligibility.unsupported(join).isEmpty && (readsEachSideAlone || isBandJoin)
 
   def partialResult: Option[PartialResult] =
     if (readsEachSideAlone) inOperator.orElse(preAggregated) else if (isBandJoin) inOperator else None
@@ -54,8 +52,7 @@ private final class AggregateOverJoin(val spec: AggregateSpec, val join: Join, v
   }
 
   /** The operator covers a band's windows with tiles, so it need not make their pairs either. */
-  private def isBandJoin: Boolean = aggregatesEachSideAlone &&
-    new OnClause(condition, Both.of(side => Expressions.list(side.of(join.left, join.right).output))).isKeysAndBand
+  private def isBandJoin: Boolean = aggregatesEachSideAlone && OnClause.of(join, condition).isKeysAndBand
 
   private def aggregatesEachSideAlone: Boolean = (spec.filters ++ spec.aggregates.map(_.argument)).forall(readsOneSide)
 

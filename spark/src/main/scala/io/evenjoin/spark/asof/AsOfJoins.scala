@@ -3,7 +3,7 @@ package io.evenjoin.spark.asof
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.evidence.TableSamples
 import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, JoinPolicy, OncePerGroup}
-import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.rows.{Expressions, Infallible}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
@@ -39,7 +39,8 @@ object AsOfJoins extends SparkStrategy {
       ids <- likelyIds(found)
     } yield {
       val join = found.join.copy(condition = found.join.condition.map(And(_, OncePerGroup(ids, found.groups, found.order))))
-      withoutNullTests(first.ofFirstRows(found.projections.foldLeft[LogicalPlan](join)((child, list) => Project(list, child))), found)
+      val projected = found.projections.foldLeft[LogicalPlan](join)((child, list) => Project(list, child))
+      withoutNullTests(first.ofFirstRows(projected), found)
     }
   }
 
@@ -49,7 +50,8 @@ object AsOfJoins extends SparkStrategy {
    */
   private def withoutNullTests(result: LogicalPlan, found: NearestJoin): LogicalPlan = result.transformExpressions {
     case If(IsNull(time: Attribute), Literal(null, _), value: Attribute)
-        if time.semanticEquals(found.order.head.child) && Seq(time, value).forall(found.join.right.outputSet.contains) && value.nullable => value
+        if time.semanticEquals(found.order.head.child) && value.nullable &&
+          Seq(time, value).forall(found.join.right.outputSet.contains) => value
   }
 
   private def operator(join: Join, reason: String): SparkPlan = ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))
@@ -79,7 +81,7 @@ object AsOfJoins extends SparkStrategy {
   private def isFiles(side: LogicalPlan): Boolean = side match {
     case table: LogicalRelation => table.relation.isInstanceOf[HadoopFsRelation]
     case _: Project | _: Filter =>
-      side.expressions.forall(each => each.deterministic && !each.exists(_.isInstanceOf[UserDefinedExpression])) && isFiles(side.children.head)
+      side.expressions.forall(each => each.deterministic && !Expressions.callsUdf(each)) && isFiles(side.children.head)
     case _ => false
   }
 }

@@ -1,25 +1,9 @@
 package io.evenjoin.spark.asof
 
-import io.evenjoin.spark.operator.JoinPolicy
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{JOIN, OUTER_REFERENCE}
 import org.apache.spark.sql.types.{IntegerType, StructType}
-
-/**
- * Says that the operator above needs only the first row of each group, in an order. It may drop any other row, or none.
- * That meaning holds over any child, so it survives whatever Spark's optimizer does below it. If the child is still a
- * suitable join after the last rule, the planner makes the two an as-of join; see [[NearestJoin]].
- */
-final case class PartialFirstRows(groups: Seq[Expression], order: Seq[SortOrder], child: LogicalPlan) extends UnaryNode {
-  override def output: Seq[Attribute] = child.output
-
-  override def maxRows: Option[Long] = child.maxRows
-
-  override protected def withNewChildInternal(newChild: LogicalPlan): PartialFirstRows = copy(child = newChild)
-}
 
 /**
  * An operator that reads only the first row of each group of its input.
@@ -31,7 +15,11 @@ final case class PartialFirstRows(groups: Seq[Expression], order: Seq[SortOrder]
  *
  * @param ofFirstRows the operator's result, given just those rows
  */
-private final case class FirstRows(groups: Seq[Expression], order: Seq[SortOrder], input: LogicalPlan, ofFirstRows: LogicalPlan => LogicalPlan)
+private final case class FirstRows(
+    groups: Seq[Expression],
+    order: Seq[SortOrder],
+    input: LogicalPlan,
+    ofFirstRows: LogicalPlan => LogicalPlan)
 
 private object FirstRows extends PredicateHelper {
   def of(plan: LogicalPlan): Option[FirstRows] = plan match {
@@ -45,14 +33,14 @@ private object FirstRows extends PredicateHelper {
     case Seq(number @ Alias(WindowExpression(_: RowNumber, _), _)) =>
       val (first, others) = splitConjunctivePredicates(condition).partition(isFirst(_, number.toAttribute))
       def numbered(rows: LogicalPlan): LogicalPlan = Project(window.child.output :+ Alias(Literal(1), number.name)(number.exprId), rows)
-      first.headOption.map { _ =>
-        FirstRows(window.partitionSpec, window.orderSpec, window.child, rows => others.reduceOption(And).fold(numbered(rows))(Filter(_, numbered(rows))))
-      }
+      def filtered(rows: LogicalPlan): LogicalPlan = others.reduceOption(And).fold(numbered(rows))(Filter(_, numbered(rows)))
+      first.headOption.map(_ => FirstRows(window.partitionSpec, window.orderSpec, window.child, filtered))
     case _ => None
   }
 
   private def isFirst(conjunct: Expression, number: Attribute): Boolean = conjunct match {
-    case comparison: BinaryComparison if comparison.children.exists(_.semanticEquals(number)) && comparison.children.exists(_.isInstanceOf[Literal]) =>
+    case comparison: BinaryComparison
+        if comparison.children.exists(_.semanticEquals(number)) && comparison.children.exists(_.isInstanceOf[Literal]) =>
       def passes(row: Int) = comparison.transform { case _: Attribute => Literal(row, IntegerType) }.eval() == true
       passes(1) && !passes(2) && !passes(Int.MaxValue)
     case _ => false
@@ -73,7 +61,8 @@ private object FirstRows extends PredicateHelper {
   private def pick(function: AggregateFunction): Option[(Seq[SortOrder], Expression)] = {
     def by(value: Expression, direction: SortDirection): Seq[SortOrder] = value match {
       // In a struct, null is the least value.
-      case struct: CreateNamedStruct if struct.valExprs.forall(!_.dataType.isInstanceOf[StructType]) => struct.valExprs.map(SortOrder(_, direction))
+      case struct: CreateNamedStruct if struct.valExprs.forall(!_.dataType.isInstanceOf[StructType]) =>
+        struct.valExprs.map(SortOrder(_, direction))
       case _ => Seq(SortOrder(value, direction, NullsLast, Nil))
     }
     Some(function).collect {
@@ -86,21 +75,4 @@ private object FirstRows extends PredicateHelper {
       case found: AnyValue if !found.ignoreNulls => (Nil, found.child)
     }
   }
-}
-
-/** Puts a [[PartialFirstRows]] over each inequality join of which only the nearest rows are read. */
-object FindAsOfJoins extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(JOIN)) { case node =>
-    val partial = FirstRows.of(node).map(first => PartialFirstRows(first.groups, first.order, first.input))
-    partial.filter(isWorthwhile).fold(node)(marked => withInput(node, marked))
-  }
-
-  private def withInput(node: LogicalPlan, marked: PartialFirstRows): LogicalPlan =
-    node.mapChildren(child => if (child eq marked.child) marked else withInput(child, marked))
-
-  /**
-   * A correlated subquery is not yet decorrelated, and Spark could not follow its outer references through our node.
-   */
-  private def isWorthwhile(node: PartialFirstRows): Boolean =
-    !node.containsPattern(OUTER_REFERENCE) && !node.exists(_.isInstanceOf[DomainJoin]) && NearestJoin.of(node).exists(found => JoinPolicy.mayTake(found.join))
 }

@@ -2,7 +2,7 @@ package io.evenjoin.spark.asof
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.band.{AsOf, Difference, Inequality, Ordered, Sides, Widened}
-import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.rows.{Expressions, Infallible}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LogicalPlan, Project}
@@ -27,20 +27,33 @@ private object NearestJoin extends PredicateHelper {
    */
   def marked(condition: Expression, sides: Sides, order: SortOrder, ties: Seq[SortOrder]): Option[Expression] = {
     val conjuncts = splitConjunctivePredicates(condition)
-    conjuncts.find(isNearestFirst(_, sides, order)).map(found => conjuncts.map(each => if (each eq found) AsOf(found, ties) else each).reduce(And))
+    conjuncts.find(isNearestFirst(_, sides, order)).map { found =>
+      conjuncts.map(each => if (each eq found) AsOf(found, ties) else each).reduce(And)
+    }
   }
 
   /** Whether the operator can take this as the inequality of an as-of join. */
   def canOrderBy(inequality: Expression, sides: Sides): Boolean =
-    Inequality.of(inequality, sides).nonEmpty && !inequality.exists(_.isInstanceOf[UserDefinedExpression])
+    Inequality.of(inequality, sides).nonEmpty && !Expressions.callsUdf(inequality)
 
-  private def under(plan: LogicalPlan, groups: Seq[Expression], order: Seq[SortOrder], above: List[Seq[NamedExpression]]): Option[NearestJoin] = plan match {
+  private def under(
+      plan: LogicalPlan,
+      groups: Seq[Expression],
+      order: Seq[SortOrder],
+      above: List[Seq[NamedExpression]]): Option[NearestJoin] = plan match {
     case project: Project if project.projectList.forall(_.deterministic) =>
       val aliases = getAliasMap(project)
-      under(project.child, groups.map(replaceAlias(_, aliases)), order.map(replaceAlias(_, aliases).asInstanceOf[SortOrder]), project.projectList :: above)
+      val orderBelow = order.map(replaceAlias(_, aliases).asInstanceOf[SortOrder])
+      under(project.child, groups.map(replaceAlias(_, aliases)), orderBelow, project.projectList :: above)
     case join: Join if (groups ++ order).forall(_.deterministic) =>
-      val swapped = join.copy(join.right, join.left, if (join.joinType == RightOuter) LeftOuter else Inner, hint = JoinHint(join.hint.rightHint, join.hint.leftHint))
-      val directions = Seq(join).filter(_ => Seq(Inner, Cross, LeftOuter).contains(join.joinType)) ++ Seq(swapped).filter(_ => Seq(Inner, Cross, RightOuter).contains(join.joinType))
+      val swappedType = if (join.joinType == RightOuter) LeftOuter else Inner
+      val swapped = join.copy(join.right, join.left, swappedType, hint = JoinHint(join.hint.rightHint, join.hint.leftHint))
+      val directions = join.joinType match {
+        case Inner | Cross => Seq(join, swapped)
+        case LeftOuter => Seq(join)
+        case RightOuter => Seq(swapped)
+        case _ => Nil
+      }
       directions.flatMap(asOf(_, groups, order)).headOption.map(NearestJoin(_, join.output :: above, groups, order))
     case _ => None
   }
@@ -57,7 +70,10 @@ private object NearestJoin extends PredicateHelper {
       first <- among.headOption
       if groups.forall(isOf(Side.LEFT)) && ties.forall(tie => isOf(Side.RIGHT)(tie) && Infallible(tie.child) && AsOf.canOrder(tie.dataType))
       condition <- join.condition.flatMap(marked(_, sides, first, byColumns))
-    } yield join.copy(right = if (computed.isEmpty) join.right else Project(join.right.output ++ computed, join.right), condition = Some(condition))
+    } yield {
+      val right = if (computed.isEmpty) join.right else Project(join.right.output ++ computed, join.right)
+      join.copy(right = right, condition = Some(condition))
+    }
   }
 
   private def isNearestFirst(conjunct: Expression, sides: Sides, order: SortOrder): Boolean = conjunct match {

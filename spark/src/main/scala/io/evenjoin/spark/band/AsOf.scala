@@ -33,11 +33,13 @@ final case class AsOf(inequality: Expression, ties: Seq[SortOrder]) extends Pred
     val all = columns.asScala.toList
     val greatestFirst = all.sortBy(column => !AsOf.canOrder(column.dataType)).map(SortOrder(_, Descending))
     new TieOrder(new java.util.ArrayList((ties ++ greatestFirst).map { order =>
-      new TieOrder.Part(all.indexWhere(_.semanticEquals(order.child)), AsOf.valuesOf(order.dataType), !order.isAscending, order.nullOrdering == NullsFirst)
+      val column = all.indexWhere(_.semanticEquals(order.child))
+      new TieOrder.Part(column, AsOf.valuesOf(order.dataType), !order.isAscending, order.nullOrdering == NullsFirst)
     }.asJava))
   }
 
-  override protected def withNewChildrenInternal(changed: IndexedSeq[Expression]): AsOf = AsOf(changed.head, changed.tail.map(_.asInstanceOf[SortOrder]))
+  override protected def withNewChildrenInternal(changed: IndexedSeq[Expression]): AsOf =
+    AsOf(changed.head, changed.tail.map(_.asInstanceOf[SortOrder]))
 }
 
 object AsOf {

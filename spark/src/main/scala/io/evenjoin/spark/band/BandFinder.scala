@@ -1,7 +1,8 @@
 package io.evenjoin.spark.band
 
 import io.evenjoin.core.batch.Side
-import org.apache.spark.sql.catalyst.expressions.{Expression, UserDefinedExpression}
+import io.evenjoin.spark.rows.Expressions
+import org.apache.spark.sql.catalyst.expressions.Expression
 
 import scala.jdk.CollectionConverters._
 
@@ -16,7 +17,7 @@ final class BandFinder(conjuncts: java.util.List[Expression], asOf: java.util.Op
 
   /** A UDF is called only on pairs, as in Spark. */
   private val implied = conjuncts.asScala.toList.map { conjunct =>
-    conjunct -> (if (conjunct.exists(_.isInstanceOf[UserDefinedExpression])) ImpliedBounds(Nil, ImpliedBounds.Implied) else ImpliedBounds.of(conjunct, sides))
+    conjunct -> (if (Expressions.callsUdf(conjunct)) ImpliedBounds(Nil, ImpliedBounds.Implied) else ImpliedBounds.of(conjunct, sides))
   }
 
   /**

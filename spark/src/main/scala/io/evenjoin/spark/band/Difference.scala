@@ -16,7 +16,12 @@ import org.apache.spark.sql.types._
  * @param result Spark's result for an exact difference. For doubles, a difference is given by its bits, and its sign.
  * @param mayWrap whether unsafe operands can give a wrong result, as opposed to an error
  */
-final case class Difference(minuend: Difference.Operand, subtrahend: Difference.Operand, limit: Long, result: Long => Literal, mayWrap: Boolean) {
+final case class Difference(
+    minuend: Difference.Operand,
+    subtrahend: Difference.Operand,
+    limit: Long,
+    result: Long => Literal,
+    mayWrap: Boolean) {
   def isFloating: Boolean = minuend.number.dataType == DoubleType
 
   /** Whether Spark's result is the exact difference for all operands. */
@@ -48,8 +53,10 @@ object Difference {
     case subtract: Subtract => ofNumbers(subtract)
     case DateDiff(end, start) => Some(ofIntegers(end, start, Int.MaxValue, days => Literal(days.toInt), mayWrap = true))
     case dates: SubtractDates if !dates.legacyInterval =>
-      Some(ofIntegers(dates.left, dates.right, Long.MaxValue / MICROS_PER_DAY, days => Literal(days * MICROS_PER_DAY, dates.dataType), mayWrap = false))
-    case times: SubtractTimestamps if !times.legacyInterval => ofTimestamps(times.left, times.right, times.timeZoneId, Literal(_, times.dataType))
+      val maxDays = Long.MaxValue / MICROS_PER_DAY
+      Some(ofIntegers(dates.left, dates.right, maxDays, days => Literal(days * MICROS_PER_DAY, dates.dataType), mayWrap = false))
+    case times: SubtractTimestamps if !times.legacyInterval =>
+      ofTimestamps(times.left, times.right, times.timeZoneId, Literal(_, times.dataType))
     case units: TimestampDiff =>
       MicrosPerUnit.get(units.unit.toUpperCase(Locale.ROOT)).flatMap { unit =>
         ofTimestamps(units.endTimestamp, units.startTimestamp, units.timeZoneId, micros => Literal(micros / unit))
@@ -58,7 +65,8 @@ object Difference {
   }
 
   /** The double that stands for a difference of doubles; see `result`. */
-  private[band] def asDouble(signedBits: Long): Double = Math.copySign(java.lang.Double.longBitsToDouble(signedBits.abs), signedBits.toDouble)
+  private[band] def asDouble(signedBits: Long): Double =
+    Math.copySign(java.lang.Double.longBitsToDouble(signedBits.abs), signedBits.toDouble)
 
   private def ofNumbers(subtract: Subtract): Option[Difference] = {
     val (a, b, wraps) = (subtract.left, subtract.right, subtract.evalMode != EvalMode.ANSI)
@@ -67,11 +75,13 @@ object Difference {
       case (LongType, _, _) => ofIntegers(a, b, Long.MaxValue, Literal(_), wraps)
       case (DoubleType, _, _) =>
         def operand(value: Expression) = Operand(value, value, unlessSmall(value)(GreaterThan(Abs(value), Literal(Double.MaxValue))))
-        Difference(operand(a), operand(b), java.lang.Double.doubleToLongBits(Double.PositiveInfinity), bits => Literal(asDouble(bits)), mayWrap = true)
+        val limit = java.lang.Double.doubleToLongBits(Double.PositiveInfinity)
+        Difference(operand(a), operand(b), limit, bits => Literal(asDouble(bits)), mayWrap = true)
       case (result: DecimalType, x: DecimalType, y: DecimalType) if result.precision <= Decimal.MAX_LONG_DIGITS && x.scale == y.scale =>
         def operand(value: Expression) = Operand(value, value, None)
         val limit = BigInt(10).pow(result.precision).toLong - 1
-        Difference(operand(a), operand(b), limit, unscaled => Literal(Decimal(unscaled, result.precision, result.scale), result), mayWrap = false)
+        def literal(unscaled: Long) = Literal(Decimal(unscaled, result.precision, result.scale), result)
+        Difference(operand(a), operand(b), limit, literal, mayWrap = false)
     }
   }
 
@@ -87,7 +97,8 @@ object Difference {
   private def ofTimestamps(a: Expression, b: Expression, zone: Option[String], result: Long => Literal): Option[Difference] = {
     val clocksChange = a.dataType == TimestampType && !zone.exists(DateTimeUtils.getZoneId(_).getRules.isFixedOffset)
     def operand(value: Expression) =
-      if (clocksChange) Operand(value, Cast(value, TimestampNTZType, zone), Some(outsideSafeRange(value, Long.MaxValue))) else Operand(value, value, None)
+      if (clocksChange) Operand(value, Cast(value, TimestampNTZType, zone), Some(outsideSafeRange(value, Long.MaxValue)))
+      else Operand(value, value, None)
     Some(Difference(operand(a), operand(b), Long.MaxValue, result, mayWrap = false))
       .filter(_ => a.dataType == b.dataType && (a.dataType == TimestampType || a.dataType == TimestampNTZType))
   }

@@ -61,7 +61,8 @@ private object ImpliedBounds extends PredicateHelper {
     val strict = by * outwards < 0 && difference.isAlwaysExact
     val (point, end) =
       if (difference.isFloating) {
-        (call("rank", left.number), call(lesser.of("rankAbove", "rankBelow"), right.number, Literal(Difference.asDouble(by + outwards))))
+        val added = Literal(Difference.asDouble(by + outwards))
+        (call("rank", left.number), call(lesser.of("rankAbove", "rankBelow"), right.number, added))
       } else {
         val added = if (strict) by + outwards else by
         (left.number, if (added == 0) right.number else call("plus", asLong(right.number), Literal(added)))
@@ -76,7 +77,8 @@ private object ImpliedBounds extends PredicateHelper {
       ofLimit <- sides.of(limit)
     } yield {
       val (a, b) = (difference.minuend, difference.subtrahend)
-      def moved(operand: Operand, forwards: Boolean) = call(if (forwards != negated) "plus" else "minus", asLong(operand.number), asLong(limit))
+      def moved(operand: Operand, forwards: Boolean) =
+        call(if (forwards != negated) "plus" else "minus", asLong(operand.number), asLong(limit))
       if (ofLimit == side) guarded(side, a, moved(a, forwards = false), b, b.number, strict = false)
       else guarded(side, a, a.number, b, moved(b, forwards = true), strict = false)
     }
@@ -84,7 +86,8 @@ private object ImpliedBounds extends PredicateHelper {
       case Ordered(Unscaled(difference), limit, _) => atMost(difference, limit, negated = false).toSeq
       case Ordered(limit, Unscaled(difference), _) => atMost(difference.negated, limit, negated = true).toSeq
       case Ordered(Widened(abs: Abs), limit, _) =>
-        Unscaled.unapply(abs.child).toSeq.flatMap(difference => Seq(difference, difference.negated)).flatMap(atMost(_, limit, negated = false))
+        val bothWays = Unscaled.unapply(abs.child).toSeq.flatMap(difference => Seq(difference, difference.negated))
+        bothWays.flatMap(atMost(_, limit, negated = false))
       case _ => Nil
     }
   }
@@ -95,7 +98,8 @@ private object ImpliedBounds extends PredicateHelper {
       case node @ Difference(difference) if isCount(node) && Seq[Any](1, 1L).contains(difference.result(1).value) => difference
     }
 
-    private def isCount(node: Expression) = node.dataType == IntegerType || node.dataType == LongType || node.dataType.isInstanceOf[DayTimeIntervalType]
+    private def isCount(node: Expression) =
+      node.dataType == IntegerType || node.dataType == LongType || node.dataType.isInstanceOf[DayTimeIntervalType]
   }
 
   /**
@@ -104,7 +108,8 @@ private object ImpliedBounds extends PredicateHelper {
    */
   private def guarded(side: Side, a: Operand, lesser: Expression, b: Operand, greater: Expression, strict: Boolean): Inequality = {
     def endlessIfUnsafe(operand: Operand, value: Expression, end: Long) = operand.unsafe.fold(value)(If(_, Literal(end), asLong(value)))
-    Inequality.between(side, endlessIfUnsafe(a, lesser, Long.MinValue), endlessIfUnsafe(b, greater, Long.MaxValue), strict, a.value.dataType)
+    val (low, high) = (endlessIfUnsafe(a, lesser, Long.MinValue), endlessIfUnsafe(b, greater, Long.MaxValue))
+    Inequality.between(side, low, high, strict, a.value.dataType)
   }
 
   /**
@@ -116,14 +121,17 @@ private object ImpliedBounds extends PredicateHelper {
     val bounds = parts.map(ofAll(_, sides).bounds)
     val hull = Side.values.toSeq.filter(lesser => bounds.flatten.exists(_.lesser == lesser)).flatMap { lesser =>
       val ends = parts.zip(bounds).map { case (conjuncts, own) =>
-        own.find(_.lesser == lesser).map(bound => (bound.values.on(lesser), bound.values.on(lesser.other))).orElse(ofOneSide(conjuncts, lesser, sides))
+        own.find(_.lesser == lesser).map(bound => (bound.values.on(lesser), bound.values.on(lesser.other)))
+          .orElse(ofOneSide(conjuncts, lesser, sides))
       }
       Some(ends.flatten).filter(_.size == ends.size).map { all =>
         val least = combined(all.map(_._1), never = Long.MaxValue, Least)
-        Inequality.between(lesser, least, combined(all.map(_._2), never = Long.MinValue, Greatest), strict = false, bounds.flatten.head.compared)
+        val greatest = combined(all.map(_._2), never = Long.MinValue, Greatest)
+        Inequality.between(lesser, least, greatest, strict = false, bounds.flatten.head.compared)
       }
     }
-    if (hull.size > 1 || bounds.flatten.map(_.values.map[Set[Long]](_.references.map(_.exprId.id).toSet)).distinct.size == 1) hull else Nil
+    def columnsRead = bounds.flatten.map(_.values.map[Set[Long]](_.references.map(_.exprId.id).toSet))
+    if (hull.size > 1 || columnsRead.distinct.size == 1) hull else Nil
   }
 
   /**

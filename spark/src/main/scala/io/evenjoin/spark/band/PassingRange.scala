@@ -71,7 +71,8 @@ private object PassingRange {
     case _: Abs | _: UnaryMinus => differenceIn(value.children.head)
     case cast: Cast if isMonotone(cast.child.dataType, cast.dataType) => differenceIn(cast.child)
     case IntegralDivide(dividend, divisor, _) if isFactor(divisor) => differenceIn(dividend)
-    case scaled @ (_: Divide | _: Multiply) if hasRoom(scaled.dataType) && isFactor(scaled.children(1)) => differenceIn(scaled.children.head)
+    case scaled @ (_: Divide | _: Multiply) if hasRoom(scaled.dataType) && isFactor(scaled.children(1)) =>
+      differenceIn(scaled.children.head)
     case _ => None
   }
 

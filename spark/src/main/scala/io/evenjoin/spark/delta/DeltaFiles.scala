@@ -54,7 +54,8 @@ private final class DeltaFiles(
     val figures = statistics.map(new DeltaStatistics(_, leaves, prefixLength, conf.sessionLocalTimeZone))
     val now = System.currentTimeMillis
     files.map { case (location, file) =>
-      AddFile(location.stripPrefix(root), partitionValues(file), file.bytes, now, dataChange = true, stats = figures.map(_.json(file)).orNull)
+      val stats = figures.map(_.json(file)).orNull
+      AddFile(location.stripPrefix(root), partitionValues(file), file.bytes, now, dataChange = true, stats = stats)
     }
   }
 
@@ -63,12 +64,17 @@ private final class DeltaFiles(
   override protected def partitionFields: Seq[String] = metadata.partitionColumns
 
   override protected def rows(query: LogicalPlan): LogicalPlan = {
-    val table = Project(query.output.zipWithIndex.map { case (column, i) => if (partitions.contains(i)) nullIfEmpty(column) else column }, query)
+    val cleaned = query.output.zipWithIndex.map { case (column, i) => if (partitions.contains(i)) nullIfEmpty(column) else column }
+    val table = Project(cleaned, query)
     val columns = table.output.zip(stored).map { case (column, as) =>
-      val renamed = if (DataType.equalsIgnoreNullability(column.dataType, as.dataType)) column else Cast(column, as.dataType, Some(conf.sessionLocalTimeZone))
+      val renamed =
+        if (DataType.equalsIgnoreNullability(column.dataType, as.dataType)) column
+        else Cast(column, as.dataType, Some(conf.sessionLocalTimeZone))
       Alias(renamed, as.name)()
     }
-    val values = partitions.map(table.output).map(column => Alias(if (inUtc(column.dataType)) UnixMicros(column) else column, "partition")())
+    val values = partitions.map(table.output).map { column =>
+      Alias(if (inUtc(column.dataType)) UnixMicros(column) else column, "partition")()
+    }
     Project(columns ++ values, checked(table))
   }
 

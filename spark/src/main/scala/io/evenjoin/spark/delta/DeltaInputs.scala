@@ -19,7 +19,8 @@ final class DeltaInputs extends PlainParquetInputs {
         // The fields inside a mapped column have other names in the files too, which a plain scan cannot undo.
         Option.when(physical.map(_.dataType.catalogString) == scan.requiredSchema.map(_.dataType.catalogString)) {
           val index = scan.relation.location
-          val files = SnapshotFiles(index.rootPaths.head, scan.relation.partitionSchema, index.listFiles(scan.partitionFilters, scan.dataFilters))
+          val partitions = index.listFiles(scan.partitionFilters, scan.dataFilters)
+          val files = SnapshotFiles(index.rootPaths.head, scan.relation.partitionSchema, partitions)
           scanOf(scan, files, scan.output.zip(physical).map { case (column, field) => column.withName(field.name) }, scan.relation.options)
         }
       }

@@ -23,8 +23,15 @@ private object DeltaPolicy {
     Option.unless(DeltaRelease.Versions.exists(io.delta.VERSION.startsWith))(s"this jar was not built for Delta ${io.delta.VERSION}")
 
   /** How our writer must make the files, or why it cannot. */
-  def fileOptions(spark: SparkSession, log: DeltaLog, protocol: Protocol, metadata: Metadata, options: Option[DeltaOptions]): Either[String, FileOptions] = {
-    val (honoured, others) = options.toSeq.flatMap(WriterOptions.of).partition { case (key, _) => Seq("compression", "maxRecordsPerFile").exists(key.equalsIgnoreCase) }
+  def fileOptions(
+      spark: SparkSession,
+      log: DeltaLog,
+      protocol: Protocol,
+      metadata: Metadata,
+      options: Option[DeltaOptions]): Either[String, FileOptions] = {
+    val (honoured, others) = options.toSeq.flatMap(WriterOptions.of).partition { case (key, _) =>
+      Seq("compression", "maxRecordsPerFile").exists(key.equalsIgnoreCase)
+    }
     val optimized = options.flatMap(_.optimizeWrite).getOrElse(TransactionalWrite.shouldOptimizeWrite(metadata, spark.sessionState.conf))
     val settings = (metadata.configuration ++ log.options ++ others).collect {
       case (key, value) if shapesFiles(key.toLowerCase(Locale.ROOT), value.toLowerCase(Locale.ROOT)) => s"it has its own $key"
@@ -41,5 +48,6 @@ private object DeltaPolicy {
   }
 
   private def shapesFiles(key: String, value: String): Boolean =
-    key.startsWith("parquet.") || key.startsWith("delta.parquet.") || key == "maxrecordsperfile" || (key == "compression" && value != "zstd")
+    key.startsWith("parquet.") || key.startsWith("delta.parquet.") ||
+      key == "maxrecordsperfile" || (key == "compression" && value != "zstd")
 }

@@ -64,14 +64,16 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
   private def tableOf(write: V2WriteCommand): Option[DeltaTableV2] =
     Some(write.table).collect { case relation: DataSourceV2Relation => relation.table }.collect { case table: DeltaTableV2 => table }
 
-  private def isDelta(provider: Option[String]): Boolean = provider.getOrElse(spark.sessionState.conf.defaultDataSourceName).equalsIgnoreCase("delta")
+  private def isDelta(provider: Option[String]): Boolean =
+    provider.getOrElse(spark.sessionState.conf.defaultDataSourceName).equalsIgnoreCase("delta")
 }
 
 /** Runs one of Delta's commands, so that each transaction that it starts is a [[JoinTransaction]]. */
 final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
-  override def simpleString(maxFields: Int): String = s"$nodeName: the write and its joins are planned when the command runs, as a query of their own"
+  override def simpleString(maxFields: Int): String =
+    s"$nodeName: the write and its joins are planned when the command runs, as a query of their own"
 
   override protected def run(): Seq[InternalRow] = TransactionExecutionObserver.withObserver(new Substitution)(child.executeCollect().toSeq)
 

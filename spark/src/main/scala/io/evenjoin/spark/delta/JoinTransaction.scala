@@ -36,7 +36,8 @@ private final class JoinTransaction(started: OptimisticTransaction)
       val normalized @ (query, stored, generated, _) = super.normalizeData(deltaLog, options, data.toDF())
       val constraints = Constraints.getAll(metadata, data.sparkSession) ++ generated ++ more
       DeltaRelease.validate(data.sparkSession, constraints, deltaLog, metadata)
-      val (_, statistics) = getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
+      val (_, statistics) =
+        getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
       val planned = for {
         _ <- WrittenJoin.of(query.optimizedPlan.output, query.optimizedPlan)
         fileOptions <- DeltaPolicy.fileOptions(query.sparkSession, deltaLog, protocol, metadata, options)

@@ -77,7 +77,8 @@ private object SampledTable {
   /** @param partitionFilters those of a table of files, which select its files */
   def of(leaf: LogicalPlan, wanted: AttributeSet, partitionFilters: Seq[Expression]): Option[SampledTable] = leaf match {
     case range: Range =>
-      Some(inMemory(range, (range.start, range.end, range.step), range.numElements.toLong, row => InternalRow(range.start + row * range.step)))
+      val version = (range.start, range.end, range.step)
+      Some(inMemory(range, version, range.numElements.toLong, row => InternalRow(range.start + row * range.step)))
     case local: LocalRelation =>
       lazy val rows = local.data.toIndexedSeq
       Some(inMemory(local, new Object, local.data.length, row => rows(row.toInt)))
@@ -102,7 +103,9 @@ private object SampledTable {
       Seq[Long](file.getPath.hashCode, file.getLen, file.getModificationTime).foldLeft(hash)((all, part) => Key.mix(all + part))
     }
     val stored = wanted.filterNot(column => table.partitionSchema.names.contains(column.name))
-    val fromFolders = table.partitionSchema.map(field => wanted.find(_.name == field.name).getOrElse(AttributeReference(field.name, field.dataType)()))
+    val fromFolders = table.partitionSchema.map { field =>
+      wanted.find(_.name == field.name).getOrElse(AttributeReference(field.name, field.dataType)())
+    }
     new SampledTable(version, stored ++ fromFolders) {
       override protected def open(): Rows = openParquet(table, files, stored)
     }
@@ -151,7 +154,10 @@ private object SampledTable {
     val all = files.toIndexedSeq
     val ends = all.scanLeft(0L)(_ + _.status.getLen).tail
     if (all.length <= SampledKeys.MaxSlices) all
-    else (0 until SampledKeys.MaxSlices).map(slice => ends.search(ends.last / SampledKeys.MaxSlices * slice + 1).insertionPoint).distinct.map(all)
+    else {
+      val sliceBytes = ends.last / SampledKeys.MaxSlices
+      (0 until SampledKeys.MaxSlices).map(slice => ends.search(sliceBytes * slice + 1).insertionPoint).distinct.map(all)
+    }
   }
 
   /**
@@ -167,7 +173,8 @@ private object SampledTable {
 
   private def inParallel[A, B](items: Seq[A])(work: A => B): Seq[B] = {
     val threads = Executors.newFixedThreadPool(Threads, DaemonThreads.named("evenjoin-sample"))
-    try threads.invokeAll(items.map(item => (() => work(item)): Callable[B]).asJava, TimeoutSeconds, TimeUnit.SECONDS).asScala.map(_.get).toSeq
+    val tasks = items.map(item => (() => work(item)): Callable[B])
+    try threads.invokeAll(tasks.asJava, TimeoutSeconds, TimeUnit.SECONDS).asScala.map(_.get).toSeq
     finally threads.shutdownNow()
   }
 }

@@ -60,7 +60,9 @@ object ShuffleSizes {
   def keyWithPossibleProduct(join: Join, minPairs: Long, factor: Int): Option[String] = for {
     left <- rowsByPartition(join.left)
     right <- rowsByPartition(join.right)
-    keys = Seq((left, right), (right, left)).collect { case (own, other) if own.max > 2 * median(own) => KeyRows(own.max - median(own), MinExcess * median(other)) }
+    keys = Seq((left, right), (right, left)).collect {
+      case (own, other) if own.max > 2 * median(own) => KeyRows(own.max - median(own), MinExcess * median(other))
+    }
     _ <- Evidence("", left.sum + right.sum, 0, keys).keyWithLargeProduct(minPairs, factor)
   } yield "Spark's shuffle shows a key that is hot in one side, and Spark would test each of its pairs against the inequality"
 

@@ -65,14 +65,19 @@ object TableSamples extends PredicateHelper {
   }
 
   /** Whether a sample of the table under a plan has no two rows with the same keys. False if there is no sample. */
-  def showsNoRepeat(plan: LogicalPlan, keys: Seq[Expression]): Boolean = traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
+  def showsNoRepeat(plan: LogicalPlan, keys: Seq[Expression]): Boolean =
+    traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
 
   /**
    * A side of a join in terms of a plan below it.
    *
    * @param distinctBy the side has only one row, or a few, for each value of these
    */
-  private final case class Side(plan: LogicalPlan, keys: Seq[Expression], filters: Seq[Expression] = Nil, distinctBy: Option[Seq[Expression]] = None) {
+  private final case class Side(
+      plan: LogicalPlan,
+      keys: Seq[Expression],
+      filters: Seq[Expression] = Nil,
+      distinctBy: Option[Seq[Expression]] = None) {
     def expressions: Seq[Expression] = keys ++ filters ++ distinctBy.toSeq.flatten
 
     def below(child: LogicalPlan, change: Expression => Expression = identity): Side =
@@ -93,10 +98,11 @@ object TableSamples extends PredicateHelper {
       ofThisQuery.bySide.getOrElseUpdate((keys, filters, distinctBy), unlessFailed(read(this)))
     }
 
-    def partitionAndDataFilters: (Seq[Expression], Seq[Expression]) = Some(plan).collect { case table: LogicalRelation => table.relation } match {
-      case Some(files: HadoopFsRelation) => DataSourceUtils.getPartitionFiltersAndDataFilters(files.partitionSchema, filters)
-      case _ => (Nil, filters)
-    }
+    def partitionAndDataFilters: (Seq[Expression], Seq[Expression]) =
+      Some(plan).collect { case table: LogicalRelation => table.relation } match {
+        case Some(files: HadoopFsRelation) => DataSourceUtils.getPartitionFiltersAndDataFilters(files.partitionSchema, filters)
+        case _ => (Nil, filters)
+      }
   }
 
   private final class SamplesOfQuery extends Serializable {
@@ -121,7 +127,9 @@ object TableSamples extends PredicateHelper {
     case table @ (_: LogicalRelation | _: Range | _: LocalRelation) =>
       // A table knows its columns by their stored names, which a query may spell in another case.
       val stored = AttributeMap(table.output.map(column => column -> column))
-      Option.when(side.expressions.forall(isSafeOnDriver(_, table)))(side.below(table, _.transform { case column: Attribute => stored(column) }))
+      Option.when(side.expressions.forall(isSafeOnDriver(_, table))) {
+        side.below(table, _.transform { case column: Attribute => stored(column) })
+      }
     case _ => None
   }
 

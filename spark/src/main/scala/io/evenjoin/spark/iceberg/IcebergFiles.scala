@@ -28,9 +28,13 @@ final class IcebergFiles private (write: PlannedWrite) extends TableFiles {
   private val fields = spec.fields.asScala.toSeq
 
   override protected val output: NewDataFiles = {
-    val folder = new DataFolder(table.locationProvider.newDataLocation(_), IcebergFiles.hadoopOf(table), new IcebergObjects(SerializableTable.copyOf(table).io))
+    val objects = new IcebergObjects(SerializableTable.copyOf(table).io)
+    val folder = new DataFolder(table.locationProvider.newDataLocation(_), IcebergFiles.hadoopOf(table), objects)
     // Others may read the table with an older Iceberg than this session's.
-    new NewDataFiles(s"the Iceberg table ${table.name}", folder, layout => FieldId.annotate(layout.withVersion1Encodings, idsIn(write.schema.asStruct)))
+    new NewDataFiles(
+      s"the Iceberg table ${table.name}",
+      folder,
+      layout => FieldId.annotate(layout.withVersion1Encodings, idsIn(write.schema.asStruct)))
   }
 
   /** Once the write has run: its files' entries. */
@@ -94,21 +98,27 @@ object IcebergFiles extends SQLConfHelper {
     TypeUtil.indexById(schema.asStruct).values.asScala.map(_.`type`).find(found => !PlainTypes(found.typeId))
 
   private[iceberg] def hadoopOf(table: org.apache.iceberg.Table): Configuration =
-    Some(table.io).collect { case io: Configurable => io.getConf }.flatMap(Option(_)).getOrElse(SparkSession.active.sessionState.newHadoopConf())
+    Some(table.io).collect { case io: Configurable => io.getConf }.flatMap(Option(_))
+      .getOrElse(SparkSession.active.sessionState.newHadoopConf())
 
   private def unsupportedFiles(write: PlannedWrite, options: Map[String, String]): Option[String] = {
     val properties = write.table.properties.asScala
     val distribution = options.get(SparkWriteOptions.DISTRIBUTION_MODE)
       .orElse(conf.getAllConfs.get(SparkSQLProperties.DISTRIBUTION_MODE))
       .orElse(properties.get(WRITE_DISTRIBUTION_MODE))
+    def mayBeEncrypted =
+      !write.table.encryption.isInstanceOf[PlaintextEncryptionManager] || hadoopOf(write.table).get("parquet.crypto.factory.class") != null
+    def isZstd = "zstd".equalsIgnoreCase(write.settings.writeProperties.get(PARQUET_COMPRESSION))
+    def shuffles = write.table.spec.isPartitioned && distribution.exists(!_.equalsIgnoreCase("none"))
     if (write.settings.dataFileFormat != FileFormat.PARQUET) Some("it is not Parquet")
-    else if (!write.table.encryption.isInstanceOf[PlaintextEncryptionManager] || hadoopOf(write.table).get("parquet.crypto.factory.class") != null) Some("it may be encrypted")
-    else if (!"zstd".equalsIgnoreCase(write.settings.writeProperties.get(PARQUET_COMPRESSION))) Some(s"its $PARQUET_COMPRESSION is not zstd")
+    else if (mayBeEncrypted) Some("it may be encrypted")
+    else if (!isZstd) Some(s"its $PARQUET_COMPRESSION is not zstd")
     else if (write.table.sortOrder.isSorted) Some("the table has a sort order")
-    else if (write.table.spec.isPartitioned && distribution.exists(!_.equalsIgnoreCase("none"))) Some(s"its $WRITE_DISTRIBUTION_MODE asks for a shuffle of the result")
+    else if (shuffles) Some(s"its $WRITE_DISTRIBUTION_MODE asks for a shuffle of the result")
     else properties.collectFirst {
       case (key @ WRITE_LOCATION_PROVIDER_IMPL, _) => s"it has its own $key"
-      case (key, value) if key.startsWith(PARQUET_BLOOM_FILTER_COLUMN_ENABLED_PREFIX) && value.equalsIgnoreCase("true") => s"it has its own $key"
+      case (key, value) if key.startsWith(PARQUET_BLOOM_FILTER_COLUMN_ENABLED_PREFIX) && value.equalsIgnoreCase("true") =>
+        s"it has its own $key"
     }
   }
 

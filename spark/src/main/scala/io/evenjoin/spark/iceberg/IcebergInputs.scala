@@ -30,14 +30,17 @@ final class IcebergInputs extends PlainParquetInputs {
   private val FooterThreads = 32
 
   override protected def plain(operator: SparkPlan): Option[FileSourceScanExec] = operator match {
-    case scan: BatchScanExec if IcebergInternals.isTableScan(scan.scan) && IcebergInternals.isTestedVersion && scan.runtimeFilters.isEmpty =>
+    case scan: BatchScanExec
+        if IcebergInternals.isTableScan(scan.scan) && IcebergInternals.isTestedVersion && scan.runtimeFilters.isEmpty =>
       val planned = IcebergInternals.planned(scan.scan)
       val hadoop = IcebergFiles.hadoopOf(planned.table)
       val tasks = planned.tasks.asScala.toSeq.collect { case task: FileScanTask if isPlain(task, planned) => task }
       lazy val files = tasks.map(status(_, hadoop))
       Option.when(tasks.size == planned.tasks.size && hasPlainColumns(planned) && agreeOnNames(files, planned, hadoop)) {
-        val index = SnapshotFiles(new Path(planned.table.location), new StructType, Seq(PartitionDirectory(InternalRow.empty, files.toArray)))
-        scanOf(scan, index, scan.output, settingsOfCatalog(hadoop, scan) ++ Seq("datetimeRebaseMode", "int96RebaseMode").map(_ -> "CORRECTED"))
+        val partition = PartitionDirectory(InternalRow.empty, files.toArray)
+        val index = SnapshotFiles(new Path(planned.table.location), new StructType, Seq(partition))
+        val noRebase = Seq("datetimeRebaseMode", "int96RebaseMode").map(_ -> "CORRECTED")
+        scanOf(scan, index, scan.output, settingsOfCatalog(hadoop, scan) ++ noRebase)
       }
     case _ => None
   }
@@ -47,13 +50,15 @@ final class IcebergInputs extends PlainParquetInputs {
    * table: another client may have credentials that they lack.
    */
   private def isPlain(task: FileScanTask, scan: PlannedScan): Boolean =
-    !task.isDataTask && task.deletes.isEmpty && task.file.format == FileFormat.PARQUET && task.file.keyMetadata == null && (scan.table.io match {
-      case io: ResolvingFileIO => io.ioClass(task.file.location) == classOf[HadoopFileIO]
-      case io => io.getClass == classOf[HadoopFileIO]
-    })
+    !task.isDataTask && task.deletes.isEmpty && task.file.format == FileFormat.PARQUET && task.file.keyMetadata == null &&
+      (scan.table.io match {
+        case io: ResolvingFileIO => io.ioClass(task.file.location) == classOf[HadoopFileIO]
+        case io => io.getClass == classOf[HadoopFileIO]
+      })
 
   private def hasPlainColumns(scan: PlannedScan): Boolean =
-    IcebergFiles.unusualType(scan.schema).isEmpty && scan.schema.columns.asScala.forall(column => !MetadataColumns.isMetadataColumn(column.fieldId))
+    IcebergFiles.unusualType(scan.schema).isEmpty &&
+      scan.schema.columns.asScala.forall(column => !MetadataColumns.isMetadataColumn(column.fieldId))
 
   private def agreeOnNames(files: Seq[FileStatus], scan: PlannedScan, hadoop: Configuration): Boolean = {
     val options = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build()
@@ -82,7 +87,9 @@ final class IcebergInputs extends PlainParquetInputs {
   /** A catalog may have Hadoop settings of its own. A scan passes its options on to Hadoop. */
   private def settingsOfCatalog(hadoop: Configuration, scan: SparkPlan): Map[String, String] = {
     val session = scan.session.sessionState.newHadoopConf()
-    hadoop.asScala.collect { case entry if !entry.getKey.startsWith("spark.") && entry.getValue != session.getRaw(entry.getKey) => entry.getKey -> entry.getValue }.toMap
+    hadoop.asScala.collect {
+      case entry if !entry.getKey.startsWith("spark.") && entry.getValue != session.getRaw(entry.getKey) => entry.getKey -> entry.getValue
+    }.toMap
   }
 
   private def status(task: FileScanTask, hadoop: Configuration): FileStatus = {

@@ -76,7 +76,11 @@ final class PinIcebergWriteInputs extends Rule[LogicalPlan] {
 }
 
 /** Runs our write of the data files, and then does what Spark's operator does once its tasks have ended. */
-final case class EvenJoinIcebergExec(@transient write: Write, @transient refreshCache: () => Unit, @transient files: IcebergFiles, child: SparkPlan)
+final case class EvenJoinIcebergExec(
+    @transient write: Write,
+    @transient refreshCache: () => Unit,
+    @transient files: IcebergFiles,
+    child: SparkPlan)
     extends V2CommandExec with UnaryExecNode {
   override def output: Seq[Attribute] = Nil
 

@@ -15,7 +15,8 @@ import org.apache.spark.unsafe.types.UTF8String
  * A row's value of one partition field, by Iceberg's own transform. It reaches the driver as text, so it is a plain
  * number or string: the text of a date or a timestamp would depend on a calendar and a time zone.
  */
-private final case class PartitionValue(child: Expression, transform: Transform[_, _], source: Type) extends UnaryExpression with CodegenFallback {
+private final case class PartitionValue(child: Expression, transform: Transform[_, _], source: Type)
+    extends UnaryExpression with CodegenFallback {
   private val result = transform.getResultType(source)
 
   @transient private lazy val function = transform.asInstanceOf[Transform[Any, Any]].bind(source)

@@ -26,7 +26,9 @@ object Notebook {
     val join = query.queryExecution.optimizedPlan
       .collectFirst { case join: Join if ExtractEquiJoinKeys.unapply(join).nonEmpty && JoinTypes.of(join.joinType).nonEmpty => join }
       .getOrElse(throw new EvenJoinException(
-        ErrorCode.BAD_QUERY, "The query has no join with an equality between its sides.", "Give the DataFrame of one, and not a cached one."))
+        ErrorCode.BAD_QUERY,
+        "The query has no join with an equality between its sides.",
+        "Give the DataFrame of one, and not a cached one."))
     val forced = ForcedJoin.of(query.sparkSession.sessionState.executePlan(join))
     json(forced.whenReady(PlannedJoin.of(join.schema, forced).predict(JoinProgress.NONE)))
   }

@@ -32,8 +32,11 @@ private object BandChoice {
     val layouts = clause.layouts(all.asJava, ignoredErrors)
     val operands = new Operands(join.joinType, layouts, Band.NONE, Expressions.list(Nil), ignoredErrors.left)
     // These arguments give a sample of the files, and the same one in each evaluation of the join.
-    val run = new JoinRun(spark, join.conf, ClusterSize.now(spark), operands, inputs, Packing.AGGREGATED, /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
-    try BandSelector.narrowest(run.spec, run.profile(), OnClause.bounds(all.asJava, layouts), bands.map(_.map(bound => Int.box(all.indexOf(bound))).asJava).asJava)
+    val run = new JoinRun(
+      spark, join.conf, ClusterSize.now(spark), operands, inputs, Packing.AGGREGATED,
+      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => ())
+    val boundsOfBands = bands.map(_.map(bound => Int.box(all.indexOf(bound))).asJava).asJava
+    try BandSelector.narrowest(run.spec, run.profile(), OnClause.bounds(all.asJava, layouts), boundsOfBands)
     finally run.close()
   }
 }

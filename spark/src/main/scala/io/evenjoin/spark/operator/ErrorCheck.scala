@@ -59,7 +59,10 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
 
   private def rows(of: Operands, sides: Both[SparkPlan], output: Seq[Attribute]): RDD[InternalRow] = {
     val inputs = sides.map[JoinInput](new PlanInput(_, droppedIfNull = Nil))
-    val run = new JoinRun(join.session.sparkContext, join.conf, ClusterSize.now(join.session.sparkContext), of, inputs, Packing.NONE, /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, () => ())
+    val spark = join.session.sparkContext
+    val run = new JoinRun(
+      spark, join.conf, ClusterSize.now(spark), of, inputs, Packing.NONE,
+      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => ())
     EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()), of, output)
   }
 }

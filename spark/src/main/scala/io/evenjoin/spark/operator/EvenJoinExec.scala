@@ -31,7 +31,13 @@ import org.apache.spark.sql.vectorized.ColumnarBatch
  * @param columnar whether it hands on batches or rows; see [[ColumnarOutput]]
  * @param narrowerJoins see [[io.evenjoin.core.spec.JoinSpec]]
  */
-case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPlan, right: SparkPlan, columnar: Boolean = false, narrowerJoins: Int = 0)
+case class EvenJoinExec(
+    joinType: JoinType,
+    condition: Expression,
+    left: SparkPlan,
+    right: SparkPlan,
+    columnar: Boolean = false,
+    narrowerJoins: Int = 0)
     extends BinaryExecNode {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
@@ -76,7 +82,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => feedsSpark && !packing.aggregated)
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
-    new JoinRun(sparkContext, conf, cluster, operands, inputs.map[JoinInput](input => input), packing, narrowerJoins, feedsSpark, progress, errorCheck)
+    val joinInputs = inputs.map[JoinInput](input => input)
+    new JoinRun(sparkContext, conf, cluster, operands, joinInputs, packing, narrowerJoins, feedsSpark, progress, errorCheck)
   }
 
   /** Where one of its columns is in the sides' batches. */
@@ -144,7 +151,8 @@ case class EvenJoinExec(joinType: JoinType, condition: Expression, left: SparkPl
   override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): EvenJoinExec =
     copy(left = newLeft, right = newRight)
 
-  override protected def stringArgs: Iterator[Any] = Iterator(joinType, condition) ++ getTagValue(EvenJoinExec.Reason).map("because " + _) ++ getTagValue(EvenJoinExec.EveryPair)
+  override protected def stringArgs: Iterator[Any] =
+    Iterator(joinType, condition) ++ getTagValue(EvenJoinExec.Reason).map("because " + _) ++ getTagValue(EvenJoinExec.EveryPair)
 }
 
 object EvenJoinExec {

@@ -16,7 +16,11 @@ import org.apache.spark.sql.execution._
  * @param conjuncts in the order in which they are evaluated
  * @param values the side's columns, in terms of the scan's
  */
-private[spark] final class FileSide(val scan: FileSourceScanExec, nodes: Seq[SparkPlan], val conjuncts: Seq[Expression], values: AttributeMap[Expression]) {
+private[spark] final class FileSide(
+    val scan: FileSourceScanExec,
+    nodes: Seq[SparkPlan],
+    val conjuncts: Seq[Expression],
+    values: AttributeMap[Expression]) {
 
   /** Whether its rows are the scan's, so that their number is known from the footers. */
   def keepsRows: Boolean = conjuncts.isEmpty
@@ -52,13 +56,14 @@ private[spark] object FileSide {
    */
   def of(side: SparkPlan, droppedIfNull: Seq[Expression]): Option[FileSide] = for {
     (scan, nodes) <- scanUnder(side, Nil)
-    if nodes.flatMap(_.expressions).forall(each => each.deterministic && !each.exists(_.isInstanceOf[UserDefinedExpression]))
+    if nodes.flatMap(_.expressions).forall(each => each.deterministic && !Expressions.callsUdf(each))
     pipeline = Pipeline.of(nodes, side.output, identity)
     if !pipeline.operations.exists(_.isInstanceOf[Pipeline.Define])
   } yield {
     val values = AttributeMap(side.output.zip(pipeline.output))
     val conjuncts = pipeline.operations.collect { case Pipeline.Keep(conjunct) => conjunct }
-    val implied = ExpressionSet(droppedIfNull.flatMap(nullIfAnyIs).map(key => IsNotNull(key.transformUp { case column: Attribute => values(column) })))
+    val keysOfScan = droppedIfNull.flatMap(nullIfAnyIs).map(_.transformUp { case column: Attribute => values(column) })
+    val implied = ExpressionSet(keysOfScan.map(IsNotNull(_)))
     val needless = conjuncts.forall(implied.contains) && pipeline.output.forall(Infallible(_))
     // Spark's reader skips pages by the conjuncts that cannot fail, so those go first: the others must not see more
     // rows than in Spark.

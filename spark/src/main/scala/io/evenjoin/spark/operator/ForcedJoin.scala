@@ -33,7 +33,8 @@ object ForcedJoin extends AliasHelper {
     def physical(plan: LogicalPlan): SparkPlan = plan match {
       case Project(list, child) => ProjectExec(list, physical(child))
       case Filter(condition, child) => FilterExec(condition, physical(child))
-      case _ => EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
+      case _ =>
+        EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
     }
     ProjectedJoin.of(physical(projections))
   }

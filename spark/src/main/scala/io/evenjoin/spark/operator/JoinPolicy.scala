@@ -1,24 +1,18 @@
 package io.evenjoin.spark.operator
 
-import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.evidence.{Evidence, ShuffleSizes, TableSamples}
 import io.evenjoin.spark.execution.ClusterSize
-import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
-import io.evenjoin.spark.shim.{CachedPlans, Determinism, ExecutorState}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
-import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Filter, Join, LogicalPlan, MapInPandas}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
-import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
-import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage, TableCacheQueryStageExec}
-import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import scala.collection.compat._
 
@@ -34,6 +28,7 @@ import scala.collection.compat._
  * }}}
  */
 object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
+  import JoinEligibility.{clauseOf, emitsPairs, unsupported}
 
   /** Left: why the join is Spark's. Right: why it is ours. */
   type Decision = Either[String, String]
@@ -81,40 +76,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** Whether evidence could make the join ours: the operator can run it, and the user has not said otherwise. */
   def mayTake(join: Join): Boolean = decidedByUser(join).forall(_.isRight)
-
-  /** Why our operator cannot run the join, if it cannot. */
-  def unsupported(join: Join): Option[String] = {
-    if (join.isStreaming) Some("it is a streaming join")
-    else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for an IN or EXISTS under OR")
-    else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
-    else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some("it has no equality between its sides")
-    else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
-    else if (MatchesTogetherExec.isNeededBy(join) && MatchesTogetherExec.rowIdOf(join).isEmpty) Some("a row's matches must stay in one task")
-    else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin may have to compute it again")
-    else if (hasBarrier(join)) Some("a side runs as a barrier stage, whose tasks evenjoin could not place one by one")
-    else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
-    else None
-  }
-
-  private def clauseOf(join: Join): Option[OnClause] =
-    join.condition.map(new OnClause(_, new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))))
-
-  /**
-   * We try a row's matches in another order than Spark, and [[ErrorCheck]] cannot replay the errors
-   * of a UDF.
-   */
-  private def callsUdfUntilFirstMatch(join: Join): Boolean =
-    !emitsPairs(join) && clauseOf(join).exists(_.callsUdf)
-
-  private def hasBarrier(plan: LogicalPlan): Boolean = plan.exists {
-    case batches: ArrowMap => batches.isBarrier
-    case frames: MapInPandas => frames.isBarrier
-    case rows: LogicalRDD => Determinism.isBarrier(rows.rdd)
-    case objects: ExternalRDD[_] => Determinism.isBarrier(objects.rdd)
-    case cached: InMemoryRelation => hasBarrier(CachedPlans.of(cached))
-    case stage: LogicalQueryStage => stage.physicalPlan.isInstanceOf[TableCacheQueryStageExec] && hasBarrier(stage.logicalPlan)
-    case _ => false
-  }
 
   /** None under the mode auto, for a join that we could run. A hint overrides the mode. */
   private def decidedByUser(join: Join): Option[Decision] = unsupported(join).map(Left(_)).orElse {
@@ -192,8 +153,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   private def productFactor(join: Join): Int = if (broadcast(join).isEmpty) LargeProduct else LargeProductOfBroadcast
 
-  private def emitsPairs(join: Join): Boolean = JoinTypes.of(join.joinType).exists(_.emitsPairs)
-
   /**
    * Whether a key's pairs count as work that we would do sooner. A semi or anti join is done with a row at its first
    * match, but each tile of that row looks for one anew. Without a band, that pays only if many cores take over from
@@ -205,7 +164,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   private def broadcast(join: Join): Option[String] =
     if (canBuildBroadcastRight(join.joinType) && canBroadcastBySize(join.right, conf)) Some("its right side is small enough to broadcast")
-    else Option.when(canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf))("its left side is small enough to broadcast")
+    else if (canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf)) Some("its left side is small enough to broadcast")
+    else None
 
   private def tooSmallToWrite(join: Join): Option[String] = broadcast(join).filterNot(_ => writesAllOfOneTable(join)).orElse {
     val minBytes = Setting.MIN_JOIN_BYTES.number(conf)
@@ -228,7 +188,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     // Spark has no size for a partitioned table that was never analysed.
     case Filter(condition, table: LogicalRelation) if hasNoSize(table) => listedBytes(table, Some(condition))
     case table: LogicalRelation if hasNoSize(table) => listedBytes(table, None)
-    case _ => if (plan.children.isEmpty) plan.stats.sizeInBytes else plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
+    case _ if plan.children.isEmpty => plan.stats.sizeInBytes
+    case _ => plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
   }
 
   private def hasNoSize(table: LogicalRelation): Boolean = table.stats.sizeInBytes >= conf.defaultSizeInBytes

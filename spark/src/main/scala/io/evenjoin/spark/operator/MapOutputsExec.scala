@@ -3,7 +3,9 @@ package io.evenjoin.spark.operator
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
-import org.apache.spark.sql.execution.{InputAdapter, PartialMapperPartitionSpec, ProjectExec, ShufflePartitionSpec, SparkPlan, UnaryExecNode, WholeStageCodegenExec}
+import org.apache.spark.sql.execution.{
+  InputAdapter, PartialMapperPartitionSpec, ProjectExec, ShufflePartitionSpec, SparkPlan, UnaryExecNode,
+  WholeStageCodegenExec}
 import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 import org.apache.spark.sql.internal.SQLConf
 

@@ -30,10 +30,14 @@ final case class OncePerGroup(ids: Seq[Expression], groups: Seq[Expression], ord
   override def sql: String = groups.map(_.sql).mkString("ONCE FOR EACH (", ", ", ")")
 
   override protected def withNewChildrenInternal(changed: IndexedSeq[Expression]): OncePerGroup =
-    OncePerGroup(changed.take(ids.size), changed.slice(ids.size, ids.size + groups.size), changed.takeRight(order.size).map(_.asInstanceOf[SortOrder]))
+    OncePerGroup(
+      changed.take(ids.size),
+      changed.slice(ids.size, ids.size + groups.size),
+      changed.takeRight(order.size).map(_.asInstanceOf[SortOrder]))
 
   /** The left rows that the join must take. */
-  private[operator] def leftOf(join: EvenJoinExec): SparkPlan = join.session.withActive(if (UniqueIds.in(join.left, ids)) join.left else firstRows(join))
+  private[operator] def leftOf(join: EvenJoinExec): SparkPlan =
+    join.session.withActive(if (UniqueIds.in(join.left, ids)) join.left else firstRows(join))
 
   /** Rows that tie are ordered by their other columns, so that a rerun keeps the same one. */
   private def firstRows(join: EvenJoinExec): SparkPlan = {

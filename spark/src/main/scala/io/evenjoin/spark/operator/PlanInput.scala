@@ -8,7 +8,7 @@ import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
-import io.evenjoin.spark.scan.{ParquetScan, ScannedFiles}
+import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.shim.{Determinism, FileScans}
 import org.apache.spark.rdd.RDD

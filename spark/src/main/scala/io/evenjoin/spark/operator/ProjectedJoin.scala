@@ -36,7 +36,8 @@ object ProjectedJoin {
       case operator: EvenJoinExec => new ProjectedJoin(plan, operator, above)
       case _: ProjectExec | _: FilterExec | _: EvalPythonExec => descend(node.children.head, node :: above)
       case join: BroadcastHashJoinExec => descend(if (join.buildSide == BuildRight) join.left else join.right, join :: above)
-      case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition | _: RowToColumnarTransition => descend(node.children.head, above)
+      case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition | _: RowToColumnarTransition =>
+        descend(node.children.head, above)
       case _ => throw new IllegalStateException(s"Another extension has put ${node.nodeName} between the join and its write")
     }
     descend(plan, Nil)

@@ -37,14 +37,17 @@ private object UniqueIds {
   }
 
   private def byHashes(batches: RDD[Batch], hashes: IdHashes): Boolean = {
-    val chunks = batches.mapPartitions(each => hashes.chunks(each.asJava).asScala.map { case (partition, chunk) => (partition.intValue, chunk) })
+    val chunks = batches.mapPartitions { each =>
+      hashes.chunks(each.asJava).asScala.map { case (partition, chunk) => (partition.intValue, chunk) }
+    }
     val shuffled = chunks.partitionBy(new HashPartitioner(hashes.partitions))
     val verdicts = shuffled.mapPartitions { each =>
       TaskMemory.reserve(TaskContext.get, hashes.slots.toLong * java.lang.Long.BYTES)
       Iterator(hashes.areDistinct(each.map(_._2).asJava))
     }
+    def shuffleIds = shuffled.dependencies.collect { case shuffle: ShuffleDependency[_, _, _] => Int.box(shuffle.shuffleId) }
     try verdicts.collect().forall(identity)
-    finally ShuffleFiles.remove(batches.context, shuffled.dependencies.collect { case shuffle: ShuffleDependency[_, _, _] => Int.box(shuffle.shuffleId) }.asJava)
+    finally ShuffleFiles.remove(batches.context, shuffleIds.asJava)
   }
 
   /** None if an id is null, or the bitmaps are too large. */

@@ -40,7 +40,8 @@ private final class OneSidedParts(sidesOf: Expression => Set[Side], define: Expr
 
   /** A user's function must see no row that it would not see in Spark. */
   private def mayBeTried(part: Expression): Boolean =
-    ValueEncoding.of(part.dataType).columnType == ColumnType.LONG && !part.exists(each => each.isInstanceOf[UserDefinedExpression] || each.isInstanceOf[NonSQLExpression])
+    ValueEncoding.of(part.dataType).columnType == ColumnType.LONG &&
+      !part.exists(each => each.isInstanceOf[UserDefinedExpression] || each.isInstanceOf[NonSQLExpression])
 
   private def isTimestamp(value: Expression) = value.dataType == TimestampType || value.dataType == TimestampNTZType
 }

@@ -47,11 +47,13 @@ private[spark] object Pipeline extends PredicateHelper {
       .flatMap(_.collect { case column: Attribute => column.exprId })
       .groupMapReduce(identity)(_ => 1)(_ + _)
     val inlined = mutable.Map.empty[ExprId, Expression]
-    def resolved(expression: Expression) = simplify(expression.transformUp { case column: Attribute => inlined.getOrElse(column.exprId, column) })
+    def resolved(expression: Expression) =
+      simplify(expression.transformUp { case column: Attribute => inlined.getOrElse(column.exprId, column) })
 
     // Like Spark, evaluate a value with a single use only there. That may be in a branch which guards against errors.
     def define(column: Alias): Option[Operation] = resolved(column.child) match {
-      case value if value.isInstanceOf[Attribute] || value.isInstanceOf[Literal] || (value.deterministic && uses.get(column.exprId).contains(1)) =>
+      case value if value.isInstanceOf[Attribute] || value.isInstanceOf[Literal] ||
+          (value.deterministic && uses.get(column.exprId).contains(1)) =>
         inlined(column.exprId) = value
         None
       case value => Some(Define(Alias(value, column.name)(column.exprId)))

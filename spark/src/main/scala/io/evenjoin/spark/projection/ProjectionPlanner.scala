@@ -187,7 +187,12 @@ object ProjectionPlanner extends PredicateHelper {
    * @param nodes the operators over the join, the lowest first
    * @param indicator whether the result has pandas' indicator after the columns `output`
    */
-  def plan(layouts: Both[SideLayout], condition: Expression, nodes: Seq[SparkPlan], output: Seq[Attribute], indicator: Boolean): ProjectionPlan = {
+  def plan(
+      layouts: Both[SideLayout],
+      condition: Expression,
+      nodes: Seq[SparkPlan],
+      output: Seq[Attribute],
+      indicator: Boolean): ProjectionPlan = {
     val planner = new ProjectionPlanner(layouts)
     def areKeys(left: Attribute, right: Attribute) =
       Seq(left, right).map(planner.locate(_).map(_.side)) == Seq(Some(Side.LEFT), Some(Side.RIGHT)) &&

@@ -29,17 +29,21 @@ private object FixedOffsetTimes {
   }
 
   private def arithmetic(zoned: TimeZoneAwareExpression): Option[Expression] = {
-    lazy val offset = zoned.timeZoneId.map(DateTimeUtils.getZoneId(_).getRules).filter(_.isFixedOffset).map(_.getOffset(java.time.Instant.EPOCH))
+    lazy val offset = zoned.timeZoneId.map(DateTimeUtils.getZoneId(_).getRules)
+      .filter(_.isFixedOffset).map(_.getOffset(java.time.Instant.EPOCH))
     def shifted(sign: Int) = offset.map(by => Add(micros(zoned.children.head), Literal(sign * by.getTotalSeconds * MICROS_PER_SECOND)))
     def isFixed(time: DataType) = time == TimestampNTZType || (time == TimestampType && offset.nonEmpty)
-    def local(time: DataType) = if (time == TimestampNTZType) Some(micros(zoned.children.head)) else shifted(1).filter(_ => time == TimestampType)
+    def local(time: DataType) =
+      if (time == TimestampNTZType) Some(micros(zoned.children.head)) else shifted(1).filter(_ => time == TimestampType)
     (zoned, zoned.children.map(_.dataType), zoned.dataType) match {
       case (_: Cast, Seq(TimestampNTZType), TimestampType) => shifted(-1)
       case (_: Cast, Seq(TimestampType), TimestampNTZType) => shifted(1)
       case (_: Cast, Seq(time), DateType) => local(time).map(value => count(Subtract(value, timeOfDay(value)), MICROS_PER_DAY))
       case (_: Hour, Seq(time), _) => local(time).map(value => count(timeOfDay(value), MICROS_PER_HOUR))
-      case (times: SubtractTimestamps, Seq(a, b), _: DayTimeIntervalType) if a == b && isFixed(a) => Some(Subtract(micros(times.left), micros(times.right)))
-      case (sum: BinaryExpression, Seq(time, _: DayTimeIntervalType), _) if Additions(sum.nodeName) && isFixed(time) => Some(Add(micros(sum.left), micros(sum.right)))
+      case (times: SubtractTimestamps, Seq(a, b), _: DayTimeIntervalType) if a == b && isFixed(a) =>
+        Some(Subtract(micros(times.left), micros(times.right)))
+      case (sum: BinaryExpression, Seq(time, _: DayTimeIntervalType), _) if Additions(sum.nodeName) && isFixed(time) =>
+        Some(Add(micros(sum.left), micros(sum.right)))
       case _ => None
     }
   }

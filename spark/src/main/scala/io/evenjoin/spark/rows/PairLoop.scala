@@ -98,7 +98,8 @@ object PairLoop {
     val isPlain = all.forall(each => each.deterministic && !each.exists(needsRows))
     val mayGenerate = SQLConf.get.getConf(SQLConf.CODEGEN_FACTORY_MODE).toString != "NO_CODEGEN"
     val inputs = read.map(column => Side.values.map(side => (side, SideLayout.indexOf(column, sides.on(side)))).find(_._2 >= 0).get)
-    val code = if (isPlain && typesFit && mayGenerate) Try(PairLoopCode.compile(all.map(FixedOffsetTimes.in), read, inputs.map(_._1))).toOption.flatten else None
+    def generate() = Try(PairLoopCode.compile(all.map(FixedOffsetTimes.in), read, inputs.map(_._1))).toOption.flatten
+    val code = if (isPlain && typesFit && mayGenerate) generate() else None
     def typesOf(values: Seq[Expression]) = ValueEncoding.columnTypes(Expressions.list(values))
     code.map(new PairLoop(_, inputs, Batch.ofNulls(typesOf(read), 1), typesOf(all))).toJava
   }

@@ -51,13 +51,16 @@ private object PairLoopCode {
       ExprCode(JavaCode.isNullVariable(s"inputIsNull$i"), value)
     }
     val inputArrays = read.indices.map { i =>
-      val values = if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i]; int textRow$i = -1; UTF8String text$i = null;" else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
+      val values =
+        if (isText(read(i))) s"${name[Column]} inputs$i = inputs[$i]; int textRow$i = -1; UTF8String text$i = null;"
+        else s"long[] inputs$i = ((${name[LongColumn]}) inputs[$i]).values();"
       s"$values boolean[] inputNulls$i = inputs[$i].nulls();"
     }
     val outputArrays = expressions.indices.map(i => s"long[] outputs$i = outputs[$i]; boolean[] outputNulls$i = outputNulls[$i];")
     val loads = read.indices.map { i =>
       val dataType = read(i).dataType
-      val value = if (isText(read(i))) "" else s"${CodeGenerator.javaType(dataType)} input$i = ${decoded(s"inputs$i[${rows(i)}]", dataType)};"
+      val value =
+        if (isText(read(i))) "" else s"${CodeGenerator.javaType(dataType)} input$i = ${decoded(s"inputs$i[${rows(i)}]", dataType)};"
       s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
     }
     val stores = expressions.zipWithIndex.map { case (expression, i) =>
@@ -66,6 +69,9 @@ private object PairLoopCode {
       code"""${result.code}
             |${store(i, result.isNull.toString, result.value.toString, value.dataType)}""".stripMargin
     }
+    val textChecks =
+      if (!(read ++ expressions).exists(isText)) ""
+      else s"if (textBytes >= ${RowBatcher.MAX_BATCH_BYTES}L) return pair; if (pair % 16 == 0) stopIfKilled();"
     val source = s"""
       public Object generate(Object[] references) { return new Loop(references); }
 
@@ -78,11 +84,12 @@ private object PairLoopCode {
           ${context.initMutableStates()}
         }
 
-        public int run(${name[Column]}[] inputs, int[] leftRows, int[] rightRows, int count, long[][] outputs, boolean[][] outputNulls, ${name[TextResults]} texts) {
+        public int run(${name[Column]}[] inputs, int[] leftRows, int[] rightRows, int count,
+            long[][] outputs, boolean[][] outputNulls, ${name[TextResults]} texts) {
           ${(inputArrays ++ outputArrays).mkString("\n")}
           long textBytes = 0;
           for (int pair = 0; pair < count; pair++) {
-            ${if ((read ++ expressions).exists(isText)) s"if (textBytes >= ${RowBatcher.MAX_BATCH_BYTES}L) return pair; if (pair % 16 == 0) stopIfKilled();" else ""}
+            $textChecks
             ${loads.mkString("\n")}
             ${stores.mkString("\n")}
           }
@@ -101,7 +108,8 @@ private object PairLoopCode {
     def fixed(none: String, bits: String) = s"boolean none$i = $none; outputNulls$i[pair] = none$i; outputs$i[pair] = none$i ? 0L : $bits;"
     (ValueEncoding.of(dataType), ValueEncoding.stored(dataType)) match {
       case (STRING, _) => s"textBytes += texts.append($isNull ? null : $value);"
-      case (_, decimal: DecimalType) => fixed(s"$isNull || !$value.changePrecision(${decimal.precision}, ${decimal.scale})", s"$value.toUnscaledLong()")
+      case (_, decimal: DecimalType) =>
+        fixed(s"$isNull || !$value.changePrecision(${decimal.precision}, ${decimal.scale})", s"$value.toUnscaledLong()")
       case (BOOLEAN, _) => fixed(isNull, s"($value ? 1L : 0L)")
       case (FLOAT, _) => fixed(isNull, s"(long) Float.floatToRawIntBits($value)")
       case (DOUBLE, _) => fixed(isNull, s"Double.doubleToRawLongBits($value)")

@@ -78,10 +78,12 @@ object ScannedFiles extends PredicateHelper {
 
   /** The listing of each table of files in a plan and its subqueries. */
   def indexes(plan: LogicalPlan): Seq[FileIndex] =
-    withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }.collect { case files: HadoopFsRelation => files.location }
+    withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }
+      .collect { case files: HadoopFsRelation => files.location }
 
   /** The plan as it was before adaptive execution ran parts of it. */
-  def withoutStages(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries { case stage: LogicalQueryStage => withoutStages(stage.logicalPlan) }
+  def withoutStages(plan: LogicalPlan): LogicalPlan =
+    plan.transformDownWithSubqueries { case stage: LogicalQueryStage => withoutStages(stage.logicalPlan) }
 
   /** The size of the files that a scan under the given filter reads. None if the table is not one of files. */
   def bytesOf(table: LogicalRelation, condition: Option[Expression]): Option[Long] = Some(table.relation).collect {
@@ -96,15 +98,16 @@ object ScannedFiles extends PredicateHelper {
     case _ => leaf
   }
 
-  private def withVersions(table: LogicalRelation, condition: Option[Expression], pinned: PinnedScans): LogicalRelation = table.relation match {
-    case source: HadoopFsRelation if mayChange(source.location) && !Seq(Versioned._1, PinnedScans.Key).exists(source.options.contains) =>
-      val files = scanned(source.sparkSession, list(source.location, partitionFilters(table, source, condition)), None, source.options)
-      val (format, option) =
-        if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions, FooterCache.NONE), Versioned)
-        else (source.fileFormat, pinned.add(source.schema, files))
-      table.copy(relation = source.copy(fileFormat = format, options = source.options + option)(source.sparkSession))
-    case _ => table
-  }
+  private def withVersions(table: LogicalRelation, condition: Option[Expression], pinned: PinnedScans): LogicalRelation =
+    table.relation match {
+      case source: HadoopFsRelation if mayChange(source.location) && !Seq(Versioned._1, PinnedScans.Key).exists(source.options.contains) =>
+        val files = scanned(source.sparkSession, list(source.location, partitionFilters(table, source, condition)), None, source.options)
+        val (format, option) =
+          if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions, FooterCache.NONE), Versioned)
+          else (source.fileFormat, pinned.add(source.schema, files))
+        table.copy(relation = source.copy(fileFormat = format, options = source.options + option)(source.sparkSession))
+      case _ => table
+    }
 
   private def within(spark: SparkSession, plan: LogicalPlan): Seq[ScannedFiles] = plan.subqueries.flatMap(within(spark, _)) ++ (plan match {
     case Filter(condition, table: LogicalRelation) => ofTable(table, Some(condition))
@@ -125,7 +128,8 @@ object ScannedFiles extends PredicateHelper {
       val filters = partitionFilters(table, source, condition)
       val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
       val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
-      val pinned = PinnedScans.of(source.options, source.schema).map(scans => new FileVersions(scans.flatMap(_.versions.byPath.asScala).toMap.asJava))
+      val pinned = PinnedScans.of(source.options, source.schema)
+        .map(scans => new FileVersions(scans.flatMap(_.versions.byPath.asScala).toMap.asJava))
       Some(scanned(source.sparkSession, list(source.location, filters), versions.orElse(pinned), source.options, leftToReaders))
     case _ => None
   }
@@ -135,16 +139,17 @@ object ScannedFiles extends PredicateHelper {
    * may go missing.
    */
   private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): Seq[ScannedFiles] = {
-    val scans = PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier).getOrElse(Seq(listHiveTable(spark, table, condition)))
+    val scans = PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier)
+      .getOrElse(Seq(listHiveTable(spark, table, condition)))
     if (hivePartitionFilters(table, condition).exists(SubqueryExpression.hasSubquery)) scans.map(_.allowingMissing) else scans
   }
 
   /** Hive's readers list the table's folder, or those of the partitions that the scan selects, by themselves. */
   private def listHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {
     val filters = hivePartitionFilters(table, condition).filterNot(SubqueryExpression.hasSubquery)
-    val folders =
-      if (!table.isPartitioned) table.tableMeta.storage.locationUri.toSeq
-      else table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitionsByFilter(table.tableMeta.identifier, filters)).map(_.location)
+    def partitions =
+      table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitionsByFilter(table.tableMeta.identifier, filters))
+    val folders = if (table.isPartitioned) partitions.map(_.location) else table.tableMeta.storage.locationUri.toSeq
     val index = new InMemoryFileIndex(spark, folders.map(new Path(_)), Map("recursiveFileLookup" -> "true"), None)
     scanned(spark, index.allFiles().filter(_.getLen > 0), None, Map.empty)
   }
@@ -152,7 +157,12 @@ object ScannedFiles extends PredicateHelper {
   private def hivePartitionFilters(table: HiveTableRelation, condition: Option[Expression]): Seq[Expression] =
     partitionFilters(table.output, table.tableMeta.partitionSchema, condition)
 
-  private def scanned(spark: SparkSession, files: Seq[FileStatus], versions: Option[FileVersions], options: Map[String, String], leftToReaders: Boolean = false) = {
+  private def scanned(
+      spark: SparkSession,
+      files: Seq[FileStatus],
+      versions: Option[FileVersions],
+      options: Map[String, String],
+      leftToReaders: Boolean = false): ScannedFiles = {
     val settings = hadoop(spark, options)
     val mayBeMissing = spark.withActive(new FileSourceOptions(options).ignoreMissingFiles)
     new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, leftToReaders, settings)

@@ -58,22 +58,28 @@ private final class Names(spark: ClassicSession) {
    * A name inside a view counts twice: as the view that it meant when that was defined, which is needed to define it
    * again, and as the one that it means now, which is read. `within` guards against cycles.
    */
-  private def usedBy(query: LogicalPlan, database: String, position: Int, within: Set[Any]): Used = sum(namesIn(query).distinct.map { name =>
-    val candidates = views.filter(view => lowerCase(name) == Seq(view.name)).toSeq
-    val meant = (candidates.filter(_.position < position).lastOption ++ candidates.lastOption).toSeq.distinct.filterNot(within)
-    sum(ofTable(name, database, within) +: meant.map { view =>
-      sum(Used(view.path.map(folderOf).toSeq, Set(view.position)) +: view.query.map(usedBy(_, view.database, view.position, within + view)).toSeq)
+  private def usedBy(query: LogicalPlan, database: String, position: Int, within: Set[Any]): Used =
+    sum(namesIn(query).distinct.map { name =>
+      val candidates = views.filter(view => lowerCase(name) == Seq(view.name)).toSeq
+      val meant = (candidates.filter(_.position < position).lastOption ++ candidates.lastOption).toSeq.distinct.filterNot(within)
+      sum(ofTable(name, database, within) +: meant.map(ofView(_, within)))
     })
-  })
+
+  private def ofView(view: View, within: Set[Any]): Used = {
+    val own = Used(view.path.map(folderOf).toSeq, Set(view.position))
+    sum(own +: view.query.map(usedBy(_, view.database, view.position, within + view)).toSeq)
+  }
 
   private def ofTable(name: Seq[String], database: String, within: Set[Any]): Used = name match {
     case Seq(format, path) if !catalog.databaseExists(format) => Used(Seq(folderOf(path)), Set.empty)
     case Seq(alone) => ofTable(Seq(database, alone), database, within)
     case _ =>
       table(name).fold(Used(Seq(Footprint.ANYTHING), Set.empty)) { found =>
-        val ofView = for (view <- stored(found) if !within(found); text <- view.viewText)
-          yield usedBy(spark.sessionState.sqlParser.parsePlan(text), view.viewCatalogAndNamespace.lastOption.getOrElse(view.database), 0, within + found)
-        sum(Used(places(found), Set.empty) +: ofView.toSeq)
+        val ofStoredView = for (view <- stored(found) if !within(found); text <- view.viewText) yield {
+          val itsDatabase = view.viewCatalogAndNamespace.lastOption.getOrElse(view.database)
+          usedBy(spark.sessionState.sqlParser.parsePlan(text), itsDatabase, 0, within + found)
+        }
+        sum(Used(places(found), Set.empty) +: ofStoredView.toSeq)
       }
   }
 
@@ -101,6 +107,7 @@ private object Names {
   private def namesIn(plan: LogicalPlan): Seq[Seq[String]] = plan match {
     case relation: UnresolvedRelation => Seq(relation.multipartIdentifier)
     case _ if plan.nodeName.matches(".*(Identifier|TimeTravel|Changes).*") => Seq(Nil)
-    case _ => (plan.children ++ plan.subqueries ++ plan.innerChildren.collect { case inner: LogicalPlan => inner }).distinct.flatMap(namesIn)
+    case _ =>
+      (plan.children ++ plan.subqueries ++ plan.innerChildren.collect { case inner: LogicalPlan => inner }).distinct.flatMap(namesIn)
   }
 }

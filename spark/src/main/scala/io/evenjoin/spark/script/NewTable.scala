@@ -25,7 +25,8 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
     "parquet",
     partitionColumns = table.partitionColumnNames,
     bucketSpec = table.bucketSpec,
-    options = table.properties.filter(_._1 == "parquet.compression") ++ table.storage.properties ++ Map("path" -> new Path(location).toString, DataSourceUtils.PARTITION_OVERWRITE_MODE -> "static"))
+    options = table.properties.filter(_._1 == "parquet.compression") ++ table.storage.properties ++
+      Map("path" -> new Path(location).toString, DataSourceUtils.PARTITION_OVERWRITE_MODE -> "static"))
 
   /** The write, or why Spark must run the statement. */
   def write: Either[String, QueryExecution] = {
@@ -34,7 +35,9 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
     else if (!new Path(location).isUriPathAbsolute) Left("its location is relative")
     else {
       // Hive wants INT96, but the write does not know that it is for Hive. No other statement uses this session.
-      if (DDLUtils.isHiveTable(table) && !spark.conf.getAll.contains(FileSettings.Timestamps)) spark.conf.set(FileSettings.Timestamps, "INT96")
+      if (DDLUtils.isHiveTable(table) && !spark.conf.getAll.contains(FileSettings.Timestamps)) {
+        spark.conf.set(FileSettings.Timestamps, "INT96")
+      }
       Right(spark.sessionState.executePlan(files.planForWriting(SaveMode.Overwrite, query), CommandExecutionMode.SKIP))
     }
   }
@@ -44,7 +47,9 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
     val schema = files.copy(userSpecifiedSchema = Some(query.schema)).resolveRelation(checkFilesExist = false).schema
     val stored = table.copy(storage = table.storage.copy(locationUri = Some(location)), schema = CharVarcharUtils.getRawSchema(schema))
     catalog.createTable(stored, ignoreIfExists = true, validateLocation = false)
-    if (table.partitionColumnNames.nonEmpty && spark.sessionState.conf.manageFilesourcePartitions) spark.catalog.recoverPartitions(table.identifier.quotedString)
+    if (table.partitionColumnNames.nonEmpty && spark.sessionState.conf.manageFilesourcePartitions) {
+      spark.catalog.recoverPartitions(table.identifier.quotedString)
+    }
     CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
   }
 }
@@ -57,7 +62,8 @@ private object NewTable {
     query <- command.productIterator.collectFirst { case query: LogicalPlan => query }
   } yield new NewTable(spark, table, query)
 
-  def definition(spark: ClassicSession, table: TableIdentifier): String = spark.sql(s"SHOW CREATE TABLE ${table.quotedString}").head().getString(0)
+  def definition(spark: ClassicSession, table: TableIdentifier): String =
+    spark.sql(s"SHOW CREATE TABLE ${table.quotedString}").head().getString(0)
 
   /**
    * Restores a table in an in-memory catalog to how an earlier run left it: created with this definition, or else

@@ -22,13 +22,16 @@ import scala.jdk.OptionConverters._
  * a session of its own, which first repeats the settings before it, and the temporary views that it uses.
  */
 final class Script(base: SparkSession, private[script] val checkpoint: Checkpoint) {
-  private[script] val forgetsTables = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
+  private[script] val hasInMemoryCatalog = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
 
   private val spark = newSession(Nil)
   private val names = new Names(spark)
+  
+  /** The text of each setting and temporary view so far. The next two refer to them by their positions here. */
   private val definitions = mutable.Buffer.empty[String]
-  private val meanings = mutable.Map.empty[Int, String]
+  private val viewTexts = mutable.Map.empty[Int, String]
   private val settings = mutable.Set.empty[Int]
+  
   private val statements = mutable.Buffer.empty[Statement]
 
   /**
@@ -52,8 +55,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   /**
    * Call it after the last statement. It gives an in-memory catalog the tables that an earlier run created or dropped.
    */
-  def restoreTables(): Unit = if (forgetsTables) {
-    val latest = statements.filter(each => (each.kind.createsTable || each.kind == Drop) && each.isDone).map(each => each.table.get -> each.key).toMap
+  def restoreTables(): Unit = if (hasInMemoryCatalog) {
+    val done = statements.filter(each => (each.kind.createsTable || each.kind == Drop) && each.isDone)
+    val latest = done.map(each => each.table.get -> each.key).toMap
     for ((table, key) <- latest) NewTable.restore(spark, table, checkpoint.definition(key).toScala)
   }
 
@@ -66,7 +70,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    */
   private[script] def newSession(preamble: Seq[String]): ClassicSession = {
     val session = base.newSession()
-    if (forgetsTables) session.conf.set("spark.sql.hive.manageFilesourcePartitions", "false")
+    if (hasInMemoryCatalog) session.conf.set("spark.sql.hive.manageFilesourcePartitions", "false")
     preamble.foreach(session.sql(_))
     session
   }
@@ -76,7 +80,8 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    * follow it.
    */
   private[script] def ownSetting(session: SparkSession): Option[String] = session.conf.getAll.collectFirst {
-    case (key, value) if key.startsWith("spark.") && !key.matches(Script.HarmlessSettings) && !base.conf.getAll.get(key).contains(value) => key
+    case (key, value) if key.startsWith("spark.") && !key.matches(Script.HarmlessSettings) && !base.conf.getAll.get(key).contains(value) =>
+      key
   }
 
   /**
@@ -84,11 +89,12 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    * changes nothing durable, so it runs at once, and the statements that use the table can be checked.
    */
   private def isDeclaration(statement: Statement): Boolean =
-    forgetsTables && statement.kind == Create && statement.footprint.reads.size > 0 && !statements.exists(_.footprint.conflictsWith(statement.footprint))
+    hasInMemoryCatalog && statement.kind == Create && statement.footprint.reads.size > 0 &&
+      !statements.exists(_.footprint.conflictsWith(statement.footprint))
 
   private def addView(text: String, name: String, query: Option[LogicalPlan], path: Option[String]): Option[Statement] = {
     names.addView(name, definitions.size, query, path)
-    meanings(definitions.size) = withVariables(text)
+    viewTexts(definitions.size) = withVariables(text)
     definitions += text
     None
   }
@@ -104,23 +110,34 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
 
   /** @param whole the command with its WITH clause */
   private def statement(text: String, command: LogicalPlan, whole: LogicalPlan): Statement = {
-    def make(kind: Kind, name: Option[LogicalPlan], folder: Option[Path], used: Names.Used, partition: Map[String, String] = Map.empty, appends: Boolean = false) = {
+    def make(
+        kind: Kind,
+        name: Option[LogicalPlan],
+        folder: Option[Path],
+        used: Names.Used,
+        partition: Map[String, String] = Map.empty,
+        appends: Boolean = false) = {
       val table = name.map(tableOf)
       val preamble = (settings ++ used.views).toSeq.sorted.map(definitions)
-      val footprint = new Footprint(used.places.asJava, table.fold(folder.toSeq.map(_.toString))(names.places).asJava, partition.asJava, appends)
+      val writes = table.fold(folder.toSeq.map(_.toString))(names.places)
+      val footprint = new Footprint(used.places.asJava, writes.asJava, partition.asJava, appends)
       val hash = Script.hash(withVariables(text))
-      val meaning = spark.sessionState.catalog.getCurrentDatabase +: used.views.toSeq.sorted.map(meanings)
-      new Statement(this, text, s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, folder.orElse(table.flatMap(names.folders(_).headOption)), footprint)
+      val meaning = spark.sessionState.catalog.getCurrentDatabase +: used.views.toSeq.sorted.map(viewTexts)
+      val target = folder.orElse(table.flatMap(names.folders(_).headOption))
+      new Statement(this, text, s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, target, footprint)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {
       case write: InsertIntoDir if write.storage.locationUri.nonEmpty =>
         make(Insert, None, write.storage.locationUri.map(uri => names.qualified(new Path(uri))), names.usedBy(whole))
       case write: InsertIntoStatement =>
-        val partition = write.partitionSpec.collect { case (column, Some(value)) if value != null => column.toLowerCase(Locale.ROOT) -> value }
+        val partition = write.partitionSpec.collect {
+          case (column, Some(value)) if value != null => column.toLowerCase(Locale.ROOT) -> value
+        }
         make(Insert, Some(write.table), None, names.usedBy(whole), partition, appends = !write.overwrite)
       case create: CreateTableAsSelect =>
-        make(CreateAs, Some(create.name), Some(names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec))), names.usedBy(create.query))
+        val folder = names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec))
+        make(CreateAs, Some(create.name), Some(folder), names.usedBy(create.query))
       case create: CreateTable =>
         val location = Script.locationOf(create.tableSpec)
         val folder = names.addTable(tableOf(create.name), location)
@@ -149,7 +166,8 @@ object Script {
     "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava
 
   private val HarmlessSettings =
-    "spark\\.sql\\.(hive\\..*|shuffle\\.partitions|sources\\.partitionOverwriteMode|adaptive\\..*|parquet\\.(outputTimestampType|compression\\.codec))"
+    "spark\\.sql\\.(hive\\..*|shuffle\\.partitions|sources\\.partitionOverwriteMode|adaptive\\..*" +
+      "|parquet\\.(outputTimestampType|compression\\.codec))"
 
   private[script] def hash(text: String): String = DigestUtils.sha256Hex(text).take(16)
 
@@ -161,14 +179,18 @@ object Script {
     }
 
   private def locationOf(table: TableSpecBase): Option[String] = table.location.orElse(table match {
-    case parsed: UnresolvedTableSpec => pathIn(parsed.optionExpression.options.collect { case (key, value) if value != null && value.foldable => key -> value.eval().toString })
+    case parsed: UnresolvedTableSpec =>
+      val constants = parsed.optionExpression.options.filter { case (_, value) => value != null && value.foldable }
+      pathIn(constants.map { case (key, value) => key -> value.eval().toString })
     case _ => None
   })
 
-  private def pathIn(options: Seq[(String, String)]): Option[String] = options.collectFirst { case (key, value) if key.equalsIgnoreCase("path") => value }
+  private def pathIn(options: Seq[(String, String)]): Option[String] =
+    options.collectFirst { case (key, value) if key.equalsIgnoreCase("path") => value }
 
   private def refusal(problem: String) = new EvenJoinException(
     ErrorCode.BAD_QUERY,
     problem,
-    "A batch takes INSERT, CREATE TABLE, DROP TABLE, MSCK REPAIR TABLE, CREATE TEMPORARY VIEW, SET and USE. Run any other statement in Spark, with the jar.")
+    "A batch takes INSERT, CREATE TABLE, DROP TABLE, MSCK REPAIR TABLE, CREATE TEMPORARY VIEW, SET and USE. " +
+      "Run any other statement in Spark, with the jar.")
 }

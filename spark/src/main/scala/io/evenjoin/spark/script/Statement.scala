@@ -33,7 +33,7 @@ final class Statement private[script] (
   }
 
   /** Whether it only changes the catalog, and so takes no time. */
-  def isDefinition: Boolean = !kind.hasQuery
+  def changesOnlyCatalog: Boolean = !kind.hasQuery
 
   /** Whether an earlier run with the same checkpoint has committed it. */
   def isDone: Boolean = script.checkpoint.isDone(key)

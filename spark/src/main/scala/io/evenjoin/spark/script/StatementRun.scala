@@ -77,7 +77,7 @@ final class StatementRun private[script] (statement: Statement) {
    * their files in its `_temporary`, and commit whatever they find there. So they take turns, and first remove what a
    * dead one has left.
    */
-  def runInSpark(): Boolean = turns.getOrElseUpdate(statement.folder, new Object).synchronized {
+  def runInSpark(): Boolean = folderLocks.getOrElseUpdate(statement.folder, new Object).synchronized {
     begin() && {
       statement.folder.filter(_ => kind.hasQuery).foreach(folder => filesOf(folder).delete(new Path(folder, "_temporary"), true))
       Script.explainingMistakes(spark.sql(statement.text))
@@ -129,18 +129,19 @@ final class StatementRun private[script] (statement: Statement) {
   }
 
   private def markDone(): Unit = {
-    val made = statement.table.filter(_ => kind.createsTable && statement.script.forgetsTables)
+    val made = statement.table.filter(_ => kind.createsTable && statement.script.hasInMemoryCatalog)
     checkpoint.finish(key, made.map(NewTable.definition(spark, _)).toJava)
   }
 
   private def unknownOutcome = new EvenJoinException(
     ErrorCode.COMMIT_UNKNOWN,
     s"An earlier run began this statement, and ${statement.target} has changed since. It may hold some or all of the statement's rows.",
-    s"If it holds all, make the folder ${checkpoint.pathOf(key)}.done. Otherwise remove those that it holds, and delete ${checkpoint.pathOf(key)}.begun.")
+    s"If it holds all, make the folder ${checkpoint.pathOf(key)}.done. " +
+      s"Otherwise remove those that it holds, and delete ${checkpoint.pathOf(key)}.begun.")
 }
 
 private object StatementRun {
   private val Absent = "absent"
 
-  private val turns = TrieMap.empty[Option[Path], Object]
+  private val folderLocks = TrieMap.empty[Option[Path], Object]
 }

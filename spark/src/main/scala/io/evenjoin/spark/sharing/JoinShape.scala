@@ -65,7 +65,7 @@ object JoinShape extends PredicateHelper {
   private[sharing] def meaning(conjuncts: Seq[Expression]): Set[Expression] = conjuncts.map(_.canonicalized).toSet
 
   private def needsItsOwnRun(node: SparkPlan): Boolean = node.isInstanceOf[BroadcastHashJoinExec] ||
-    node.expressions.exists(each => !each.deterministic || each.exists(part => part.isInstanceOf[PlanExpression[_]] || part.isInstanceOf[UserDefinedExpression]))
+    node.expressions.exists(each => !each.deterministic || Expressions.callsUdf(each) || each.exists(_.isInstanceOf[PlanExpression[_]]))
 
   private def shape(operator: EvenJoinExec, sides: Both[Input]): JoinShape = {
     val common = AttributeMap((operator.left.output ++ operator.right.output).zip(sides.left.columns ++ sides.right.columns))
@@ -76,7 +76,8 @@ object JoinShape extends PredicateHelper {
     val needless = meaning(keys.collect { case equal: EqualTo => equal.children }.flatten.map(IsNotNull(_)))
     val plain = Both.of[Input] { side =>
       val input = sides.on(side)
-      if (operator.joinType.keepsUnmatched(side)) input else input.copy(filters = input.filters.filterNot(each => needless(each.canonicalized)))
+      if (operator.joinType.keepsUnmatched(side)) input
+      else input.copy(filters = input.filters.filterNot(each => needless(each.canonicalized)))
     }
     new JoinShape(operator, plain, keys, predicates)
   }
@@ -109,7 +110,9 @@ object JoinShape extends PredicateHelper {
    * The table's column for each of the scan's. None if the scan has metadata columns, or only some fields of a struct.
    */
   private def wholeColumns(scan: FileSourceScanExec, table: LogicalRelation): Option[AttributeMap[Attribute]] = {
-    val pairs = scan.output.flatMap(own => table.output.find(column => column.name == own.name && column.dataType == own.dataType).map(own -> _))
+    val pairs = scan.output.flatMap { own =>
+      table.output.find(column => column.name == own.name && column.dataType == own.dataType).map(own -> _)
+    }
     Some(AttributeMap[Attribute](pairs)).filter(_ => pairs.size == scan.output.size)
   }
 

@@ -31,7 +31,8 @@ final class WidestJoin(jobs: java.util.List[JoinShape]) {
   private val predicates = first.predicates.filter(each => shapes.forall(_.predicates.exists(each.semanticEquals)))
 
   /** Whether all jobs filter that side alike. */
-  private val filteredAlike = Both.of[Boolean](side => shapes.map(shape => JoinShape.meaning(shape.sides.on(side).filters)).distinct.size == 1)
+  private val filteredAlike =
+    Both.of[Boolean](side => shapes.map(shape => JoinShape.meaning(shape.sides.on(side).filters)).distinct.size == 1)
 
   val joinType: JoinType =
     if (shapes.forall(shape => shape.joinType == first.joinType && shape.restriction == first.restriction)) first.joinType
@@ -73,7 +74,8 @@ final class WidestJoin(jobs: java.util.List[JoinShape]) {
    * does not emit its rows.
    */
   private def isNarrower(job: JoinShape): Boolean =
-    ownPredicates(job).nonEmpty || Side.values.exists(ownFilters(job, _).nonEmpty) || (job.joinType == JoinType.SEMI && joinType != JoinType.SEMI)
+    ownPredicates(job).nonEmpty || Side.values.exists(ownFilters(job, _).nonEmpty) ||
+      (job.joinType == JoinType.SEMI && joinType != JoinType.SEMI)
 
   private def input(side: Side): LogicalPlan = {
     val table = first.sides.on(side).table

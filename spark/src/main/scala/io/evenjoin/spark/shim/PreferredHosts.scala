@@ -11,5 +11,6 @@ object PreferredHosts {
 
   /** An RDD with a partition for each split, which holds that split's item and prefers its hosts. */
   def rdd[S, T <: AnyRef](spark: SparkContext, splits: JavaList[S], item: S => T, hosts: S => JavaList[String]): RDD[T] =
-    spark.makeRDD[T](splits.asScala.toList.map(split => (item(split), hosts(split).asScala.toList)))(ClassTag.AnyRef.asInstanceOf[ClassTag[T]])
+    spark.makeRDD[T](splits.asScala.toList.map(split => (item(split), hosts(split).asScala.toList)))(
+      ClassTag.AnyRef.asInstanceOf[ClassTag[T]])
 }

@@ -31,11 +31,14 @@ private final class AppendComparison(spark: SparkSession, root: Path, write: Ins
   import AppendComparison._
 
   override def compare(files: Files, sameInputs: Boolean, ignoresTime: Boolean): Overlap = spark.withActive {
-    val sources = RunningStatement.query(spark).map(new ColumnSources(_).columns).getOrElse(write.outputColumns.map(_ => Set[Source](Varying)))
+    val sources = RunningStatement.query(spark).map(new ColumnSources(_).columns)
+      .getOrElse(write.outputColumns.map(_ => Set[Source](Varying)))
     val mayDiffer = Set[Source](Chance) ++ Seq(Time).filter(_ => ignoresTime)
-    def isIgnored(column: Int) = sources(column).exists(mayDiffer) && sources(column).forall(source => mayDiffer(source) || source == Inputs && sameInputs)
-    // A function of floating-point numbers may round otherwise on another machine.
-    def isStable(column: Int) = sources(column).forall(_ == Inputs) && !Seq(FloatType, DoubleType).contains(write.outputColumns(column).dataType)
+    def isIgnored(column: Int) =
+      sources(column).exists(mayDiffer) && sources(column).forall(source => mayDiffer(source) || source == Inputs && sameInputs)
+    // A function of floating-point numbers may round differently on another machine.
+    def isStable(column: Int) =
+      sources(column).forall(_ == Inputs) && !Seq(FloatType, DoubleType).contains(write.outputColumns(column).dataType)
     def read(names: java.util.List[String]) = hashes(names.asScala.map(name => root.suffix(s"/$name")).toSeq, !isIgnored(_), isStable)
 
     val (arrived, pending, own) = (read(files.arrived), read(files.pending), read(files.own))
@@ -52,10 +55,10 @@ private final class AppendComparison(spark: SparkSession, root: Path, write: Ins
     val store = root.getFileSystem(spark.sessionState.newHadoopConf())
     val since = store.getFileStatus(root.suffix(s"/$first")).getModificationTime
     val arrived = files.arrived.asScala.map(new Path(_).getName).toSet
-    val folders = files.pending.asScala.map(_.split("/").dropRight(1).takeRight(write.partitionColumns.size)).map(_.map("/" + _).mkString).distinct
-    folders.map(root.suffix).filter(folder => store.exists(folder) && store.getFileStatus(folder).isDirectory).flatMap(store.listStatus(_).toSeq).collect {
-      case file if file.isFile && file.getModificationTime >= since && !arrived(file.getPath.getName) && !file.getPath.getName.matches("[._].*") => file.getPath
-    }
+    val folders = files.pending.asScala.map(name => partitionFolders(name, write.partitionColumns.size).map("/" + _).mkString).distinct
+    val existing = folders.map(root.suffix).filter(folder => store.exists(folder) && store.getFileStatus(folder).isDirectory)
+    val recent = existing.flatMap(store.listStatus(_).toSeq).filter(file => file.isFile && file.getModificationTime >= since)
+    recent.map(_.getPath).filterNot(file => arrived(file.getName) || file.getName.matches("[._].*")).toSeq
   }
 
   /** The two hashes of each row, over the columns at the given ordinals of the query. */
@@ -91,9 +94,13 @@ private object AppendComparison {
    */
   private def any(rows: DataFrame, hash: String, conditions: String*): Seq[Boolean] = {
     val counts = Origins.zipWithIndex.map { case (name, origin) => expr(s"count_if(origin = $origin)").as(name) }
-    val met = rows.groupBy(hash).agg(counts.head, counts.tail: _*).selectExpr(conditions.map(condition => s"count_if($condition) > 0"): _*).collect().head
+    val tests = conditions.map(condition => s"count_if($condition) > 0")
+    val met = rows.groupBy(hash).agg(counts.head, counts.tail: _*).selectExpr(tests: _*).collect().head
     conditions.indices.map(met.getBoolean)
   }
+
+  /** The names of the innermost folders of a file's path. */
+  private def partitionFolders(path: String, count: Int): Array[String] = path.split("/").dropRight(1).takeRight(count)
 
   private def total(hashes: RDD[(Long, Long)]): (Long, Long) =
     hashes.aggregate((0L, 0L))((sum, row) => (sum._1 + 1, sum._2 + row._1), (one, other) => (one._1 + other._1, one._2 + other._2))
@@ -103,8 +110,8 @@ private object AppendComparison {
    * file's path.
    */
   private final class RowHash(schema: StructType, columns: Seq[Boolean], folders: Seq[Boolean]) extends Serializable {
-    @transient private lazy val project =
-      UnsafeProjection.create(schema.indices.filter(columns).map(ordinal => BoundReference(ordinal, schema(ordinal).dataType, nullable = true)))
+    @transient private lazy val project = UnsafeProjection.create(
+      schema.indices.filter(columns).map(ordinal => BoundReference(ordinal, schema(ordinal).dataType, nullable = true)))
     private var file: AnyRef = _
     private var seed = 0L
 
@@ -112,7 +119,7 @@ private object AppendComparison {
       val path = row.getUTF8String(schema.size)
       if (path != file) {
         file = path.clone()
-        val names = path.toString.split("/").dropRight(1).takeRight(folders.size)
+        val names = partitionFolders(path.toString, folders.size)
         val text = UTF8String.fromString(names.indices.filter(folders).map(names(_)).mkString("/"))
         seed = XXH64.hashUTF8String(text, 0)
       }

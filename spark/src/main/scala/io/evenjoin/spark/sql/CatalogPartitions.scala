@@ -23,7 +23,8 @@ private final class CatalogPartitions private (spark: SparkSession, table: Catal
   def has(values: TablePartitionSpec): Boolean = spark.sessionState.catalog.listPartitions(table.identifier, Some(values)).nonEmpty
 
   def add(folders: Seq[String]): Unit = if (folders.nonEmpty) {
-    AlterTableAddPartitionCommand(table.identifier, folders.map(PartitioningUtils.parsePathFragment(_) -> None), ifNotExists = true).run(spark)
+    val partitions = folders.map(PartitioningUtils.parsePathFragment(_) -> None)
+    AlterTableAddPartitionCommand(table.identifier, partitions, ifNotExists = true).run(spark)
   }
 
   /** Drops the partitions with the given values, except those in `kept`. Their files are gone already. */
@@ -38,7 +39,7 @@ private object CatalogPartitions {
 
   /** None if readers find the table's partitions by listing its folder. */
   def of(spark: SparkSession, table: CatalogTable, root: Path): Option[CatalogPartitions] =
-    Option.when(spark.sessionState.conf.manageFilesourcePartitions && table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
-      new CatalogPartitions(spark, table, root)
+    Some(new CatalogPartitions(spark, table, root)).filter { _ =>
+      spark.sessionState.conf.manageFilesourcePartitions && table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog
     }
 }

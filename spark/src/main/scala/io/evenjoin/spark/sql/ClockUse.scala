@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, OneRowRelation, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{OneRowRelation, Project}
 import org.apache.spark.sql.types.{TimestampNTZType, TimestampType}
 import scala.util.Try
 
@@ -39,7 +39,8 @@ private object ClockUse {
   /** Half a minute into 12:46 on a day of 2001, so that the next second is in the same minute. */
   private val SomeTime = 1000039590 * SecondInMicros
 
-  def isClock(part: Expression): Boolean = part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp] || part.isInstanceOf[CurrentDate]
+  def isClock(part: Expression): Boolean =
+    part.isInstanceOf[CurrentTimestampLike] || part.isInstanceOf[LocalTimestamp] || part.isInstanceOf[CurrentDate]
 
   def dependsOnClockAlone(expression: Expression): Boolean = expression.exists(isClock) && at(SomeTime, expression).nonEmpty
 

@@ -35,7 +35,8 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget) {
   private def job(spark: SparkSession) = {
     val output = target.output(spark)
     val options = Map(WriteRequest.SQL -> source.text, "write" -> UUID.randomUUID.toString)
-    val request = new WriteRequest(output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
+    val request = new WriteRequest(
+      output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
     new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request)
   }
 }

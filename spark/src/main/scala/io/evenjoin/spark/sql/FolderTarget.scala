@@ -35,8 +35,13 @@ import scala.jdk.OptionConverters._
  *   any of them, on an object store                 CommitterCommit: new files appear, then the old go
  * }}}
  */
-final class FolderTarget private (spark: SparkSession, command: ParquetCommand, override val fileOptions: FileOptions, once: Option[FolderTarget.Once])
+final class FolderTarget private (
+    spark: SparkSession,
+    command: ParquetCommand,
+    override val fileOptions: FileOptions,
+    once: Option[FolderTarget.Once])
     extends WriteTarget {
+  import FolderEffect._
   import FolderTarget._
 
   private val write = command.write
@@ -48,15 +53,16 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   private lazy val isOnObjectStore = !FolderOutput.supports(hadoop, root)
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
-  private lazy val effect: Effect = {
+  private lazy val effect: FolderEffect = {
     val entries =
       try Some(root.getFileSystem(hadoop).listStatus(root))
       catch { case _: FileNotFoundException => None }
     def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
-    // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     // Other statements of a batch may write into the same missing folder at once.
     def isAmongOthers = once.nonEmpty && (write.mode == SaveMode.Append || command.overwritesDynamically)
-    def creates = entries.isEmpty && catalog.isEmpty && !isAmongOthers && !(isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode))
+    // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
+    def mayResumeOnStore = isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode)
+    def creates = entries.isEmpty && catalog.isEmpty && !isAmongOthers && !mayResumeOnStore
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
@@ -104,7 +110,8 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
 
   private def hasInterruptedRun: Boolean =
-    if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun else inPlace.hasInterruptedRun
+    if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
+    else inPlace.hasInterruptedRun
 
   /** Whether a crash can interrupt its commit. */
   def hasManySteps: Boolean = isOnObjectStore || effect.isInPlace
@@ -125,7 +132,11 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   private def statement: InPlaceOutput.Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), began)
-    new InPlaceOutput.Statement(replaced(_).asJava, folders => spark.withActive(digest(folders.asScala.toSeq)).toJava, Optional.of(register), reruns)
+    new InPlaceOutput.Statement(
+      replaced(_).asJava,
+      folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,
+      Optional.of(register),
+      reruns)
   }
 
   private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
@@ -141,7 +152,11 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
   private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
     else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES, false))
-    else Some(StatementDigest.of(spark, query, RunningStatement.query(spark), Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name)), ignored = file => replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))))
+    else {
+      val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
+      def isReplaced(file: Path) = replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))
+      Some(StatementDigest.of(spark, query, RunningStatement.query(spark), change, ignored = isReplaced))
+    }
 
   /**
    * Does what Spark's command does last. A commit of many steps calls this before its last step, so that a crash here
@@ -167,7 +182,8 @@ final class FolderTarget private (spark: SparkSession, command: ParquetCommand, 
    * because Spark plans that several times and a table may have very many partitions.
    */
   private def partitionElsewhere: Option[String] = write.getTagValue(PartitionElsewhere).getOrElse {
-    val found = catalog.flatMap(_.elsewhere(if (effect == Append || effect == ReplaceDynamic) command.constants.toMap else write.staticPartitions))
+    def touched = if (effect == Append || effect == ReplaceDynamic) command.constants.toMap else write.staticPartitions
+    val found = catalog.flatMap(_.elsewhere(touched))
     write.setTagValue(PartitionElsewhere, found)
     found
   }
@@ -185,52 +201,6 @@ object FolderTarget extends SQLConfHelper {
   final case class Once(id: () => String, record: () => Unit)
 
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
-
-  /**
-   * What the write does to its folder, given its save mode and what the folder holds.
-   *
-   * @param description for the plan, with what a reader may see meanwhile
-   */
-  private sealed abstract class Effect(val description: String, val isInPlace: Boolean = false) {
-    def overwrites: Boolean = this != Append
-
-    def onObjectStore: String = this match {
-      case Create(_) => "not atomic: a reader may get only some of the files, and after a crash until the folder is overwritten"
-      case Append => "not atomic: a reader may get only some of the new files, and after a crash until the statement is run again"
-      case _ => "not atomic: a reader may get old and new files together, and after a crash until the statement is run again"
-    }
-  }
-
-  /**
-   * Creates the folder. `overwrites` is whether it may replace one that has appeared since
-   * planning.
-   */
-  private final case class Create(override val overwrites: Boolean) extends Effect("creates the folder: all or nothing")
-
-  private case object ReplaceFlat
-      extends Effect(
-        "replaces a flat folder, whole or missing: a reader meanwhile gets the old rows, the new rows, no files, or an error; " +
-          "outside HDFS, if the commit fails halfway, it may get only some of the old rows")
-
-  private case object ReplacePartitioned
-      extends Effect("replaces a partitioned folder, not atomic: a reader meanwhile may get only some partitions, without an error")
-
-  private case object ReplaceStatic
-      extends Effect(
-        "replaces the named partition, whole or missing: a reader meanwhile gets its old rows, its new rows, none, or an error; " +
-          "of partitions within it, it may get only some",
-        isInPlace = true)
-
-  private case object ReplaceDynamic
-      extends Effect(
-        "replaces the partitions that it has rows for, one by one, each whole or missing: a reader may get some old and some new, " +
-          "and after a crash until the statement is run again",
-        isInPlace = true)
-
-  private case object Append
-      extends Effect(
-        "appends, not atomic: a reader may get only some of the new files, and after a crash until the statement is run again",
-        isInPlace = true)
 
   /** The write's target, or why our files would differ from Spark's. */
   def of(write: InsertIntoHadoopFsRelationCommand, once: Option[Once] = None): Either[String, FolderTarget] = {

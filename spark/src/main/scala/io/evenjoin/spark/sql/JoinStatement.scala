@@ -1,8 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.core.batch.Both
 import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, OnClause, PlannedJoin}
-import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
@@ -12,7 +10,7 @@ import io.evenjoin.storage.parquet.FileOptions
 import java.util.UUID
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression, SubqueryExpression}
+import org.apache.spark.sql.catalyst.expressions.{NamedExpression, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, InsertIntoDir, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, LogicalRelation}
@@ -41,10 +39,15 @@ final class JoinStatement private (execution: QueryExecution, val target: WriteT
    * equal: other statements change it too, so its manifest cannot show that the result is there.
    */
   val request: WriteRequest = {
-    val digest = Some(target).collect { case _: JoinStatement.Directory => StatementDigest.of(spark, query, None, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false) }
-    val options = Map(WriteRequest.SQL -> s"${join.joinType.sql} JOIN", "statement" -> digest.filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text))
+    val digest = Some(target).collect { case _: JoinStatement.Directory =>
+      StatementDigest.of(spark, query, None, target.columns.map(_.name) :+ target.fileOptions.toString, ignored = _ => false)
+    }
+    val id = digest.filter(_.reads == Reads.FILES).fold(UUID.randomUUID.toString)(_.text)
+    val options = Map(WriteRequest.SQL -> s"${join.joinType.sql} JOIN", "statement" -> id)
     def firstTable(side: LogicalPlan) = ScannedFiles.indexes(side).flatMap(_.rootPaths).headOption.fold("")(_.toString)
-    new WriteRequest(output.toString, target.overwrites, firstTable(join.left), firstTable(join.right), options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
+    new WriteRequest(
+      output.toString, target.overwrites, firstTable(join.left), firstTable(join.right), options.asJava,
+      SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
   }
 
   def planned: PlannedJoin = spark.withActive {
@@ -74,12 +77,15 @@ object JoinStatement {
   /** Plans `INSERT OVERWRITE DIRECTORY`, which may have a WITH clause. */
   def toDirectory(spark: SparkSession, parsed: LogicalPlan): Either[String, JoinStatement] = {
     val write = parsed.collectFirst { case write: InsertIntoDir => write }.get
-    val execution = spark.sessionState.executePlan(if (parsed eq write) write.child else parsed.withNewChildren(Seq(write.child)), CommandExecutionMode.SKIP)
+    val query = if (parsed eq write) write.child else parsed.withNewChildren(Seq(write.child))
+    val execution = spark.sessionState.executePlan(query, CommandExecutionMode.SKIP)
     val names = execution.analyzed.output.map(_.name)
-    if (!write.provider.exists(_.equalsIgnoreCase("parquet")) || write.isLocal || write.storage.properties.keys.exists(!_.equalsIgnoreCase("path")))
+    val hasOptions = write.storage.properties.keys.exists(!_.equalsIgnoreCase("path"))
+    if (!write.provider.exists(_.equalsIgnoreCase("parquet")) || write.isLocal || hasOptions)
       Left("it does not say USING parquet, or has options")
     else if (names.exists(name => names.count(name.equalsIgnoreCase) > 1)) Left("its columns' names are not distinct")
-    else if (!execution.analyzed.output.forall(column => new ParquetFileFormat().supportDataType(column.dataType))) Left("Parquet lacks one of its types")
+    else if (!execution.analyzed.output.forall(column => new ParquetFileFormat().supportDataType(column.dataType)))
+      Left("Parquet lacks one of its types")
     else FileSettings.of(Map.empty, execution.analyzed.output.map(_.dataType), forHive = false).flatMap { files =>
       of(execution, new Directory(new Path(write.storage.locationUri.get), execution.optimizedPlan, names, files))
     }
@@ -93,16 +99,14 @@ object JoinStatement {
   private def joinOf(plan: LogicalPlan): Either[String, Join] = plan match {
     case _ if plan.expressions.exists(SubqueryExpression.hasSubquery) => Left("it has a subquery in or over its join")
     case _: Project | _: Filter => joinOf(plan.children.head)
-    case join: Join if JoinTypes.of(join.joinType).nonEmpty && join.condition.exists(hasKeys(join, _)) => Right(join)
+    case join: Join if JoinTypes.of(join.joinType).nonEmpty && join.condition.exists(OnClause.of(join, _).hasKeys) => Right(join)
     case _: Join => Left("its join has no equality between the sides")
     case other => Left(s"its result is not the rows of a join, but those of ${other.nodeName}")
   }
 
-  private def hasKeys(join: Join, condition: Expression): Boolean =
-    new OnClause(condition, new Both(Expressions.list(join.left.output), Expressions.list(join.right.output))).hasKeys
-
   /** @param names those of the query's columns, as the statement spells them */
-  private final class Directory(folder: Path, val query: LogicalPlan, names: Seq[String], val fileOptions: FileOptions) extends WriteTarget {
+  private final class Directory(folder: Path, val query: LogicalPlan, names: Seq[String], val fileOptions: FileOptions)
+      extends WriteTarget {
     override def columns: Seq[NamedExpression] = query.output.zip(names).map { case (column, name) => column.withName(name) }
 
     override def partitioning: Partitioning = Partitioning.NONE

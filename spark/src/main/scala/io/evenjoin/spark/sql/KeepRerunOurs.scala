@@ -16,7 +16,8 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
  */
 object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
-    case write: InsertIntoHadoopFsRelationCommand if write.query.containsPattern(JOIN) && !isOurs(write) && FolderTarget.hasInterruptedRun(write) =>
+    case write: InsertIntoHadoopFsRelationCommand
+        if write.query.containsPattern(JOIN) && !isOurs(write) && FolderTarget.hasInterruptedRun(write) =>
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       hinted.filter(isOurs).getOrElse(if (FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
     case _ => plan

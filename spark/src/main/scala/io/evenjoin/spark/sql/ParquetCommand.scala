@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.parquet.FileOptions
 import java.util.Locale
-import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Cast, Empty2Null, Expression, Literal}
@@ -63,17 +63,20 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
 
   /** A class of the site's own that commits Spark's files. Spark's classes defer to Hadoop's committers, as we do. */
   def ownCommitter: Option[String] =
-    Seq(conf.fileCommitProtocolClass, conf.getConfString("spark.sql.parquet.output.committer.class")).find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
+    Seq(conf.fileCommitProtocolClass, conf.getConfString("spark.sql.parquet.output.committer.class"))
+      .find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
 
   /** How our writer must make the files, or why they or their folders would differ from Spark's. */
   def fileOptions: Either[String, FileOptions] = unsupportedFormat.orElse(unsupportedColumns).toLeft(()).flatMap { _ =>
-    FileSettings.of(write.options, all.indices.diff(partitionOrdinals).map(all(_).dataType), write.catalogTable.exists(DDLUtils.isHiveTable))
+    val storedTypes = all.indices.diff(partitionOrdinals).map(all(_).dataType)
+    FileSettings.of(write.options, storedTypes, write.catalogTable.exists(DDLUtils.isHiveTable))
   }
 
   private def varying: Seq[Int] = all.indices.diff(partitionOrdinals.take(constants.size))
 
   private def unsupportedFormat: Option[String] = {
-    val others = write.options.keys.filterNot(key => (HarmlessOptions ++ FileSettings.Options).exists(_.equalsIgnoreCase(key)) || key.startsWith("__"))
+    val known = HarmlessOptions ++ FileSettings.Options
+    val others = write.options.keys.filterNot(key => known.exists(_.equalsIgnoreCase(key)) || key.startsWith("__"))
     if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
     else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
     else others.headOption.map(key => s"it has its own $key")
@@ -85,7 +88,8 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
       Some("its columns' names are not distinct")
     else if (!all.forall(column => write.fileFormat.supportDataType(column.dataType))) Some("Parquet lacks one of its types")
     else if (all.exists(_.metadata.contains("parquet.field.id"))) Some("its columns have field ids")
-    else if (constants.take(write.staticPartitions.size).toMap != write.staticPartitions) Some("its PARTITION clause spells a value otherwise than its folder")
+    else if (constants.take(write.staticPartitions.size).toMap != write.staticPartitions)
+      Some("its PARTITION clause spells a value otherwise than its folder")
     else None
 
   /**
@@ -94,7 +98,8 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
    */
   private def withoutPreparation(plan: LogicalPlan): LogicalPlan = plan match {
     case files: WriteFiles => withoutPreparation(files.child)
-    case sort: Sort if !sort.global && sort.order.forall(key => key.child.foldable || write.partitionColumns.exists(_.semanticEquals(key.child))) =>
+    case sort: Sort
+        if !sort.global && sort.order.forall(key => key.child.foldable || write.partitionColumns.exists(_.semanticEquals(key.child))) =>
       withoutPreparation(sort.child)
     case project: Project => project.transformExpressions { case Empty2Null(text) => text }
     case other => other
@@ -115,5 +120,6 @@ private object ParquetCommand {
   /** Options that do not shape the files. Spark gives the last two to every table of Hive's. */
   private val HarmlessOptions = Seq("path", DataSourceUtils.PARTITION_OVERWRITE_MODE, "mergeSchema", "serialization.format")
 
-  private def folderOf(values: Seq[(String, String)]): String = values.map((ExternalCatalogUtils.getPartitionPathString _).tupled).mkString("/")
+  private def folderOf(values: Seq[(String, String)]): String =
+    values.map((ExternalCatalogUtils.getPartitionPathString _).tupled).mkString("/")
 }

@@ -39,9 +39,12 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
     val storage = table.storage.copy(locationUri = Some(location))
 
     catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
-    catalog.createTable(table.copy(storage = storage, schema = written.schema, tracksPartitionsInCatalog = written.tracksPartitionsInCatalog), ignoreIfExists = false)
+    val replacement = table.copy(storage = storage, schema = written.schema, tracksPartitionsInCatalog = written.tracksPartitionsInCatalog)
+    catalog.createTable(replacement, ignoreIfExists = false)
     if (isManaged) move(spark, new Path(written.location), new Path(location))
-    if (written.tracksPartitionsInCatalog && table.partitionColumnNames.nonEmpty) spark.catalog.recoverPartitions(table.identifier.quotedString)
+    if (written.tracksPartitionsInCatalog && table.partitionColumnNames.nonEmpty) {
+      spark.catalog.recoverPartitions(table.identifier.quotedString)
+    }
     catalog.dropTable(staged, ignoreIfNotExists = true, purge = false)
     CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
     spark.catalog.refreshTable(table.identifier.quotedString)
@@ -55,7 +58,9 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
   private def move(spark: SparkSession, from: Path, to: Path): Unit = {
     val store = Store.at(to.getParent.toUri, () => spark.sessionState.newHadoopConf())
     store.deleteIfEmpty(to.getName)
-    if (!store.rename(from.getName, to.getName)) throw new IOException(s"Cannot move the table's new rows from $from to $to. Run the statement again.")
+    if (!store.rename(from.getName, to.getName)) {
+      throw new IOException(s"Cannot move the table's new rows from $from to $to. Run the statement again.")
+    }
     store.makeFolder(from.getName)
     store.force("")
   }
@@ -72,7 +77,8 @@ object ReplaceTableStrategy extends SparkStrategy {
   private def commandFor(plan: LogicalPlan): Option[ReplaceTable] =
     if (plan.nodeName != "SaveAsV1TableCommand") None
     else plan.productIterator.toList match {
-      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan) if query.containsPattern(JOIN) && table.provider.exists(_.equalsIgnoreCase("parquet")) =>
+      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan)
+          if query.containsPattern(JOIN) && table.provider.exists(_.equalsIgnoreCase("parquet")) =>
         val spark = SparkSession.active
         val command = ReplaceTable(table.copy(identifier = spark.sessionState.catalog.qualifyIdentifier(table.identifier)), query)
         Some(command).filter(mayReplace(spark, _))

@@ -10,7 +10,8 @@ import java.util.HexFormat
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  Join, JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
@@ -81,7 +82,8 @@ private final class StatementDigest(clock: Option[ClockUse]) {
       case _ =>
     }
     part match {
-      case null | _: String | _: UTF8String | _: Number | _: Decimal | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value => text(part)
+      case null | _: String | _: UTF8String | _: Number | _: Decimal | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value =>
+        text(part)
       case kind: DataType => text(kind.json)
       case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
       case constant: Literal if clock.exists(_.mayBeNow(constant)) => all("now", constant.dataType)
@@ -90,7 +92,9 @@ private final class StatementDigest(clock: Option[ClockUse]) {
       case variable: NamedLambdaVariable => all(variable.exprId, variable.dataType)
       case alias: Alias => all(alias.exprId, alias.child)
       case random: ExpressionWithRandomSeed if isDrawn(random.seedExpression) => add(random.withNewSeed(0))
-      case udf: ScalaUDF => all(Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function), udf.dataType, udf.children)
+      case udf: ScalaUDF =>
+        val code = Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function)
+        all(code, udf.dataType, udf.children)
       case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
       case _: JoinHint =>
       case leaf: LeafNode => addSource(leaf)

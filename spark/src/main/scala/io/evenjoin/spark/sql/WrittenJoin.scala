@@ -42,9 +42,11 @@ object WrittenJoin {
     case AsOfJoins(marked) => of(marked).map(_.under(query)(identity))
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
-    case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) => Left("a Python UDF after the join takes an iterator")
+    case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) =>
+      Left("a Python UDF after the join takes an iterator")
     case BatchEvalPython(udfs, results, child) => of(child).map(_.under(query)(BatchEvalPythonExec(udfs, results, _)))
-    case ArrowEvalPython(udfs, results, child, evalType) => of(child).map(_.under(query)(ArrowEvalPythonExec(udfs, results, _, evalType)))
+    case ArrowEvalPython(udfs, results, child, evalType) =>
+      of(child).map(_.under(query)(ArrowEvalPythonExec(udfs, results, _, evalType)))
     case join: Join =>
       JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, identity)).left.flatMap { why =>
         lookup(join).toRight(s"the join directly under it is not evenjoin's to write, as $why")
@@ -68,7 +70,8 @@ object WrittenJoin {
    * Whether we hash this key as Spark does, which may have broadcast the table already. We do not for a collated string
    * inside a struct or an array.
    */
-  private def isHashedAsBySpark(key: Expression): Boolean = key.dataType.isInstanceOf[StringType] || SinceSpark40.isBinaryStable(key.dataType)
+  private def isHashedAsBySpark(key: Expression): Boolean =
+    key.dataType.isInstanceOf[StringType] || SinceSpark40.isBinaryStable(key.dataType)
 
   /**
    * The side that Spark would broadcast, or already has: adaptive execution plans the write again after a broadcast.
@@ -78,6 +81,7 @@ object WrittenJoin {
     case Seq(LogicalQueryStage(_, _: BroadcastQueryStageExec), _) => Some(BuildLeft)
     case _ =>
       val wantsShuffle = SinceSpark40.hintsShuffledHashJoin(join)
-      SinceSpark40.broadcastSide(join, hintOnly = true).orElse(if (wantsShuffle) None else SinceSpark40.broadcastSide(join, hintOnly = false))
+      SinceSpark40.broadcastSide(join, hintOnly = true)
+        .orElse(if (wantsShuffle) None else SinceSpark40.broadcastSide(join, hintOnly = false))
   }
 }

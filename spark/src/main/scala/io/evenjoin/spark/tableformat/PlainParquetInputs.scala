@@ -23,7 +23,11 @@ abstract class PlainParquetInputs extends ColumnarRule with PredicateHelper {
   override def preColumnarTransitions: Rule[SparkPlan] = _.transform { case join: EvenJoinExec => join.mapChildren(input) }
 
   /** @param stored the first of `output`, under their names in the files; the others are partition columns */
-  protected def scanOf(original: SparkPlan, files: SnapshotFiles, stored: Seq[Attribute], options: Map[String, String]): FileSourceScanExec = {
+  protected def scanOf(
+      original: SparkPlan,
+      files: SnapshotFiles,
+      stored: Seq[Attribute],
+      options: Map[String, String]): FileSourceScanExec = {
     val schema = DataTypeUtils.fromAttributes(stored)
     val relation = HadoopFsRelation(files, files.partitionSchema, schema, None, new ParquetFileFormat, options)(original.session)
     val scan = SinceSpark40.fileScan(relation, stored ++ original.output.drop(stored.size))

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.tableformat
 
-import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.sql.{DirectWrite, EvenJoinWriteExec, WriteTarget, WrittenJoin}
+import io.evenjoin.spark.sql.{DirectWrite, WriteTarget, WrittenJoin}
 import io.evenjoin.spark.write.Partitioning
 import io.evenjoin.storage.commit.{Manifest, Output}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
@@ -9,10 +8,7 @@ import io.evenjoin.storage.tableformat.NewDataFiles
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{AliasHelper, Cast, Expression, NamedExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, UnaryCommand}
-import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.adaptive.InvalidAQEPlanException
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.types.StringType
 import scala.jdk.CollectionConverters._
 import scala.util.Try
@@ -64,7 +60,9 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
     override def columns: Seq[NamedExpression] = if (fixed.isEmpty) query.output else stored
 
     override def partitioning: Partitioning = {
-      val fields = (stored.size until columns.size).zip(partitionFields).map { case (ordinal, name) => new Partitioning.Field(ordinal, name) }
+      val fields = (stored.size until columns.size).zip(partitionFields).map { case (ordinal, name) =>
+        new Partitioning.Field(ordinal, name)
+      }
       new Partitioning(fields.asJava, conf.sessionLocalTimeZone)
     }
 
@@ -76,8 +74,10 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
 
     override def description: String = s"${TableFiles.this}, committed in one snapshot: all or nothing"
 
+    private def withPartition(file: DataFile): DataFile = fixed.fold(file)(texts => file.withPartition(texts.asJava))
+
     override def afterCommit(spark: SparkSession, manifest: Manifest): Unit =
-      written = TableFiles.this.output.describe((location, file) => location -> fixed.fold(file)(texts => file.withPartition(texts.asJava))).asScala.toSeq
+      written = TableFiles.this.output.describe((location, file) => location -> withPartition(file)).asScala.toSeq
   }
 
   /** The value as text, or as None for null, if it is the same in every row. */
@@ -87,30 +87,4 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
     case filter: Filter => constant(value, filter.child)
     case _ => None
   }
-}
-
-/** The command that writes [[TableFiles]]. It is made only for a write that is ours. */
-final case class WriteDataFiles(files: TableFiles, child: LogicalPlan) extends UnaryCommand {
-  override protected def withNewChildInternal(newChild: LogicalPlan): WriteDataFiles = copy(child = newChild)
-}
-
-object WriteDataFilesStrategy extends SparkStrategy {
-  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case WriteDataFiles(files, query) =>
-      // Only adaptive execution can find that the write is no longer ours. At this error it keeps the plan that it has.
-      val direct = files.writeOf(query).fold(why => throw InvalidAQEPlanException(why, plan), identity)
-      Seq(EvenJoinWriteExec(direct, direct.source.plan))
-    case _ => Nil
-  }
-}
-
-/** Plans a command as Spark would without our strategies. */
-object StockPlan {
-  def of(spark: SparkSession, command: LogicalPlan): SparkPlan =
-    spark.sessionState.planner.strategies.iterator.filterNot(_.getClass.getName.startsWith("io.evenjoin.")).flatMap(_(command)).next()
-}
-
-/** Does for this command what [[io.evenjoin.spark.sql.PinInputVersions]] does for Spark's. */
-object PinDataFileInputs extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = if (plan.isInstanceOf[WriteDataFiles]) ScannedFiles.withVersions(plan) else plan
 }

@@ -16,7 +16,8 @@ private object DeltaRelease {
 
   val Versions: Seq[String] = Seq("3.3.")
 
-  def prefixLength(spark: SparkSession, metadata: Metadata): Int = spark.sessionState.conf.getConf(DeltaSQLConf.DATA_SKIPPING_STRING_PREFIX_LENGTH)
+  def prefixLength(spark: SparkSession, metadata: Metadata): Int =
+    spark.sessionState.conf.getConf(DeltaSQLConf.DATA_SKIPPING_STRING_PREFIX_LENGTH)
 
   def validate(spark: SparkSession, constraints: Seq[Constraint], log: DeltaLog, metadata: Metadata): Unit = ()
 
@@ -30,7 +31,8 @@ private object DeltaRelease {
 }
 
 /** Throws Delta's error for a row that violates a constraint. */
-private final case class Violation(constraint: Constraint, names: Seq[String], children: Seq[Expression]) extends Expression with CodegenFallback {
+private final case class Violation(constraint: Constraint, names: Seq[String], children: Seq[Expression])
+    extends Expression with CodegenFallback {
   override def dataType: DataType = NullType
   override def nullable: Boolean = true
 

@@ -20,7 +20,8 @@ private final case class ExtendedExplain(explain: ExplainCommand, generator: Exp
       val query = spark.sessionState.executePlan(explain.logicalPlan, CommandExecutionMode.SKIP)
       val plan = query.explainString(explain.mode)
       val isShown = spark.conf.get("spark.sql.extendedExplainProviders", "").contains(generator.getClass.getName)
-      Seq(Row(if (isShown) s"$plan\n== Extended Information (${generator.title}) ==\n${generator.generateExtendedInfo(query.executedPlan)}" else plan))
+      def extended = s"\n== Extended Information (${generator.title}) ==\n${generator.generateExtendedInfo(query.executedPlan)}"
+      Seq(Row(if (isShown) plan + extended else plan))
     } catch {
       // Spark gives the error as the statement's rows.
       case NonFatal(_) => explain.run(spark)

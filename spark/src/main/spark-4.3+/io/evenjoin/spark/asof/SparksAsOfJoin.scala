@@ -42,7 +42,8 @@ object SparksAsOfJoin extends PredicateHelper {
   private def marked(node: AsOfJoin, bySorting: Boolean): Option[Join] = {
     val sides = Sides(node.left.outputSet, node.right.outputSet)
     def backward = Some(splitConjunctivePredicates(node.asOfCondition)).collect {
-      case (first @ Ordered(earlier, _, _)) +: rest if bySorting && sides.of(earlier).contains(Side.RIGHT) && NearestJoin.canOrderBy(first, sides) =>
+      case (first @ Ordered(earlier, _, _)) +: rest
+          if bySorting && sides.of(earlier).contains(Side.RIGHT) && NearestJoin.canOrderBy(first, sides) =>
         rest.foldLeft[Expression](AsOf(first, Nil))(And)
     }
     // Spark's merge stops at a row's partner. We test other pairs too, and so could raise errors that it does not.
@@ -63,7 +64,8 @@ object SparksAsOfJoin extends PredicateHelper {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(AS_OF_JOIN)) {
       case node: AsOfJoin if !conf.useSortMergeAsOfJoinOperator(node.requiresSortMergeAsOfJoin) && hasOwnColumns(node) && isOurs(node) =>
         // Should the planner leave the join to Spark after all, its own as-of operator sorts by these.
-        val (left, right) = splitConjunctivePredicates(node.asOfCondition).head.children.partition(_.references.subsetOf(node.left.outputSet))
+        val (left, right) =
+          splitConjunctivePredicates(node.asOfCondition).head.children.partition(_.references.subsetOf(node.left.outputSet))
         val kept = node.copy(leftSortExprs = left, rightSortExprs = right, requiresSortMergeAsOfJoin = true)
         kept.copyTagsFrom(node)
         kept.setTagValue(Kept, ())
@@ -84,7 +86,8 @@ object SparksAsOfJoin extends PredicateHelper {
   private object PushLeftFilters extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.transformWithPruning(_.containsPattern(AS_OF_JOIN)) {
       case filter @ Filter(condition, node: AsOfJoin) if node.getTagValue(Kept).nonEmpty && condition.deterministic =>
-        val (pushed, rest) = splitConjunctivePredicates(condition).partition(each => each.references.subsetOf(node.left.outputSet) && Infallible(each))
+        val (pushed, rest) =
+          splitConjunctivePredicates(condition).partition(each => each.references.subsetOf(node.left.outputSet) && Infallible(each))
         pushed.reduceOption(And).fold[LogicalPlan](filter) { early =>
           val join = node.withNewChildren(Seq(Filter(early, node.left), node.right))
           rest.reduceOption(And).fold(join)(Filter(_, join))

@@ -30,7 +30,8 @@ object SinceSpark40 {
   /** Nothing is needed: Spark calls the generators that a setting names, wherever it describes a plan. */
   def addToExplain(extensions: SparkSessionExtensions, generator: ExplainGenerator): Unit = ()
 
-  def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] = new classic.Dataset(like.queryExecution.sparkSession, plan, like.encoder)
+  def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] =
+    new classic.Dataset(like.queryExecution.sparkSession, plan, like.encoder)
 
   /** Inlines the common expressions of `BETWEEN` and others, which have no SQL form. */
   def inlined(expression: Expression): Expression = expression.transformUp { case With(child, operands) =>

@@ -5,6 +5,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.operator.JoinEligibility;
 import io.evenjoin.spark.operator.JoinPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
@@ -158,7 +159,7 @@ class StrategyTest {
                 Option.apply(new HintInfo(Option.apply(NO_BROADCAST_AND_REPLICATION$.MODULE$))), Option.empty());
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
 
-        assertThat(JoinPolicy.unsupported(join).isEmpty()).isTrue();
+        assertThat(JoinEligibility.unsupported(join).isEmpty()).isTrue();
         assertThat(JoinPolicy.underSparksOperators(merge).swap().toOption().get())
                 .contains("must stay in one task");
     }

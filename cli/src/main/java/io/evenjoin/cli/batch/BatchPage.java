@@ -1,13 +1,12 @@
 package io.evenjoin.cli.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.evenjoin.spark.report.Html.figure;
 
 import io.evenjoin.cli.batch.BatchPlan.Group;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.report.Html;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -19,12 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.commons.text.StringSubstitutor;
 
 /**
- * Fills night.html with a batch as it is now: each job's bar against the deadline, what was shared, and what failed.
+ * Fills batch.html with a batch as it is now: each job's bar against the deadline, what was shared, and what failed.
  */
-record NightPage(
+record BatchPage(
         String name, List<BatchJob> jobs, ZonedDateTime start, ZonedDateTime now, Optional<Deadline> deadline) {
     /**
      * The chart leaves out a deadline that is more than this many times the elapsed time away, or the bars would be too
@@ -56,11 +54,7 @@ record NightPage(
                 "failures", failures(),
                 "groups", groups(),
                 "bars", Html.join(jobs.stream().map(this::row)));
-        try (InputStream template = NightPage.class.getResourceAsStream("night.html")) {
-            return new StringSubstitutor(part -> parts.get(part).markup())
-                    .setDisableSubstitutionInValues(true)
-                    .replace(new String(template.readAllBytes(), UTF_8));
-        }
+        return Html.fill(BatchPage.class, "batch.html", parts);
     }
 
     private Html figures() {
@@ -77,10 +71,6 @@ record NightPage(
                 figure(jobs.stream().filter(job -> groupOf(job).isPresent()).count(), "shared a join"),
                 figure(Units.bytes(results.stream().mapToDouble(Manifest::bytes).sum()), "of results"),
                 figure(Units.time(Duration.between(start, now)), "in all")));
-    }
-
-    private static Html figure(Object value, String label) {
-        return Html.of("<div><b>%s</b>%s</div>", value, label);
     }
 
     private Html failures() {
