@@ -9,6 +9,7 @@ import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.write.SizeLimit;
 import io.evenjoin.storage.commit.Output;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -46,6 +47,9 @@ public final class ExplainCommand implements Callable<Integer> {
 
     @Option(names = "--out-table", hidden = true)
     void ignoreOutTable(String table) {}
+
+    @Option(names = "--partition", hidden = true)
+    void ignorePartition(List<String> values) {}
 
     @Option(names = "--indicator", hidden = true)
     void ignoreIndicator(boolean indicator) {}

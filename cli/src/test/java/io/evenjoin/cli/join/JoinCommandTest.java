@@ -7,11 +7,13 @@ import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** Results are compared with rows written out by hand, and must also pass {@code verify}. */
 class JoinCommandTest {
@@ -216,6 +218,15 @@ class JoinCommandTest {
         assertThat(run.succeeded().at("/hot_keys/0/pairs").asLong()).isEqualTo(10_000_000_000L);
         assertThat(run.out()).containsPattern("unknown +100,000 +100,000 +10,000,000,000 +hot in both");
         assertThat(work.folder().toFile().list()).containsExactlyInAnyOrder("left", "right");
+    }
+
+    @Test
+    void explainAcceptsEveryOptionOfJoin() {
+        assertThat(optionsOf(new ExplainCommand())).containsAll(optionsOf(new JoinCommand()));
+    }
+
+    private static Set<String> optionsOf(Object command) {
+        return new CommandLine(command).getCommandSpec().optionsMap().keySet();
     }
 
     private void assertResult(String... rows) throws Exception {
