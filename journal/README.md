@@ -29,7 +29,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
 - [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.
 - [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.
-- [Towards the customer's job](full-size.md): a rehearsal at a tenth of the size, scans that read locally, and what would have broken.
+- [The customer's job, on 250 machines](full-size.md): the run at five eighths of the size, calm and under faults; its rehearsal, and what would have broken.
 - [Many hot keys on many workers](many-hot-keys.md): how shuffle bytes and shuffle blocks are bounded, and where they cannot be.
 
 ## Giant keys

@@ -1,11 +1,38 @@
-# Towards the customer's job: a rehearsal at a tenth of the size
+# The customer's job, on 250 machines
 
-**Decision.** Each worker gets the rows that it would have at full size, 130 million, and we first find what breaks on 8 and on 40 machines. **The full size has not run:** a start of
-400 machines failed, and so did one of 200 straight after it. Everything for it is scripted.
+**Decision.** 400 machines could not be had, so we ran the largest size that could, with the rows that each worker would have at full size: 130 million. That is `nightly` 1250 on 250 workers, **five eighths of the customer's job**.
+We first found what breaks on 8 and on 40 machines.
 
     bin/evenjoin node worker ... --copies 2
-    harness/full-size generate join verify --scale 200 --seed 20001 --cluster /data/node    # 2000 is the full size
+    harness/full-size generate join verify --scale 1250 --seed 27101 --cluster /data/node    # 2000 is the full size
     harness/run faults load full-size-logs/events/APPLICATION
+
+## The run
+
+25 billion clicks and 7.5 billion impressions take 706 GB in 13,000 files. Their full join has 1,900,005,073,762 rows, and takes 721 GB in 9,390 files. The workers are virtual machines of two cores, 8 GiB and
+24 GB of disk, with two copies in HDFS and encryption on. Their network uses their cores. The driver shares a machine of eight cores with the master and the name node. Each row is one run.
+
+| | seconds | times 500 cores | load ratio in rows and bytes: reported | from the event log | verified |
+| --- | --- | --- | --- | --- | --- |
+| calm, `6c20bfe7` | **226** | 113,000 | 1.26, 1.25 | 1.26, 1.24 | yes |
+| calm, `ac773a0f`, with at most 1,500 buckets | 216 | 108,000 | 1.30, 1.29 | 1.30, 1.24 | only the count of rows |
+| a tenth of the workers failing, `ac773a0f` | 340 | 170,000 | 1.30, 1.32 | 1.35, 1.39 | yes |
+| the goal at full size, and the aim | | 450,000 and 240,000 | 1.5 and 1.25 | | |
+
+At the same rate the full size would take **181,000 core-seconds**. Expect somewhat more, since a core's rate falls as the cluster grows: here it was half that of the rehearsal on 40 machines, though each core also wrote 1.4 times the rows.
+The driver had a heap of 8 GiB, and held at most 462 MB after a collection. Generating took 139 s, and verifying 465 s, or 280 s with the reference already known. The whole experiment cost 382 core-hours, of which the calm join was 31.
+
+**Where the calm run's time went.** It spent 17.5 s before its first task, 7 on the profile, 36.5 on routing, 155 on joining and about 4 on a second round. 107 keys were hot in both tables.
+Its tasks computed for 32,900 core-seconds, waited 28,600 for the shuffle and 24,800 for HDFS, and the cores had no task for 14,900.
+
+**The faults** struck about 125 s into the job. For 70 s, twelve workers were cut off and eight frozen, and five more lost power for 60 s. Three others had broken links that we had not planned.
+The job made no progress for about 75 s, since some input files had both their copies on those machines. That is longer than the minute after which [the rehearsal gave up](#input-out-of-reach).
+
+**Fewer, larger buckets** are the next thing to try. The calm run fetched 819 GB in 11.7 million blocks, of 70 kB each. With 1,500 buckets there were 4.3 million, and the join stage took 133 s for 155, although it spilled 386 GB.
+But that run, of a later build, also shuffled a tenth fewer bytes and wrote 4% fewer, so one run cannot say how much the buckets gave. We kept the default, which spills nothing.
+
+**The footers** kept the driver's processors busy for most of the start, at 3.5 ms each, and it read each twice. `FooterCache` now keeps them from planning to scanning. On these tables, the first task then started after
+15.5 and 16.2 s, against 23.5 and 22.6 s without it. We do not know why that build's start without it was 5 s longer than that of `6c20bfe7`.
 
 ## The rehearsal
 
@@ -22,8 +49,7 @@ The calm result was removed without a check, but had as many rows as the verifie
 In the calm run, the start took 5 s, the profile 4, routing 22 and joining 79. The driver's heap held at most 92 MB after a collection. Of the 36 disks that met no fault, the fullest had 7.8 GB left.
 Generating took 103 s and verifying 286 s.
 
-**A prediction.** Ten times the rows at this rate are 89,000 core-seconds, where 450,000 are allowed and 240,000 the aim. On 200 machines a core reached [76% of its rate on 32](runs/cluster-0.2.md), and in 0.1
-on 400 [half of its rate on 16](runs/benchmarks-0.1.md#on-400-machines). So we expect 120,000 to 180,000.
+From this we predicted 120,000 to 180,000 core-seconds for the full size. The run above points to the very top of that range, or beyond it.
 
 ## What broke, or would have
 
@@ -32,10 +58,10 @@ Only the last of these failed on a cluster. We found the others by running one s
 | problem | what we did |
 | --- | --- |
 | `generate` overflowed at any scale above 107, because DuckDB multiplies whole numbers in 32 bits. | The scale is a `BIGINT`. |
-| `verify` would have shuffled 135 million Parquet files: one for each of 20,800 inputs and 6,500 partitions. Writing one costs 1.3 ms. | At most 1,600 partitions, and a mapper takes several files. Partitions of the full size, which may spill, are untried. |
-| A bucket of 670 MB is larger than a task should be, so there would be a task for every unit. The tiles would run last and alone, and whoever was free would take them all, up to the cap of 1.7. | No more tasks than large units, so each has a bucket and some tiles. Only a unit test shows it. |
+| `verify` would have shuffled 135 million Parquet files: one for each of 20,800 inputs and 6,500 partitions. Writing one costs 1.3 ms. | At most 1,600 partitions, and a mapper takes several files.  |
+| A bucket of 670 MB is larger than a task should be, so there would be a task for every unit. The tiles would run last and alone, and whoever was free would take them all, up to the cap of 1.7. | No more tasks than large units, so each has a bucket and some tiles. |
 | One data node holds more than the 4 GiB that a commit copies by itself. Had it missed four heartbeats just then, the job would have started over. | The commit waits up to two minutes for it, or for new replicas. |
-| The driver reads each of 20,800 footers twice, at first on 16 threads and one table after the other. | 64 threads, both tables at once, and one request for the scan's read. Not timed at that size. |
+| The driver read the 20,800 footers on 16 threads, and one table after the other. | 64 threads, both tables at once, and one request for the scan's read. |
 | Input was out of reach for longer than the job waited. | See below. |
 
 Buckets of the full size cost nothing: on 8 machines, `nightly` 40 took 105 s with 96 buckets of 11 million rows, and 110 to 112 s with the usual number.
@@ -46,7 +72,7 @@ Halfway through the join stage, two workers were cut off and one frozen for 70 s
 The job waited its 60 s and failed with `TOO_FEW_MACHINES`, a few seconds before they came back. That was as documented, but a job that gives up discards all its work, and a machine takes minutes to restart.
 So a job now waits as much longer as it has worked, up to ten more timeouts.
 
-The same faults then cost 33 s. **That run did not test the change,** since no mapper happened to need such a file; the name node had made new copies in between. Only a unit test has the longer wait.
+The same faults then cost 33 s. **That run did not test the change,** since no mapper happened to need such a file; the name node had made new copies in between.
 
 ## Reading locally
 
@@ -61,11 +87,7 @@ its rows must come in the same order even after HDFS has moved a block.
 
 We did not time the two changes apart. Packing took the shuffle from 30.9 to 24.7 GB.
 
-## Where the time goes
+## Where the rehearsal's time went
 
 The machines are busy, and mostly not with our code. Of one worker's 80 core-seconds in the join stage, the tasks took 20, the network's tunnels 18 and the shuffle's threads 7, and the host took about 11.
-So we left alone two ideas that looked good on paper: reading local blocks without the data node (a tenth of the routing's CPU), and a cap on the load that rises with time and not with declines.
-
-## What is left
-
-- The run itself. At that size the profile will probably miss about 80 of the bots' keys, and take a second round for them.
+So we left alone an idea that looked good on paper: reading local blocks without the data node, which is a tenth of the routing's CPU.
