@@ -83,11 +83,12 @@ In a profile of a smaller night, encoding took 35% of the samples and the narrow
 
 The 60 jobs thus cost as much as 15 (by CPU) to 22 (by time) of their average. A night of H hours needs that many times the machine-hours of one job, divided by H.
 
-**On 32 separate machines** of four cores, with three copies in HDFS, `analysts` at scale 3 (seed 4711, `c105f980`) took **62.6 s shared and 203.9 s apart: 3.3x**, where 2.5x was required and 5x the aim.
-Those are single runs. It ran as two joins, of 38 and 22 jobs, with load ratios of 1.67 and 1.54. All 60 row counts were equal both ways, and DuckDB verified the first three results.
-The night thus cost 18 of its average jobs. If each were as dear as [the full-size join is predicted to be](full-size.md#the-rehearsal), six hours would need 100 to 150 cores; the disks would need far more machines.
+**On 32 separate machines** of four cores, with three copies in HDFS, `analysts` at scale 3 (seed 50917, `de784f80`) took **48.8 s shared and 161.8 s apart: 3.3x**, where 2.5x was required and 5x the aim.
+Those are single runs, and the shared one had only 31 workers. It ran as two joins, of 38 and 22 jobs, with load ratios of 1.47 and 1.68, and wrote 43 GB. All 60 row counts were equal both ways, and DuckDB verified all 60 shared results.
+Then a worker lost power in the first group's join stage, and the driver was killed as that group committed. The second run found 38 jobs committed and did the rest, 69 s after the first had begun. DuckDB verified those 60 too.
+An earlier build, `c105f980`, took 62.6 and 203.9 s on other machines. Both nights cost 18 of their average jobs.
 
-**Where the time goes.** Scaled up from one machine, the CPU accounts for only about 12 of those 63 s, and each machine stores 3.8 GB. A profile at scale 0.3 is flat: writing pairs 25%, the compiler 18%, the collector 10%,
+**Where the time goes.** Scaled up from one machine, the CPU accounts for only about 12 of that earlier night's 63 s, and each machine stores 3.8 GB. A profile at scale 0.3 is flat: writing pairs 25%, the compiler 18%, the collector 10%,
 the narrower joins' own tests 8%, computed columns 7%, and scanning and routing 5%. But the driver began the 60 commits one after another, which kept the two groups waiting for 2.5 and 4.3 s on a local HDFS. It now begins and publishes them at once, and
 both start after 0.8 s. What to try next is fewer files: each task writes one for each job, so that night had 15,000 of about 2.5 MB.
 

@@ -10,7 +10,40 @@ number of rows, in both versions, and one was verified.
 A *warm* job is a later one of a `batch --jobs 1`, from one commit to the next. The *floor* is `ClusterFloor` in `harness/peers`: on the same Spark and HDFS, it reads the input's bytes,
 shuffles as many as the join did, and writes and forces as many as the result has.
 
-## 32 machines of four cores, with packed ids and local scans
+## 32 machines of four cores, with the release's data path
+
+This is `de784f80`, seed 31337, with the driver on a 33rd machine of eight cores. Each version had its own daemons and its own copy of the tables, and they ran in turn. Our last result of each workload was verified.
+
+| seconds | 0.1 | now | faster by | goal | load ratio: 0.1 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uniform` 40 | 47.0, 44.1, 43.2 | 31.9, 30.3, 29.1 | **1.46: a miss** | 1.7 | 1.44 to 1.46 | 1.18 to 1.26 |
+| `nightly` 40 | 45.1, 43.5, 44.0 | 32.8, 32.6, 31.2 | **1.35: a miss** | 1.7 | 1.04 to 1.05 | 1.14 to 1.23 |
+| `uniform` 40, warm | 30.0, 25.1 | 18.1, 16.5 | **1.59: a miss** | 2.2 | | |
+| `nightly` 40, warm | 29.8, 27.1 | 19.5, 18.6 | **1.49: a miss** | 2.2 | | |
+
+The floor of `uniform` took 23.9 s as a whole process, and 10.6 s when warm. So our whole job takes **1.27 times the floor**, where 1.3 was the aim, and a warm one 1.6 times. A goal of 1.7 would be 26 s, or 1.09 times the floor, which has no encryption.
+The shuffle had 20.6 GB for `uniform` and 23.3 for `nightly`, where 0.1 has 38.9 and 39.3.
+
+Of 29.4 s, a later calm run spent 4.7 before its first task and after its last, 2.2 on the profile, 6.1 on routing and 16.0 on joining. In the join stage, tasks computed for 25% of the cores' time, waited 15% for blocks and 34% for HDFS, and 26% had no task.
+In routing, 43% had none. The machines differed much: in the first run, one scanned and received 20 million rows, and another 83 million.
+So what to try next is a shorter end for each stage. [Eight tasks a core](../packed-tasks.md#what-we-tried) gave 2 s, for four times the files; a task that hands its last units to an idle core could give that without them.
+
+| `uniform` 40, whole process, one run each | seconds | result | we are faster by | goal |
+| --- | --- | --- | --- | --- |
+| Spark 4.3, tuned | 81.0; 82.0 with zstd on its shuffle | 40 GB, where ours has 21.6 | **2.7: a miss** | 4 |
+| Comet 1.2 on Spark 4.1 | 77.4; 82.5 with that and dictionaries | 39 GB | 2.55 | 2.5 |
+
+The peers ran without encryption, and their results were not checked. Even the floor is only 3.4 times as fast as Spark here.
+
+| one machine, 24 s into `uniform` 40, late in the join stage | seconds | more than calm | load ratio |
+| --- | --- | --- | --- |
+| loses power | 34.2 | 3.9 | 1.23 |
+| is frozen; another was lost for good earlier in that job, which we had not planned | 40.1 | 9.8 | 1.32 |
+| is cut off, one of the 31 that were left | 39.1 | 8.8 | 1.31 |
+
+All three results were verified. The goal is at most 15 s more. These and [the night](../shared-joins.md#the-figures) cost 97 core-hours.
+
+## The same, before the rising cap
 
 This is `c105f980`, seed 2611. Each version had its own daemons and its own copy of the tables on the same machines, and they ran in turn. Our last `nightly` result was verified.
 
@@ -19,7 +52,7 @@ This is `c105f980`, seed 2611. Each version had its own daemons and its own copy
 | `uniform` 40 | 46.7, 44.5, 43.4 | 29.6, 30.8, 30.9 | **1.44: a miss** | 1.7 | 1.30 to 1.34 | 1.50 to 1.65 |
 | `nightly` 40 | 43.2, 45.5, 45.7 | 32.4, 31.2, 32.4 | **1.40: a miss** | 1.7 | 1.03 | 1.35 to 1.64 |
 
-The load ratios keep the promise of 2, but are higher than on the machines below and far from the aim of 1.25. We did not find out why; we suspect that these machines differed more in speed.
+The load ratios keep the promise of 2, but are higher than on the machines below and far from the aim of 1.25. [The cap rose too fast](../rising-cap.md).
 The warm jobs, the floor, the peers and the faults were not repeated.
 
 ## 32 machines of four cores, before that
