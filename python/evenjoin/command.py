@@ -1,4 +1,4 @@
-"""The command `evenjoin`. The wheel has the command line's folder without Spark's jars, and PySpark has those."""
+"""The command `evenjoin`. The wheel has the command line's folder without Spark's jars, which come from PySpark."""
 
 import hashlib
 import json
@@ -25,7 +25,10 @@ def main():
 
 
 def _installation():
-    """The whole folder, with links to the jars. It is in the user's cache, since the launcher writes a class archive into it."""
+    """Returns the command line's folder, with links to our jars and PySpark's, and assembles it on first use.
+
+    It is in the user's cache, since the launcher writes a class archive into it.
+    """
     jars = sorted([*CLI.glob("*/*.jar"), *pyspark_home().glob("jars/*.jar")])
     versions = hashlib.sha256(repr([(str(jar), jar.stat().st_mtime) for jar in jars]).encode()).hexdigest()
     home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "evenjoin" / versions[:16]

@@ -60,7 +60,7 @@ def spark_line(home):
 
 
 def _spark_defaults():
-    """A builder's setting replaces the site's, which would lose the site's other jars and extensions."""
+    """The settings in spark-defaults.conf. A builder's setting replaces the site's, so ours must repeat its values."""
     file = Path(os.environ.get("SPARK_CONF_DIR") or spark_home() / "conf") / "spark-defaults.conf"
     text = re.sub(r"\\\n\s*", "", file.read_text()) if file.exists() else ""
     return dict(re.findall(r"^[ \t]*(spark\.[\w.]+)[ \t=:]+(.*?)\s*$", text, re.MULTILINE))

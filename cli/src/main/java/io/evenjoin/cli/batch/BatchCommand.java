@@ -71,8 +71,8 @@ public final class BatchCommand implements Callable<Integer> {
      */
     private Path temporaryCheckpoint;
 
-    /** One for all the batch's applications, so that no other batch gets in between them. */
-    private Optional<Checkpoint> opened = Optional.empty();
+    /** The locked checkpoint. All of the batch's applications share it, so that no other batch can run between them. */
+    private Optional<Checkpoint> openCheckpoint = Optional.empty();
 
     @Spec
     private CommandSpec command;
@@ -133,7 +133,7 @@ public final class BatchCommand implements Callable<Integer> {
             }
             runAll(lines, console, deadline);
         } finally {
-            opened.ifPresent(Checkpoint::close);
+            openCheckpoint.ifPresent(Checkpoint::close);
             FileUtils.deleteQuietly(temporaryCheckpoint.toFile());
         }
         writeReport(console, deadline);
@@ -198,16 +198,16 @@ public final class BatchCommand implements Callable<Integer> {
     private List<BatchJob> validate(List<Line> lines, Session session) throws IOException {
         Map<Integer, BatchJob> ended = new TreeMap<>(jobsByLine);
         ended.values().removeIf(BatchJob::needsResubmitting);
-        if (opened.isEmpty() && hasStatements(lines)) {
-            opened = Optional.of(new Checkpoint(
+        if (openCheckpoint.isEmpty() && hasStatements(lines)) {
+            openCheckpoint = Optional.of(new Checkpoint(
                     session.hadoop(),
                     checkpoint.orElse(temporaryCheckpoint.toUri().toString())));
         }
-        if (opened.isPresent() && !explain) {
-            opened.get().lock(Console.of(command)::tell);
+        if (openCheckpoint.isPresent() && !explain) {
+            openCheckpoint.get().lock(Console.of(command)::tell);
         }
         return new BatchValidator(
-                        session, new BatchValidator.Options(!noSharing, opened, checkpoint.isPresent()), ended)
+                        session, new BatchValidator.Options(!noSharing, openCheckpoint, checkpoint.isPresent()), ended)
                 .validate(lines);
     }
 

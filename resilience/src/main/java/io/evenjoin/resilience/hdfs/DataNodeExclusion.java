@@ -45,8 +45,8 @@ public final class DataNodeExclusion implements InvocationHandler {
     private final Set<DatanodeInfo> rejected = ConcurrentHashMap.newKeySet();
 
     /**
-     * @param onNewPipeline is called with the file id and the nodes of each new pipeline. It may probe the first node, and
-     *     record the outcome in {@link BrokenLinks}.
+     * @param onNewPipeline is called with the file id and the nodes of each new pipeline. It may probe the first node,
+     *     and record the outcome in {@link BrokenLinks}.
      */
     DataNodeExclusion(ClientProtocol nameNode, BiConsumer<Long, DatanodeInfo[]> onNewPipeline) {
         this.nameNode = nameNode;

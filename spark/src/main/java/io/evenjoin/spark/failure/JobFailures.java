@@ -89,7 +89,9 @@ public final class JobFailures {
                 failure);
     }
 
-    /** Sets the thread's interrupt flag again, and returns the error for a join that was interrupted while it waited. */
+    /**
+     * Sets the thread's interrupt flag again, and returns the error for a join that was interrupted while it waited.
+     */
     public static EvenJoinException interrupted(InterruptedException cause) {
         Thread.currentThread().interrupt();
         return new EvenJoinException(ErrorCode.INTERRUPTED, "The join was interrupted.", "Run it again.", cause);

@@ -23,7 +23,7 @@ import org.apache.hadoop.conf.Configuration;
  *
  * <pre>
  *   KEY.begun/STATE-CONTEXT-ID/    the statement may have changed its target, which had that state before
- *   KEY.done/[table.sql]           it is committed. The file defines the table that it made, if the catalog forgets tables.
+ *   KEY.done/[table.sql]           it is committed. The file defines the table that it made, for an in-memory catalog.
  *   .ID.lock                       held by the one batch that may run statements
  * </pre>
  */
@@ -39,7 +39,10 @@ public final class Checkpoint implements AutoCloseable {
         store = Store.at(TableFiles.qualified(hadoop, folder).toUri(), () -> hadoop);
     }
 
-    /** Does nothing the second time. It waits long enough for the lock of a dead batch to expire. */
+    /**
+     * Takes the folder's lock, unless it holds that already. It waits long enough for the lock of a dead batch to
+     * expire.
+     */
     public synchronized void lock(Consumer<String> tell) throws IOException {
         Polling polling = new Polling(Store.LEASE_TIMEOUT);
         for (int attempt = 0; lock.isEmpty(); attempt++) {
@@ -56,7 +59,10 @@ public final class Checkpoint implements AutoCloseable {
         }
     }
 
-    /** A batch that has lost the lock must change nothing, since the other one may have made that change already. */
+    /**
+     * Throws if the lock has been lost. The batch must then change nothing, since the new holder may have made the same
+     * change already.
+     */
     void requireLocked() throws IOException {
         if (!lock.orElseThrow().isHeld()) {
             throw new EvenJoinException(
@@ -66,7 +72,7 @@ public final class Checkpoint implements AutoCloseable {
         }
     }
 
-    /** HDFS may be out of reach, and then the lock expires by itself. */
+    /** Releases the lock, but waits only briefly. If HDFS is out of reach, the lock expires by itself. */
     @Override
     public void close() {
         try {

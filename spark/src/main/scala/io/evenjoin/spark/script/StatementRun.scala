@@ -59,11 +59,11 @@ final class StatementRun private[script] (statement: Statement) {
     val completed = if (isMade) None else join.toOption.flatMap(_.target.finishInterrupted())
     completed.foreach(earlier => finish(earlier.manifest))
     if (isMade) declareAndMarkDone()
-    // A batch that has lost the lock may have been in its commit, for which finishInterrupted has waited.
+    // Read the checkpoint again: finishInterrupted may have waited for the commit of a batch that had lost the lock.
     !statement.isDone
   }
 
-  /** Call it before the join's commit changes anything. */
+  /** Throws if the batch has lost its checkpoint's lock. Call it before the join's commit changes anything. */
   def requireLocked(): Unit = checkpoint.requireLocked()
 
   /** Call it once the join is committed. */
