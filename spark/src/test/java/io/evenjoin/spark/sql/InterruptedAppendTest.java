@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.sql.Dataset;
@@ -250,7 +251,8 @@ class InterruptedAppendTest {
         if (answer.equals("replace")) {
             assertThat(table().inputFiles()).doesNotContain(arrived);
         } else {
-            assertThat(sorted(table())).containsAll(seen);
+            Set<String> rows = Set.copyOf(sorted(table())); // AssertJ would search the list for each row.
+            assertThat(seen).allMatch(rows::contains);
         }
         assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
