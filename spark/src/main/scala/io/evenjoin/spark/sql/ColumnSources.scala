@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.storage.commit.InPlaceOutput.Reads
+import io.evenjoin.storage.commit.Statement.Reads
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._

@@ -6,7 +6,7 @@ import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.Partitioning
-import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, RerunPolicy}
+import io.evenjoin.storage.commit.{Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, RerunPolicy, Statement}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import java.io.FileNotFoundException
 import java.time.Instant
@@ -129,10 +129,10 @@ final class FolderTarget private (
     new CommitterOutput(hadoop, root, statement, partitioning.constantFolder)
   }
 
-  private def statement: InPlaceOutput.Statement = {
+  private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), began)
-    new InPlaceOutput.Statement(
+    new Statement(
       replaced(_).asJava,
       folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,
       Optional.of(register),
@@ -149,9 +149,9 @@ final class FolderTarget private (
    * The digest by which a rerun is recognised. An overwrite that does not read its own folder needs none, since it can
    * simply run again.
    */
-  private def digest(replaced: Seq[String]): Option[InPlaceOutput.Digest] =
+  private def digest(replaced: Seq[String]): Option[Statement.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
-    else if (once.nonEmpty) once.map(_.id()).map(id => new InPlaceOutput.Digest(id, id, id, InPlaceOutput.Reads.FILES, false))
+    else if (once.nonEmpty) once.map(_.id()).map(id => new Statement.Digest(id, id, id, Statement.Reads.FILES, false))
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
       def isReplaced(file: Path) = replaced.exists(folder => isIn(file, root.suffix(s"/$folder")))

@@ -4,7 +4,7 @@ import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, OnClause, PlannedJoin}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.InPlaceOutput.Reads
+import io.evenjoin.storage.commit.Statement.Reads
 import io.evenjoin.storage.commit.{Manifest, Output}
 import io.evenjoin.storage.parquet.FileOptions
 import java.util.UUID

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.rows.JavaSerialized
 import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
 import io.evenjoin.spark.shim.PythonFunctions
-import io.evenjoin.storage.commit.InPlaceOutput.{Digest, Reads}
+import io.evenjoin.storage.commit.Statement.{Digest, Reads}
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
 import java.util.HexFormat

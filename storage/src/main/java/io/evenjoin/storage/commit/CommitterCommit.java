@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.CommitterStaging.Task;
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
 import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
+import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Uninterrupted;

@@ -2,7 +2,6 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

@@ -1,9 +1,8 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
-import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.commit.RerunPolicy.Action;
+import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -88,7 +87,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             Manifest manifest = staged.complete(files, report, steps);
             Moves moves = prepare(files);
             Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
-            // A caller that checks its lock at the next step knows that any later holder will see these moves.
+            // Record the moves before reporting CHECKED. A caller may check its lock at that step, and any later holder
+            // of the lock will then see them.
             staged.beginMoves(moves);
             steps.accept(CommitStep.CHECKED);
             Committed committed = apply(earlier).orElse(new Committed(manifest, false));

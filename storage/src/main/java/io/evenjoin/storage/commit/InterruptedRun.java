@@ -1,9 +1,8 @@
 package io.evenjoin.storage.commit;
 
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
-import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
+import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.time.Instant;

@@ -3,7 +3,7 @@ package io.evenjoin.storage.commit;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
+import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.CharConversionException;

@@ -3,7 +3,6 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.IOException;
 import java.io.OutputStream;

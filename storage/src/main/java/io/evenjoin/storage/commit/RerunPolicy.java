@@ -2,9 +2,9 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.commit.InPlaceOutput.Digest;
-import io.evenjoin.storage.commit.InPlaceOutput.Reads;
 import io.evenjoin.storage.commit.RowComparison.Overlap;
+import io.evenjoin.storage.commit.Statement.Digest;
+import io.evenjoin.storage.commit.Statement.Reads;
 import java.time.Duration;
 import java.time.Instant;
 

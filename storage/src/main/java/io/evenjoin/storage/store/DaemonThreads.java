@@ -7,7 +7,10 @@ import org.slf4j.LoggerFactory;
 public final class DaemonThreads {
     private DaemonThreads() {}
 
-    /** Closes a resource whose content is no longer needed, without waiting and ignoring failures. */
+    /**
+     * Closes a resource whose content is no longer needed, without waiting and ignoring failures. Returns the thread
+     * that closes it.
+     */
     public static Thread closeInBackground(AutoCloseable abandoned) {
         Runnable close = () -> {
             try {

@@ -35,8 +35,8 @@ record CommitFixture(Configuration hadoop, Path root) {
         return new JobDescription(input, input, Map.of("how", word));
     }
 
-    static InPlaceOutput.Digest digest(String statement, InPlaceOutput.Reads reads) {
-        return new InPlaceOutput.Digest(statement, "inputs", statement, reads, false);
+    static Statement.Digest digest(String statement, Statement.Reads reads) {
+        return new Statement.Digest(statement, "inputs", statement, reads, false);
     }
 
     static JoinReport report(long rows) {

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.storage.commit.InPlaceOutput.Reads;
-import io.evenjoin.storage.commit.InPlaceOutput.Statement;
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
+import io.evenjoin.storage.commit.Statement.Reads;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import java.io.IOException;

@@ -1,0 +1,60 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * What a SQL statement does to its folder, for the commits that take many steps: {@link InPlaceCommit} and
+ * {@link CommitterCommit}.
+ *
+ * @param replaced gives the partition folders that the result's files replace; none for an append
+ * @param digest identifies the statement and the versions of all that it reads outside the given partition folders.
+ *     Empty if a rerun need not be recognised.
+ * @param catalog tells the table's catalog and caches of the files, once they are in place. It may be called twice.
+ */
+public record Statement(
+        Function<List<DataFile>, List<String>> replaced,
+        Function<List<String>, Optional<Digest>> digest,
+        Optional<Consumer<List<DataFile>>> catalog,
+        RerunPolicy reruns) {
+    Statement(
+            Function<List<DataFile>, List<String>> replaced,
+            Function<List<String>, Optional<Digest>> digest,
+            Optional<Consumer<List<DataFile>>> catalog) {
+        this(replaced, digest, catalog, RerunPolicy.BY_PLAN);
+    }
+
+    /** Returns this statement's digest if the moves were recorded by a run of it, and otherwise nothing. */
+    Optional<Digest> digestIfSame(Moves moves) {
+        return digest.apply(moves.replaced())
+                .filter(own -> own.form().equals(moves.form()) || own.text().equals(moves.statement()));
+    }
+
+    /**
+     * Three hashes of a statement, by which a run recognises an interrupted one.
+     *
+     * @param form equal for all runs of one statement, whenever they run and whatever its inputs hold
+     * @param inputs equal for runs that read the same versions of the same files
+     * @param text equal only for runs whose rows can differ in nothing but what {@code reads} allows
+     * @param isSample whether its rows may be a random sample, so that even a rerun may have none in common with the
+     *     first run
+     */
+    public record Digest(String form, String inputs, String text, Reads reads, boolean isSample) {}
+
+    /** What a statement's rows come from. Each constant allows those before it. */
+    public enum Reads {
+        /** Every run gives the same rows. */
+        FILES,
+        /** Random values. Any run's rows could have been another's. */
+        CHANCE,
+        /** The time of the run, which is only recorded in columns. */
+        TIME,
+        /** A user's function, or the time in a filter or a computation. Only the rows show whether two runs differ. */
+        FUNCTIONS,
+        /** Something without versions, such as a database. */
+        UNVERSIONED
+    }
+}
