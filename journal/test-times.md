@@ -22,7 +22,7 @@ Each is one run on a virtual machine with two AMD EPYC cores and 8 GB. In that `
 mended. A second run, with more tests, was in its last module when we stopped it after ten minutes.
 
 On 32 idle cores, `mvn -Dquick test` took 34 s with nothing to compile and 59 s straight after a `mvn verify`. From a fresh clone, `mvn verify` took 5:01 minutes, with
-one test failing for a reason since mended, and `.ci/run` 13:35. Each is one run, and other work overlapped part of `.ci/run`.
+one test failing for a reason since mended, and `.ci/run` 13:35. Each is one run, and other work overlapped part of `.ci/run`. With the tests of 0.2, on a new and busy machine, `.ci/run` took 38 minutes.
 
 Before that, the 32-core machine was shared with other work, so the comparisons below that come from it are in CPU seconds, user and system,
 and again of one run each.

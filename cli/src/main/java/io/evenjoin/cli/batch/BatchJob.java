@@ -79,17 +79,15 @@ final class BatchJob {
     }
 
     /**
-     * Plans and begins the job once those that it waits for have ended. If one of them has failed, so does this job.
+     * Plans and begins the job once those that it waits for have had their turn. It fails unless they are all
+     * committed, since it would read their tables as they were before.
      */
     BatchJob begin() {
         try {
             for (BatchJob earlier : awaited) {
-                earlier.error().filter(any -> !wasCommitted()).ifPresent(error -> {
-                    throw new EvenJoinException(
-                            error.code() == ErrorCode.COMMIT_UNKNOWN ? ErrorCode.JOB_FAILED : error.code(),
-                            "It must come after line " + earlier.line() + ", which has failed.",
-                            "Run the batch again once that line can succeed.");
-                });
+                if (!wasCommitted() && (earlier.error().isPresent() || !earlier.isCommitted())) {
+                    throw earlier.errorOfLaterJob();
+                }
             }
             plan();
             work.begin();
@@ -98,6 +96,15 @@ final class BatchJob {
             failIfWaiting(JobFailures.of(failure));
         }
         return this;
+    }
+
+    private EvenJoinException errorOfLaterJob() {
+        return new EvenJoinException(
+                error().map(EvenJoinException::code)
+                        .filter(code -> code != ErrorCode.COMMIT_UNKNOWN)
+                        .orElse(ErrorCode.JOB_FAILED),
+                "It must come after line " + line + ", which has failed.",
+                "Run the batch again once that line can succeed.");
     }
 
     private void planSharing(JoinWork join) {
