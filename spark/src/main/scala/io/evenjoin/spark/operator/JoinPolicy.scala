@@ -83,8 +83,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     hints(join) match {
       case names if names.contains(EvenJoinHint.Enable.name) => forced(s"it has the hint ${EvenJoinHint.Enable.name}")
       case name +: _ => Some(Left(s"it has the hint $name"))
-      case _ if TagLimitedPlans.isTagged(join) && clauseOf(join).exists(_.canFail) =>
-        Some(Left("its condition may fail on rows that a limit above it does not need"))
+      case _ if TagLimitedPlans.isTagged(join) && TagLimitedPlans.streamedJoins(join).flatMap(clauseOf).exists(_.canFail) =>
+        Some(Left("its condition, or that of a join below it, may fail on rows that a limit above it does not need"))
       case _ =>
         Setting.MODE.choice(conf, "auto", "always", "never") match {
           case "always" => forced(s"${Setting.MODE.key} is always")

@@ -28,6 +28,10 @@ object TagLimitedPlans extends Rule[LogicalPlan] {
    */
   def isTagged(plan: LogicalPlan): Boolean = plan.getTagValue(Limited).nonEmpty || streamedChildren(plan).exists(isTagged)
 
+  /** The plan's joins that a limit above it stops too, because Spark may stream their rows into it. */
+  def streamedJoins(plan: LogicalPlan): Seq[Join] =
+    Seq(plan).collect { case join: Join => join } ++ streamedChildren(plan).flatMap(streamedJoins)
+
   private def mark(plan: LogicalPlan): Unit = {
     plan.setTagValue(Limited, ())
     streamedChildren(plan).foreach(mark)
