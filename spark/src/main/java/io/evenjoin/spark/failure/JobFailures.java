@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.SparkThrowable;
+import org.apache.spark.sql.execution.datasources.SchemaColumnConvertNotSupportedException;
 
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
@@ -33,6 +34,7 @@ public final class JobFailures {
 
     public static EvenJoinException of(Throwable failure) {
         return EvenJoinException.within(failure)
+                .or(() -> ancientDate(failure))
                 .or(() ->
                         chain(failure).flatMap(cause -> ofSpark(cause).stream()).findFirst())
                 .or(() -> ofQuery(failure))
@@ -44,6 +46,7 @@ public final class JobFailures {
     public static EvenJoinException ofReading(String file, Throwable failure) {
         return StorageFailure.deniedInput(file, failure)
                 .or(() -> unsupported(file, failure))
+                .or(() -> otherType(file, failure))
                 .or(() -> SetupFailures.of(failure))
                 .orElseGet(() -> unreadable(file, failure));
     }
@@ -64,6 +67,31 @@ public final class JobFailures {
                 file + " " + problem,
                 "Write it again with the default encodings, and zstd, snappy, gzip or lz4_raw.",
                 failure));
+    }
+
+    /** The error for a valid file whose column has another type than the table's. */
+    private static Optional<EvenJoinException> otherType(String file, Throwable failure) {
+        return causes(failure, SchemaColumnConvertNotSupportedException.class)
+                .findFirst()
+                .map(found -> new EvenJoinException(
+                        ErrorCode.UNREADABLE_COLUMN,
+                        "%s has the column %s as %s, which Spark cannot read as %s."
+                                .formatted(file, found.getColumn(), found.getPhysicalType(), found.getLogicalType()),
+                        "Give the table the file's type, or write the file again with the table's.",
+                        failure));
+    }
+
+    /** The error for a value whose calendar Spark will not guess. That is Spark 3.5's default for the files of other writers. */
+    private static Optional<EvenJoinException> ancientDate(Throwable failure) {
+        return causes(failure, SparkThrowable.class)
+                .filter(error -> SinceSpark40.conditionOf(error).endsWith("READ_ANCIENT_DATETIME"))
+                .findFirst()
+                .map(refusal -> new EvenJoinException(
+                        ErrorCode.UNREADABLE_COLUMN,
+                        "An input has a date before 1582 or a timestamp before 1900, and does not say in which calendar.",
+                        "Set %s to CORRECTED, or to LEGACY if Spark 2 or an old Hive wrote it."
+                                .formatted(refusal.getMessageParameters().get("config")),
+                        failure));
     }
 
     private static EvenJoinException unreadable(String file, Throwable failure) {
@@ -216,6 +244,10 @@ public final class JobFailures {
 
     private static boolean has(Throwable failure, Class<? extends Throwable> cause) {
         return chain(failure).anyMatch(cause::isInstance);
+    }
+
+    private static <T> Stream<T> causes(Throwable failure, Class<T> cause) {
+        return chain(failure).filter(cause::isInstance).map(cause::cast);
     }
 
     private static Throwable rootCause(Throwable failure) {

@@ -15,6 +15,10 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +111,27 @@ class CommittedJoinTest {
 
         assertFails(ErrorCode.CORRUPT_INPUT, file.getFileName().toString(), () -> run(joined, JoinProgress.NONE));
         assertThat(names()).containsExactly("left", "right");
+    }
+
+    /** Spark 3.5 refuses such a file by default. */
+    @Test
+    void aFileWithAnAncientDateIsNotCalledCorrupt() throws SQLException {
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement copy = duckDb.createStatement()) {
+            copy.execute("COPY (SELECT 1 AS a, DATE '0001-01-01' AS day) TO '%s'".formatted(path("old.parquet")));
+        }
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInRead", "EXCEPTION");
+        Dataset<Row> joined = table("old.parquet").join(table("right"), expr("a = b"));
+
+        assertFails(ErrorCode.UNREADABLE_COLUMN, "datetimeRebaseModeInRead", () -> run(joined, JoinProgress.NONE));
+    }
+
+    @Test
+    void aFileWithAnotherTypeIsNotCalledCorrupt() {
+        Dataset<Row> joined =
+                spark.read().schema("a BIGINT, x STRING").parquet(path("left")).join(table("right"), expr("a = b"));
+
+        assertFails(ErrorCode.UNREADABLE_COLUMN, "[x] as INT64", () -> run(joined, JoinProgress.NONE));
     }
 
     @Test
