@@ -45,7 +45,7 @@ whether the statement is done. So one of the two always sees the other. A write 
 ## How it was tried
 
 Beside `StatementsTest`, a batch of 11 appends to one table, 6 overwrites of another and 3 new tables had its driver killed four times in each of five nights, mostly while files were moving. Each night ended with the counts and sums of
-a calm one. So did one killed batch on HDFS. Tables of a Hive metastore were written by hand, without faults; no test does that. A statement that Hive's catalog refuses, such as a new table with a `TIMESTAMP_NTZ`, fails only after its join, and leaves its files.
+a calm one. So did one killed batch on HDFS. `.ci/hive-batch` makes a table of a Hive metastore, without faults. A new table with a type that Hive lacks, such as `TIMESTAMP_NTZ`, is refused before its join. If Hive refuses one for another reason, it does so only after the join, whose files stay.
 
 ## What we got wrong
 

@@ -2,7 +2,7 @@
 
     spark = evenjoin.configure(SparkSession.builder).getOrCreate()
     joined = clicks.join(impressions, "device_id", "full")
-    evenjoin.explain(joined)         # its hot keys and predicted size
+    print(evenjoin.explain(joined))  # its hot keys and predicted size
     joined.write.parquet("joined")
     evenjoin.report("joined")        # the workers' loads and the timeline
 """

@@ -2,6 +2,8 @@
 
 import html
 import json
+import os
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -44,15 +46,33 @@ class Report:
 
 def explain(frame):
     """Counts the frequent keys of a DataFrame's last join, and joins a sample. It reads the join's sides, and writes nothing."""
-    return Explanation(**json.loads(_notebook(frame.sparkSession).explain(frame._jdf)))
+    if not hasattr(frame, "sparkSession"):
+        raise TypeError("Give a DataFrame of Spark's, such as spark.sql(QUERY).")
+    with _plain_errors():
+        return Explanation(**json.loads(_notebook(frame.sparkSession).explain(frame._jdf)))
 
 
 def report(path, redact=False):
     """The report on a folder that evenjoin has committed. With `redact` it has no key's value."""
     from pyspark.sql import SparkSession
 
+    folder = os.fspath(path)
     spark = SparkSession.getActiveSession() or configure(SparkSession.builder).getOrCreate()
-    return Report(str(path), _notebook(spark).report(spark._jsparkSession, str(path), redact))
+    with _plain_errors():
+        return Report(folder, _notebook(spark).report(spark._jsparkSession, folder, redact))
+
+
+@contextmanager
+def _plain_errors():
+    """Our errors name the problem and the remedy, which Java's stack trace would bury."""
+    from py4j.protocol import Py4JJavaError
+
+    try:
+        yield
+    except Py4JJavaError as failure:
+        if failure.java_exception.getClass().getSimpleName() != "EvenJoinException":
+            raise
+        raise RuntimeError(failure.java_exception.getMessage()) from None
 
 
 def _notebook(spark):

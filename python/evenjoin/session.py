@@ -17,8 +17,11 @@ def configure(builder):
     """
     from pyspark import SparkContext
 
-    if SparkContext._active_spark_context is not None:
-        warnings.warn("Spark is running already, and loads extensions only when it starts. Stop it first.", stacklevel=2)
+    if not hasattr(builder, "getOrCreate"):
+        raise TypeError("Give a builder, as in evenjoin.configure(SparkSession.builder).getOrCreate().")
+    running = SparkContext._active_spark_context
+    if running is not None and EXTENSION not in running.getConf().get("spark.sql.extensions", ""):
+        warnings.warn("Spark is running without evenjoin. Call spark.stop() first, since extensions load only at the start.", stacklevel=2)
     path = jar()
     site = _spark_defaults()
     if SparkContext._gateway is not None or "PYSPARK_GATEWAY_PORT" in os.environ:

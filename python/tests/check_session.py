@@ -1,6 +1,7 @@
 """After the README's example, in one script: what it did, and the notebook's functions. See .ci/install."""
 
 import os
+import warnings
 
 from pyspark.sql.functions import col
 
@@ -26,8 +27,13 @@ assert heaviest["value"] not in [other["value"] for other in without.hot_keys]
 try:
     evenjoin.explain(clicks)
     raise AssertionError("explained a query without a join")
-except Exception as refusal:
-    assert "no join" in str(refusal), refusal
+except RuntimeError as refusal:
+    assert "no join" in str(refusal) and "\n" not in str(refusal), refusal
+
+# A notebook's first cell is often run again.
+with warnings.catch_warnings():
+    warnings.simplefilter("error")
+    evenjoin.configure(SparkSession.builder)
 
 value = heaviest["value"].strip("'")
 assert value in evenjoin.report("from-spark")._repr_html_()

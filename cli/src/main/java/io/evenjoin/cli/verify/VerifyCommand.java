@@ -18,6 +18,7 @@ import io.evenjoin.reference.verify.FingerprintCache;
 import io.evenjoin.reference.verify.Restatements;
 import io.evenjoin.reference.verify.Verifier;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.OutputColumn;
 import io.evenjoin.storage.store.Concurrently;
@@ -181,6 +182,12 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             ResultAsParquet parquet =
                     ResultAsParquet.open(hadoop, folder, onWorkers ? Optional.empty() : Optional.of(duckDb.scratch()));
+            if (parquet.manifest().options().containsKey(WriteRequest.SQL)) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        folder + " was written by Spark SQL, and verify can repeat only the command join.",
+                        "Compare it with the same query under spark.evenjoin.mode=never.");
+            }
             Verifier verifier = new Verifier(
                     duckDb, hadoop, parquet.manifest(), workers, references.map(FingerprintCache::new), progress);
             return Verdict.of(folder, verifier.verify(parquet.files(), restatements()));

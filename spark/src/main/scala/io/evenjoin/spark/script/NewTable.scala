@@ -1,5 +1,6 @@
 package io.evenjoin.spark.script
 
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.sql.FileSettings
 import org.apache.spark.sql.SaveMode
@@ -10,6 +11,7 @@ import org.apache.spark.sql.catalyst.util.CharVarcharUtils
 import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution}
 import org.apache.spark.sql.execution.command.{CommandUtils, DDLUtils}
 import org.apache.spark.sql.execution.datasources.{DataSource, DataSourceUtils}
+import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType}
 import org.apache.hadoop.fs.Path
 
 /**
@@ -30,6 +32,7 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
 
   /** The write, or why Spark must run the statement. */
   def write: Either[String, QueryExecution] = {
+    if (DDLUtils.isHiveTable(table)) requireTypesOfHive()
     val format = if (DDLUtils.isHiveTable(table)) table.storage.serde else table.provider
     if (!format.exists(_.matches("(?i)parquet|.*\\.ParquetHiveSerDe"))) Left("it is not plain Parquet")
     else if (!new Path(location).isUriPathAbsolute) Left("its location is relative")
@@ -51,6 +54,14 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
       spark.catalog.recoverPartitions(table.identifier.quotedString)
     }
     CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
+  }
+
+  /** Hive itself would refuse the table only in [[declare]], after the join. */
+  private def requireTypesOfHive(): Unit = query.schema.find(column => NewTable.isUnknownToHive(column.dataType)).foreach { column =>
+    throw new EvenJoinException(
+      ErrorCode.BAD_QUERY,
+      s"The column '${column.name}' is of the type ${column.dataType.sql}, which Hive lacks.",
+      "Cast it, for example to TIMESTAMP or STRING, or create the table with USING parquet.")
   }
 }
 
@@ -74,6 +85,14 @@ private object NewTable {
     state.catalog.dropTable(name, ignoreIfNotExists = true, purge = false)
     for (text <- definition; table <- tableIn(state.executePlan(state.sqlParser.parsePlan(text), CommandExecutionMode.SKIP).analyzed))
       state.catalog.createTable(table, ignoreIfExists = false, validateLocation = false)
+  }
+
+  /** By name, since not every line of Spark has these types. */
+  private def isUnknownToHive(kind: DataType): Boolean = kind match {
+    case struct: StructType => struct.exists(field => isUnknownToHive(field.dataType))
+    case array: ArrayType => isUnknownToHive(array.elementType)
+    case map: MapType => isUnknownToHive(map.keyType) || isUnknownToHive(map.valueType)
+    case other => other.typeName.matches("timestamp_ntz|variant|interval .*|time\\(.*")
   }
 
   private def tableIn(command: LogicalPlan) = command.productIterator.collectFirst { case table: CatalogTable => table }

@@ -49,10 +49,11 @@ public record Manifest(
         Optional<Manifest> found = ObjectStoreOutput.holds(resultDir.toString())
                 ? new ObjectStoreOutput(hadoop, resultDir).manifest()
                 : FolderOutput.of(hadoop, resultDir.toString()).manifest();
-        return found.orElseThrow(() -> new EvenJoinException(
-                ErrorCode.MISSING_INPUT,
-                resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
-                "Give the folder that a join's --out named."));
+        return found.orElseThrow(
+                () -> new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
+                        "Give the folder that evenjoin wrote, such as a join's --out. In Spark SQL, EXPLAIN says why a write is Spark's."));
     }
 
     /** Reads a folder's manifest. Empty if it is missing or damaged. */

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 
 /**
  * Writes one task attempt's output batches as ordinary Parquet files, in any order of rows. An I/O failure is thrown as
- * an {@link UncheckedIOException}.
+ * an {@link java.io.UncheckedIOException}.
  *
  * <pre>
  *   pairs --+-- matched --------------> buffer --> pages --> row group --+

@@ -83,7 +83,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "'" + location + "' is not a usable path: " + failure.getMessage() + ".",
-                    "Give a local path, or one like hdfs://host:port/folder.",
+                    "Give a local path, or one like hdfs://host:port/folder or s3a://bucket/folder.",
                     failure);
         }
     }
