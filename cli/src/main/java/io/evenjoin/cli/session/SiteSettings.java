@@ -24,8 +24,12 @@ record SiteSettings(Map<String, String> environment) {
      */
     private static final Pattern NAMES_CODE =
             Pattern.compile("spark\\.(yarn\\.(jars|archive)|(driver|executor)\\.extraClassPath"
-                    + "|jars(\\..*)?|plugins|extraListeners|serializer|kryo\\.registrator|shuffle\\.(manager|sort\\.io\\.plugin\\.class)"
-                    + "|sql\\.(extensions|queryExecutionListeners|catalogImplementation|catalog\\..*))");
+                    + "|jars(\\..*)?|plugins|extraListeners|serializer|kryo\\..*|shuffle\\.(manager|sort\\.io\\.plugin\\.class)"
+                    + "|sql\\.(extensions|queryExecutionListeners|catalogImplementation|catalog\\..*|defaultCatalog"
+                    + "|sources\\.commitProtocolClass|parquet\\.output\\.committer\\.class))");
+
+    /** Spark applies these to Log4j, which the launcher starts only if {@code EVENJOIN_LOG} is set. */
+    static final Pattern NEEDS_LOG4J = Pattern.compile("spark\\.(log\\.level|driver\\.log\\..*)");
 
     private static final Map<String, String> S3_VARIABLES = Map.of(
             "AWS_ACCESS_KEY_ID", "access.key",
@@ -53,8 +57,9 @@ record SiteSettings(Map<String, String> environment) {
                             settings.put(key.toString(), value.toString().strip()));
         }
         settings.keySet()
-                .removeIf(key ->
-                        !key.startsWith("spark.") || NAMES_CODE.matcher(key).matches());
+                .removeIf(key -> !key.startsWith("spark.")
+                        || NAMES_CODE.matcher(key).matches()
+                        || NEEDS_LOG4J.matcher(key).matches());
         return settings;
     }
 

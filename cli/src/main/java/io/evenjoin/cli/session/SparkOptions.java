@@ -91,7 +91,7 @@ public final class SparkOptions {
         if (Boolean.getBoolean(IN_CONTAINER)) {
             return SparkSettings.ofSystemProperties();
         }
-        overrides.keySet().forEach(SparkOptions::requireKnownIfOurs);
+        overrides.keySet().forEach(SparkOptions::requireUsable);
         SparkSettings settings = catalog.isPresent() ? withoutCatalog().withCatalog(catalog.get()) : withoutCatalog();
         KerberosLogin.ensure(settings);
         return settings.with(Map.of(DEPLOY_MODE, "client"));
@@ -144,7 +144,13 @@ public final class SparkOptions {
         return given;
     }
 
-    private static void requireKnownIfOurs(String key) {
+    private static void requireUsable(String key) {
+        if (SiteSettings.NEEDS_LOG4J.matcher(key).matches() && System.getenv("EVENJOIN_LOG") == null) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    key + " is given, but Spark's log is off.",
+                    "Set the variable EVENJOIN_LOG to warn, info or debug.");
+        }
         List<String> ours = Stream.of(Setting.values()).map(Setting::key).toList();
         if (key.startsWith("spark.evenjoin.") && !ours.contains(key)) {
             throw new EvenJoinException(

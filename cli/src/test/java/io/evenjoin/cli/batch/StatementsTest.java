@@ -72,7 +72,7 @@ class StatementsTest {
         assertThat(all(second, "already_committed")).isEqualTo("true true true true true true true true false");
         assertRows("FROM 'DIR/warehouse/log/*.parquet'", log);
         assertRows("FROM 'DIR/copy/*.parquet'", "SELECT v % 3, v, w * 2 FROM l FULL JOIN r USING (k)");
-        Run.of("verify", work.path("t/day=5")).failed(2, "BAD_OPTION", "written by Spark SQL");
+        Run.of("verify", work.path("warehouse/made")).failed(2, "BAD_OPTION", "written by Spark SQL");
     }
 
     @Test

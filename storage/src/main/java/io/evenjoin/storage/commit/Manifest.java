@@ -53,7 +53,7 @@ public record Manifest(
                 () -> new EvenJoinException(
                         ErrorCode.MISSING_INPUT,
                         resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
-                        "Give the folder that evenjoin wrote, such as a join's --out. In Spark SQL, EXPLAIN says why a write is Spark's."));
+                        "Give the folder of a join's --out. In Spark SQL, only a whole folder that EvenJoinWrite wrote has one."));
     }
 
     /** Reads a folder's manifest. Empty if it is missing or damaged. */

@@ -168,7 +168,8 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         }
         File local = new File(location);
         return !isLocal(missing) && local.exists()
-                ? "A bare path is in the cluster's HDFS. Copy the local one there with `evenjoin cluster put`."
+                ? "A bare path is in the cluster's HDFS. Copy the local one there with `hdfs dfs -put` or `evenjoin cluster put`,"
+                        + " or under a local master name it file:" + local.getAbsolutePath() + "."
                 : nearbyPath(fileSystem, missing);
     }
 
