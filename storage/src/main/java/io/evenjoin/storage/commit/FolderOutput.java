@@ -180,7 +180,9 @@ public final class FolderOutput implements Output {
 
     /** Returns the existing output if it is the complete result of the same job, and otherwise throws. */
     Committed earlierResult(JobDescription job, ExistingOutput existing, String holds) throws IOException {
-        String remedy = "Choose another --out, or pass --overwrite to replace it.";
+        String remedy = asInSpark
+                ? "Write to another folder, or run the write again in the mode overwrite."
+                : "Choose another --out, or pass --overwrite to replace it.";
         Manifest manifest = readManifest().orElseThrow(() -> outputExists("exists and is not a join's result", remedy));
         Optional<String> difference = job.differenceFrom(manifest.job());
         if (difference.isPresent()) {
