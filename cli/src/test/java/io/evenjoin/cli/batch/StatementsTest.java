@@ -8,6 +8,7 @@ import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.spark.script.Checkpoint;
+import io.evenjoin.spark.script.Footprint;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -99,6 +100,21 @@ class StatementsTest {
                 "SELECT v, w FROM 'DIR/t/*/*.parquet'",
                 "SELECT v, 0 FROM l JOIN r USING (k) GROUP BY v HAVING sum(w) > 100");
         assertRows("FROM 'DIR/2/*.parquet'", "SELECT v, w FROM l JOIN r ON v = r.k");
+    }
+
+    @Test
+    void aStatementWaitsForAFolderThatItKnowsByAnotherName() throws Exception {
+        work.write("t/day=0/old.parquet", "SELECT -1::BIGINT v, -1::BIGINT w");
+        Files.createSymbolicLink(work.path("link"), work.path("t"));
+        batch(TABLES + """
+                INSERT INTO t SELECT v, w, 1 FROM l JOIN r USING (k);
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT count(*) n FROM parquet.`DIR/link`;
+                """).succeeded();
+
+        assertRows("FROM 'DIR/1/*.parquet'", "SELECT count(*) + 1 FROM l JOIN r USING (k)");
+        Footprint reader = new Footprint(List.of("hdfs://name-node/t/day=1"), "hdfs://name-node/copy");
+        assertThat(new Footprint(List.of(), "hdfs://name-node:8020/t").changesInputOf(reader))
+                .isTrue();
     }
 
     @Test

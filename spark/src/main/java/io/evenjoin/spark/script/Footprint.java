@@ -1,10 +1,14 @@
 package io.evenjoin.spark.script;
 
+import io.evenjoin.storage.store.Location;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.math.NumberUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 
 /**
  * The read set and the write set of a job, as far as its text shows them. Two jobs keep their order if one writes what
@@ -16,6 +20,11 @@ import org.apache.commons.lang3.math.NumberUtils;
 public record Footprint(List<String> reads, List<String> writes, Map<String, String> partition, boolean appends) {
     /** Stands for a table that the text does not name. */
     static final String ANYTHING = "*";
+
+    public Footprint {
+        reads = reads.stream().map(Footprint::canonical).toList();
+        writes = writes.stream().map(Footprint::canonical).toList();
+    }
 
     public Footprint(List<String> reads, String out) {
         this(reads, List.of(out), Map.of(), false);
@@ -55,6 +64,15 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
                 .toLowerCase(Locale.ROOT)
                 .replaceAll("(?<!\\d)0+(?=\\d)", "")
                 .replaceFirst("([ t:.]0)+$", "");
+    }
+
+    /** One folder may have many names: through a local link, or through another name of its name node. */
+    private static String canonical(String place) {
+        return place.startsWith("file:")
+                ? Uncheck.get(() -> Location.of(new Path(place), new Configuration(false)))
+                        .path()
+                        .toString()
+                : place.replaceFirst("^hdfs://[^/]*", "hdfs:");
     }
 
     private static boolean overlap(List<String> some, List<String> others) {
