@@ -68,6 +68,10 @@ private final class StatementDigest(clock: Option[ClockUse]) {
   private def addForm(expression: Expression): Unit = expression match {
     case random: ExpressionWithRandomSeed => all(random.nodeName, Some(random.seedExpression).filterNot(isDrawn).map(_.sql))
     case _: Literal | _: AttributeReference => add(expression)
+    // A list that is made from a Python set has another order in each process.
+    case among: In =>
+      text(among.nodeName)
+      (among.value +: among.list.sortBy(_.sql)).foreach(addForm)
     case variable: LeafExpression if variable.foldable && !ClockUse.isClock(variable) && !variable.containsPattern(CURRENT_LIKE) =>
       text(Try(variable.eval()).getOrElse(""))
     case _ =>

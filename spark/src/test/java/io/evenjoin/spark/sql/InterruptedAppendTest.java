@@ -68,6 +68,15 @@ class InterruptedAppendTest {
     }
 
     @Test
+    void aRerunWhoseListOfConstantsHasAnotherOrderAddsEachRowOnce() throws IOException {
+        interrupt(JOIN + " WHERE day IN (0, 1, 2)");
+
+        append(JOIN + " WHERE day IN (2, 0, 1)");
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
     void aRepairByHandSurvivesTheNextAppend() throws IOException {
         interrupt(JOIN);
 
