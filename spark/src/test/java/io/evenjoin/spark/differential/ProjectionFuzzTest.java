@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.differential.Sessions.Event;
 import io.evenjoin.spark.property.Dice;
+import io.evenjoin.storage.commit.StorageFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -74,10 +75,11 @@ class ProjectionFuzzTest {
         }
     }
 
-    /** Spark shuffles the join's sides, and nothing after it. */
+    /** Spark shuffles the join's sides, and nothing after it. Spark 3.5 wraps the task's error in another. */
     private static boolean failedUnderTheJoin(Outcome stock) {
         return stock.failedOnData()
-                && Stream.of(stock.failure().getStackTrace())
+                && StorageFailure.chain(stock.failure())
+                        .flatMap(cause -> Stream.of(cause.getStackTrace()))
                         .anyMatch(frame -> frame.getClassName().endsWith(".ShuffleMapTask"));
     }
 }
