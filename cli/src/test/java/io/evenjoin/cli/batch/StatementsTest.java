@@ -14,6 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,6 +24,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A batch's statements give what they would give one after another, and each takes effect once. */
 class StatementsTest {
@@ -115,6 +118,13 @@ class StatementsTest {
         Footprint reader = new Footprint(List.of("hdfs://name-node/t/day=1"), "hdfs://name-node/copy");
         assertThat(new Footprint(List.of(), "hdfs://name-node:8020/t").changesInputOf(reader))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hdfs://lake/t, false", "s3a://lake/t, true"})
+    void appendsToOneTableTakeTurnsOnlyOnAnObjectStore(String folder, boolean takeTurns) {
+        Footprint append = new Footprint(List.of(), List.of("table:default.t", folder), Map.of(), true);
+        assertThat(append.conflictsWith(append)).isEqualTo(takeTurns);
     }
 
     @Test

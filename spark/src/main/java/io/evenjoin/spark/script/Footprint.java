@@ -40,8 +40,10 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
         return overlap(writes, other.reads);
     }
 
+    /** On an object store, Hadoop's committers end a job by discarding all unfinished files in its table, other jobs' too. */
     private boolean commutesWith(Footprint other) {
         return writes.equals(other.writes)
+                && writes.stream().allMatch(place -> place.matches("(?s)(table|file|hdfs):.*"))
                 && ((appends && other.appends)
                         || partition.keySet().stream()
                                 .filter(other.partition::containsKey)
