@@ -139,3 +139,4 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [On separate machines](runs/cluster-0.2.md): against 0.1, the peers and the floor, on 32 and 200 machines, and with one lost.
 - [The fault audits of 0.1](runs/audits-0.1.md): each run, and the 22 bugs that they found.
 - [The fault audits of 0.2](runs/audits-0.2.md): SQL statements beside a stock Spark, and the final audit.
+- [Trying 0.2 as a new user](runs/new-users-0.2.md): a notebook, a pipeline on YARN, a clone on two cores, and dbt.
