@@ -87,8 +87,12 @@ private object PassingRange {
     case other => other == DoubleType
   }
 
-  private def isFactor(factor: Expression): Boolean = factor.isInstanceOf[Literal] && (Cast(factor, DoubleType).eval() match {
-    case number: Double => number != 0 && java.lang.Double.isFinite(number)
+  /** Whether it is a finite constant other than zero. `div` takes intervals too. */
+  private def isFactor(factor: Expression): Boolean = factor match {
+    case Literal(micros: Long, _: DayTimeIntervalType) => micros != 0
+    case Literal(value, _: NumericType) if value != null =>
+      val number = Cast(factor, DoubleType).eval().asInstanceOf[Double]
+      number != 0 && java.lang.Double.isFinite(number)
     case _ => false
-  })
+  }
 }
