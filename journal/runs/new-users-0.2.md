@@ -20,13 +20,13 @@ Left as it is: `explain` makes Spark warn of a task of 3 MB; and with one worker
 
 A stock PySpark 3.5.10 ran on Hadoop 3.5's daemons, with four executors and a Hive metastore. Its script wrote two days of `nightly` 0.1 by
 `INSERT OVERWRITE ... PARTITION`, and then the second day again. It ran without the jar, and then unchanged with it. Each day had the same count and the same
-sum of its rows' hashes, and each table the same partitions.
+sum of its rows' hashes, and each table the same partitions. So did a second trial, with the jar of `a7eb4fc4`.
 
 | table | rows a day | with the jar |
 | --- | --- | --- |
 | a static partition, with computed columns | 56,196,238 | our write; 63 MB for both days, against 538 |
-| 202 dynamic partitions a day, under a window | 4,134,031 | our write; 51 MB against 67, but in **1.7 times as many files** |
-| an aggregate, as ORC | 19,996 | Spark's plan, with the reason |
+| 202 dynamic partitions a day, under a window | 4,134,031 | our write; 51 MB against 67, but in **1.7 times as many files**, and not clearly sooner |
+| an aggregate, as ORC | 19,996 | Spark's plan, with the reason; yet 1 to 5 s slower each time, which we did not examine |
 
 The jar of another line logged its one warning. The command line then ran on the same site, in client and in cluster mode.
 
