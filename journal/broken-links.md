@@ -5,7 +5,7 @@ worker. A late fetch is repeated through such a proxy only if a probe of the lin
 priority over running tasks.
 
 **Since 0.1.** The proxies are in [an optional plugin](resilience-plugin.md), and work through Spark's own block fetcher.
-The lower priority of tasks, and opening connections ahead of time, gained nothing when measured on 80 workers, and are gone. [Spark's
+The lower priority of tasks, and opening connections ahead of time, gained nothing when measured on 80 workers, and are gone. So is [that of the compiler](#the-compilers-low-priority-did-harm). [Spark's
 speculation under a load cap](load-cap.md) has replaced the speculative attempts of our own that are described below.
 HDFS [no longer waits for a time-out](data-node-links.md).
 
@@ -65,6 +65,22 @@ most requests. We had expected two tasks on a core to hide the waiting, but they
 
 On 16 workers, where no link broke, these two took the job from 58.2, 57.8 and 52.3 s to 48.9, 49.6 and 46.9 s (one set of runs
 after the other).
+
+## The compiler's low priority did harm
+
+The JIT compiler's low priority had never been measured alone. [The release audit](runs/audits-0.2.md) found joins on five one-core workers
+that took 55 s at one time and up to 230 s at another. AES-GCM uses the processor's instructions only once the optimising compiler has reached it. Until then the shuffle's
+threads took the whole core for about 2 MB a second, and so kept the compiler from running: in one executor, it reached the cipher after 70 s.
+
+Each figure is one run of the same join, of 35 million rows into 235 million, on the same five workers and without a fault.
+
+| | seconds | |
+| --- | --- | --- |
+| the compiler at nice 10 | 53, 123, 159 | |
+| the same, but a thread waits while the cipher is compiled | 60, 55, 60 | It mends only the cipher. |
+| **the compiler at the usual priority** | 46, 46, 46 | Chosen. It was not measured on more workers, where each serves more peers. |
+
+We first blamed the hedged requests, since a stalled job makes many. With nearly all of them held back, a job still stalled.
 
 ## Speculative attempts of our own
 

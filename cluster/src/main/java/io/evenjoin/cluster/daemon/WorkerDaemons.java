@@ -32,13 +32,6 @@ public final class WorkerDaemons {
 
     private static final String WITHOUT_OPTIMIZING_COMPILER = "-XX:TieredStopAtLevel=1";
 
-    /**
-     * Lowers the JIT compiler's priority below the threads that serve other workers. Not used on
-     * loopback, where the compiler would yield to every other program too.
-     */
-    private static final List<String> LOW_COMPILER_PRIORITY =
-            List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=10");
-
     private final Installation installation = Installation.current();
     private final Node node;
     private final Cluster cluster;
@@ -76,9 +69,6 @@ public final class WorkerDaemons {
         options.add("-Djava.io.tmpdir=" + jvms.plain(WORKER).temporaryFolder());
         options.add("-Dlog4j2.configurationFile=" + installation.conf("executor-log4j2.properties"));
         options.add("-XX:CompilerDirectivesFile=" + installation.conf("compiler-directives.json"));
-        if (!node.isOnLoopback()) {
-            options.addAll(LOW_COMPILER_PRIORITY);
-        }
         options.add("--class-path=" + installation.jars());
         return Files.readString(installation.conf("executor-jvm.options"))
                 + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
