@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -239,6 +240,7 @@ public final class BatchCommand implements Callable<Integer> {
 
     /** Runs the lines in one application. Returns whether the cluster dropped it before all had finished. */
     private boolean runOnce(List<Line> lines, Console console, Optional<Deadline> deadline) throws Exception {
+        AtomicBoolean interrupted = new AtomicBoolean();
         try (Session session = newSession(lines)) {
             return Interruption.guard(
                     () -> {
@@ -248,9 +250,19 @@ public final class BatchCommand implements Callable<Integer> {
                         jobs.forEach(job -> jobsByLine.put(job.line(), job));
                         new BatchRunner(session, jobs, console, clock, deadline)
                                 .run(jobsAtOnce, () -> writeReport(console, deadline));
+                        if (interrupted.get()) {
+                            EvenJoinException error = new EvenJoinException(
+                                    ErrorCode.INTERRUPTED,
+                                    "A signal stopped the batch before this job.",
+                                    "Run it again.");
+                            jobs.forEach(job -> job.failIfWaiting(error));
+                        }
                         return session.isLost() && jobs.stream().anyMatch(BatchJob::needsResubmitting);
                     },
-                    session::stop);
+                    () -> {
+                        interrupted.set(true);
+                        session.stop();
+                    });
         }
     }
 
