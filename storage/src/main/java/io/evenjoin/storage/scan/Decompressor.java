@@ -1,6 +1,7 @@
 package io.evenjoin.storage.scan;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
+import io.airlift.compress.lz4.Lz4Decompressor;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.bytes.BytesInput;
@@ -9,7 +10,7 @@ import org.apache.parquet.hadoop.CodecFactory;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.xerial.snappy.Snappy;
 
-/** Decompresses one task's pages. Zstd and Snappy work from array to array, with no stream in between. */
+/** Decompresses one task's pages. Zstd, Snappy and raw LZ4 work from array to array, with no stream in between. */
 final class Decompressor implements AutoCloseable {
     private final Configuration hadoop;
     private ZstdDecompressCtx zstd;
@@ -67,6 +68,8 @@ final class Decompressor implements AutoCloseable {
                 Snappy.uncompressedLength(source, start, sourceLength) == length
                         ? Snappy.uncompress(source, start, sourceLength, target, 0)
                         : -1;
+            // The stream of Parquet 1.13 never ends if a page is shorter than its header says.
+            case LZ4_RAW -> new Lz4Decompressor().decompress(source, start, sourceLength, target, 0, length);
             default ->
                 otherCodecs()
                         .getDecompressor(CompressionCodecName.fromParquet(codec))
