@@ -62,7 +62,7 @@ quicker there too. A limit above a sort or an aggregate needs every row, and cha
 
 ## Where Spark may still finish and we fail
 
-In each of these Spark's success depends on the order of rows or of stages, and can change from run to run.
+In each of these Spark's success depends on the order of rows or of stages, and can change from run to run. The last is the exception.
 
 - Adaptive execution drops one side once the other proves empty. An error in the dropped side's keys or filters counts only if it came
   first. We always read both. The fuzzer met this once in 1,600 queries. Asking first whether a side is empty would cost every join a job.
@@ -73,3 +73,5 @@ In each of these Spark's success depends on the order of rows or of stages, and 
 - An expression *above* the join, under a limit without an order, meets other rows first.
 - A semi or anti join's task raises its error after 100,000 failing pairs without a match between them. Without that bound, a condition
   that fails on a whole hot key would throw for hours where Spark fails at once.
+- In a correlated subquery, Spark may drop an outer join under a `max`, once decorrelation shows that one side is not needed. If we have already taken the
+  aggregate into the join, the join stays, and so do the errors of its condition. The fuzzer met this once in 18,000 queries (seed 23350086, on Spark 3.5).

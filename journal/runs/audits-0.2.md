@@ -3,6 +3,53 @@
 This is the full record behind [the promises](../../docs/promises.md) for the code after 0.1. [The harness](../../harness/README.md)
 explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier runs.
 
+## Differential queries and hostile files
+
+Someone who wrote none of the code ran 26,400 queries of the three fuzzers on new seeds, each against that Spark without the extension. Our operator ran in 18,829.
+**No intact input gave a wrong row.** One damaged file made the reader hang, and is refused now.
+
+Each cell is `mvn -Dquick test -pl spark -am -Dtest=TEST -Dcases=N -DfirstSeed=S`, with `-Dspark.line` for an older line. In a seed, `LL` is the line: 35 for Spark 3.5.
+
+| commit | lines | `SqlFuzzTest` | `BandFuzzTest` | `ProjectionFuzzTest` | queries |
+| --- | --- | --- | --- | --- | --- |
+| `de784f80` | all five | 300 from 20LL0000 | 60 from 21LL0000 | 80 from 22LL0000 | 20,000 |
+| `ada6aca4` | 3.5, 4.3 | 200 from 23LL0000 | | | 3,200 |
+| `ddb938fa` | 3.5, 4.3 | 130 from 24LL0000 | | | 2,080 |
+| `35e426e6` | 4.3 | 80 from 25430000 | 30 from 26430000 | | 1,120 |
+
+Scripts that are not kept tried what the fuzzers do not generate, on a stock PySpark. They ran on those commits and between them.
+
+| what | lines | size |
+| --- | --- | --- |
+| Tables by pyarrow, DuckDB, Polars and fastparquet in their encodings and codecs, with nested columns, values of up to 9 MB, overflowing dictionaries and hexadecimal ids. Results had zstd, Snappy, INT96 or `maxRecordsPerFile`. Spark, DuckDB, Arrow and Polars each compared ours with Spark's. | 3.5, 4.0, 4.3 | 400 writes, 393 of them ours; 40 million rows |
+| Dates, hours, decimals and texts as columns, conditions and dynamic partitions, in 17 zones, before 1970 and 1582, with each mode of rebasing | 3.5, 4.0, 4.3 | 1,128 writes, 738 ours |
+| Windows with casts and `OR`, as-of joins with repeated ids, and products of many keys under `auto`, on up to 70,000 rows | 3.5, 4.3 | 747 queries, at least 477 ours |
+| Differences of 16 types under casts, `div` and other operators | 4.3 | 750 queries |
+| 22 sets of odd values as a column, key, partition and as-of group, into folders and Delta | 4.3 | 306 writes, 103 ours |
+| `MERGE` into Delta, 84 times; and into Iceberg by `IcebergMergeSuite`, 40 from seed 2300000 | 4.3; 4.1 | 124 statements |
+| Those writers' files, damaged, cut or with forged footers, read through SQL | 3.5, 4.3 | over 2,280 files |
+
+`CorruptFilesTest` read 90,000 more (seeds 2001 and 2004), and `HostileInputsTest` ran with seed 2002 at scale 6, without a flaw. So did new seeds of `JoinPropertyTest` (150), `ExactnessTest` and `AsOfTest` (1,500 each) and `RerunFuzzTest` (40).
+
+| difference | now |
+| --- | --- |
+| On Spark 3.5, a damaged page of raw LZ4 made a task **spin for ever**, in a stream of Parquet 1.13. | Mended: `DecompressorTest`. |
+| `(a.ts - b.ts) div INTERVAL 1 HOUR` in an `ON` clause failed the planning, under `auto` too. | Mended: `windows.test`. |
+| Under a limit, a forced join read to its end a join below it, whose condition failed on rows that Spark never reaches (20430174). | Mended: `errors-after-spark-stops.test`. |
+| A valid file was called corrupt, or its query faulty, for a date before 1582 under Spark 3.5's defaults, or for a column of another type. | Mended: `CommittedJoinTest`. |
+| We failed in a join that Spark drops (23350086), stops reading (once on 4.2), or skips beside an empty side (once in a script). | [Stated limits](../errors-in-conditions.md#where-spark-may-still-finish-and-we-fail). |
+| Two damaged files without checksums gave other values, where Spark and Arrow refuse them. One had a run of levels longer than its page. In the other, a forged offset led into the next column. | Left as they are. We do not check a run's length against its page, or that column chunks are disjoint. |
+| Spark lost the rows with `-0.0` under `d >= 0` (23430090). Without `spark.sql.parquet.filterPushdown` it gives our rows. | Spark's fault. |
+| In a Delta partition, Spark's writer turns the least timestamp into another. Ours keeps it. | Spark's fault. |
+| Spark's reader could not read 31 inputs that ours did. Our rows were Spark's on a plain copy. | Spark's limit. |
+| We finished where Spark failed in a filter that it had moved (22350036). The fuzzer allows that, but missed it inside Spark 3.5's wrapped error. | The fuzzer is mended. |
+| The fuzzer reported a hidden error (24430057). Without ANSI mode it had put a value in place of a division that gives null, and no error. | The fuzzer's fault, and still there. Spark gives our rows whatever stands for the real error. |
+
+`CorruptFilesTest` does not compile with Parquet 1.13, which is why CI had missed the hang. A copy that does read 30,000 files after the mend, and flagged seven. Arrow reads five as we do, and two had a flipped bit in a page without a checksum.
+
+**Seeds that had failed.** 8100027 and 8100201, with their old generator, still fail where Spark stops early. 77109 passes, as do 20430174 and 22350036 after their mends. The climbs of `WorstLoadTest` from 1000004, 1000263, 1000415,
+1000468, 1000639 and 1000725 end at 1.71 at most; a climb follows the ratios, so it may now go elsewhere. The other failures of the past have no recorded seed.
+
 ## The audit of shared joins, as-of joins and packed ids
 
 An auditor who wrote none of that code ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
