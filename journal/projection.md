@@ -142,5 +142,5 @@ At `051b0624`, with `ColumnLoop` but before `ResultCache` (seed 528045; the bare
 With `ResultCache` there is only a run on a machine whose cores were often taken away (seed 61877): the bare write took 5.4 and 6.1 s, `lookup` 6.9 and 7.4 (1.24), and `one-sided` 7.4 and 10.1 (1.52).
 So the cache's gain at this size is not shown. In the same run the command line took 10.7 and 10.9 s as a whole process.
 
-Just before `9503e8fb`, with ids and results in place, `one-sided` took 1.09 times the bare write, `lookup` 1.19, `both-decimal` 1.60 and `both-text` 2.03: [the table](../docs/benchmarks.md#as-pipelines-write-it).
+Just before `9503e8fb`, with ids and results in place, `one-sided` took 1.09 times the bare write, `lookup` 1.19, `both-decimal` 1.60 and `both-text` 2.03: [the table](runs/benchmarks-0.2.md#as-pipelines-write-it).
 The writer had become faster meanwhile too. `both-sides` was not timed again, nor was the disk alone, so its floor is only an inference from its 29 GB.

@@ -80,7 +80,7 @@ costs so much. By the hour, each tile is cut into 24, which compress worse, and 
 Iceberg's files are larger because they use only the encodings that its older readers know.
 
 **Delta's overwrite is slow for a reason of Delta's.** A profile of wall time showed a third of the statement in `filesForScan`, where Delta rebuilds the table's state in 50 tasks to find the files to replace. We began that in a
-background thread when our write starts, and gained nothing: Delta 4.5 does it before it writes. The thread was removed. The form `one-row` measures this cost without a join: 1.2 s, of the 1.8 s by which `one-partition` [exceeds the bare write](../docs/benchmarks.md#as-pipelines-write-it).
+background thread when our write starts, and gained nothing: Delta 4.5 does it before it writes. The thread was removed. The form `one-row` measures this cost without a join: 1.2 s, of the 1.8 s by which `one-partition` [exceeds the bare write](runs/benchmarks-0.2.md#as-pipelines-write-it).
 
 ## Under faults
 

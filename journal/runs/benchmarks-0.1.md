@@ -45,12 +45,12 @@ Parquet writer, and the hot keys' exact counts for salted Spark. Our launcher us
 
 ## Time against skew
 
-![Seconds against the Zipf exponent, for each engine](../../docs/skew.svg)
+![Seconds against the Zipf exponent, for each engine](skew.svg)
 
     harness/run sweep --scale 0.5 --skews 0,0.5,1,1.5 --repeats 1 --timeout 40 \
         --engines evenjoin,duckdb,spark,spark-tuned,spark-salted,comet
 
-Single runs at `eff38fc`; the figures are in [skew.csv](../../docs/skew.csv). The result grows from 10 M rows to 53 M. At 1.5, default and tuned
+Single runs at `eff38fc`; the figures are in [skew.csv](skew.csv). The result grows from 10 M rows to 53 M. At 1.5, default and tuned
 Spark were stopped after 40 s. Tables this small mostly measure start-up, and **DuckDB is faster than we are at every skew**.
 
 ## Giant keys

@@ -1,6 +1,138 @@
 # On one machine: the new data path against 0.1 and the peers
 
-## The latest run
+## The release
+
+Commit `0abf1abe`, on 2027-01-05, on one machine of 32 idle AMD cores, with new seeds. The engines ran in turn, each as a whole process. *0.1* is `d87c592`, and `ee94164` is
+[the baseline](benchmarks-0.1.md#the-baseline). Our times include forcing the result to disk, and the peers' do not.
+
+    harness/run bench uniform:15 --engines evenjoin,baseline,sail,duckdb,polars,datafusion,clickhouse,spark-tuned,comet --baseline CHECKOUT
+    harness/run bench wide:6 --engines evenjoin,sail,duckdb    # and likewise for each workload
+
+To fit into 42 minutes, a script with the harness's settings and fingerprint stood in for these commands, and some engines ran only once or twice. It started DuckDB from Python, which is quicker than the harness's JVM.
+Every value of every result was checked, the peers' too, except that the rows of the heaviest key of `nightly` 15 were only counted. No run was discarded. The last three columns are medians.
+
+| | seconds of each run | CPU seconds | result MB | shuffle MB |
+| --- | --- | --- | --- | --- |
+| **`uniform` 15**, seed 264909 | 13.4, 12.1, 11.8 | 278 | 7,938 | 7,970 |
+| 0.1 | 26.1, 23.1, 21.4 | 541 | 8,863 | 14,576 |
+| Sail | 23.2, 19.4, 20.7 | 593 | 14,492 | |
+| DuckDB | 26.7 | 696 | 14,438 | |
+| Comet | 57.4 | 1,236 | 14,228 | |
+| Polars | 39.2 | 926 | 17,283 | |
+| DataFusion | 50.7 | 1,321 | 14,490 | |
+| ClickHouse | 39.7 | 865 | 13,779 | |
+| Spark, tuned | 90.9 | 1,975 | 14,953 | |
+| **`nightly` 15**, seed 683997 | 13.0, 12.6, 12.1 | 286 | 7,976 | 9,038 |
+| 0.1 | 22.9, 22.8, 21.6 | 528 | 8,962 | 14,652 |
+| **`long-text` 6**, seed 343661 | 12.1, 12.4, 12.1 | 271 | 12,113 | 104 |
+| DataFusion | 12.3, 11.7, 12.8 | 337 | 11,417 | |
+| 0.1 | 41.4 | 635 | 11,352 | 28,923 |
+| **`uuids` 5**, seed 626952 | 9.2, 9.0, 9.2 | 188 | 3,587 | 5,973 |
+| Sail | 11.3, 11.2, 11.4 | 314 | 7,832 | |
+| 0.1 | 15.9 | 356 | 4,009 | 15,124 |
+| **`small-groups` 9**, seed 237146 | 8.7, 8.6, 8.4 | 170 | 3,358 | 5,497 |
+| Sail | 11.3, 11.2, 11.7 | 307 | 6,850 | |
+| 0.1 | 12.1 | 274 | 3,558 | 8,674 |
+| **`grocery`**, seed 547719 | 5.0, 4.8, 4.9 | 57 | 69 | 188 |
+| Polars | 20.5, 21.6, 20.6 | 493 | 2,714 | |
+| 0.1 | 4.9 | 55 | 73 | 225 |
+| **`nightly` 1**, seed 297735 | 5.2, 5.0, 5.0 | 69 | 545 | 612 |
+| DuckDB | 17.0, 17.9, 17.2 | 499 | 6,190 | |
+| `ee94164` | 13.0 | 155 | 620 | |
+| Polars | 19.1 | 447 | 7,065 | |
+| **`day-window` 2.3**, seed 409839 | 7.2, 7.3, 7.2 | 115 | 1,546 | 1,371 |
+| Polars | 10.4, 10.8, 10.6 | 244 | 3,746 | |
+| 0.1 | 8.2 | 145 | 1,325 | 2,379 |
+| **`zipf-both` 1**, seed 25072 | 5.1, 5.0, 5.0 | 67 | 557 | 520 |
+| Polars | 13.6, 14.3, 14.1 | 319 | 4,787 | |
+| 0.1 | 5.7 | 84 | 656 | 969 |
+| **`wide` 6**, seed 392334 | 8.5, 8.6, 8.4 | 169 | 2,064 | 5,239 |
+| Sail | 6.8, 6.9, 6.4 | 170 | 3,365 | |
+| DuckDB | 7.4 | 190 | 3,402 | |
+| **`lopsided` 10**, seed 886468 | 7.4, 7.2, 7.4 | 138 | 3,200 | 3,379 |
+| Sail | 9.2, 9.3, 10.3 | 255 | 8,436 | |
+| DuckDB | 10.8 | 262 | 7,918 | |
+| **`zipf` 8**, seed 237968 | 8.7, 7.8, 8.4 | 164 | 3,246 | 3,842 |
+| DuckDB | 10.7, 9.7, 10.4 | 266 | 6,605 | |
+| **`nested` 4**, seed 962032 | 8.5, 8.6, 8.6 | 169 | 737 | 5,673 |
+| DuckDB | 9.2, 8.8, 8.4 | 255 | 1,699 | |
+| **`placeholder` 6**, seed 397229 | 6.6, 6.4, 6.2 | 113 | 2,060 | 2,855 |
+| DuckDB | 10.1, 9.7, 10.3 | 269 | 3,478 | |
+| **`time-sorted` 4.5**, seed 562295 | 7.5, 7.6, 8.4 | 129 | 1,810 | 1,713 |
+| DuckDB | 10.9, 11.9 | 166 | 2,928 | |
+| **`composite` 3**, seed 868263 | 7.3, 7.1, 7.1 | 124 | 1,975 | 2,334 |
+| DuckDB | 9.8 | 258 | 4,023 | |
+| **`mid-products` 1.8**, seed 373620 | 5.0, 4.8, 4.9 | 67 | 505 | 671 |
+| Polars | 11.2, 11.0 | 228 | 5,719 | |
+| **`mid-keys` 0.5**, seed 55914 | 4.5, 4.6, 4.5 | 58 | 261 | 348 |
+| Polars | 10.3 | 236 | 2,571 | |
+| **`three-percent` 0.058**, seed 958472 | 3.8, 3.6, 3.6 | 35 | 50 | 65 |
+| Polars | 8.5, 8.3, 8.1 | 159 | 3,944 | |
+| **`analysts` 0.5**, seed 526120 | 4.5, 4.7, 4.7 | 60 | 315 | 343 |
+| DuckDB | 11.1, 11.4 | 312 | 2,684 | |
+| **`attribution` 0.74**, seed 407535 | 5.8, 5.8, 5.8 | 74 | 261 | 466 |
+| DuckDB | 11.4, 10.9 | 310 | 376 | |
+| **a thousand rows**, seed 506712 | 3.4, 2.8, 2.8, 2.9, 3.1 | 19 | 0 | 0 |
+| 0.1 | 2.8, 2.9, 3.1, 3.0, 3.0 | 14 | 0 | 0 |
+| `ee94164` | 6.8, 8.4 | 18 | 0 | |
+| DuckDB | 0.2, 0.2, 0.2 | 0 | 0 | |
+
+**Peers and scales were chosen from the peers' times alone.** For twelve workloads, all five engines for one machine ran once at a scale where the fastest needed 1 to 4 s, and we extrapolated to 10 s. For the others we kept the choice of
+[an earlier run](#an-earlier-run-with-more-workloads). So at the final scale another peer might be faster, and on five workloads the peer needed only 6.8 to 9.8 s. Starting is then a larger part of our time.
+
+| | required | aim | measured |
+| --- | --- | --- | --- |
+| CPU time of `uniform` 15 and `nightly` 15, against 0.1 | 0.5 | 0.35 | 0.51 and 0.54: missed |
+| the same on each new workload | 0.6 | 0.4 | `long-text` 0.43 and `uuids` 0.53: met. `small-groups` 0.62, `day-window` 0.79, `zipf-both` 0.80 and `grocery` 1.04: missed. 0.1 ran once on each. |
+| `uniform` 15 against the fastest peer | 2x | 3x | 1.72x: missed |
+| every workload, against its fastest peer | 1.3x | 2x | met on 14 of 20. Missed on `lopsided` 1.26x, `zipf` 1.25x, `uuids` 1.24x, `nested` 1.03x, `long-text` 1.02x and `wide` 0.81x. |
+| the geometric mean of those | 3.5x | 6x | 1.70x: missed. It is 1.87x over the 15 on which the peer needed 10 s or more. |
+| shuffle bytes of `uniform` and `nightly`, against 0.1 | 0.85 | 0.65 | 0.55 and 0.62: the aim is met |
+| a join of a thousand rows | no slower | 2 s | 2.9 s against 3.0: met, but not the aim. It takes 19 CPU seconds against 14. |
+| the result's size, against 0.1 | at most 1.1 | | 0.85 to 1.07, but 1.17 on `day-window`: missed there. We did not find out why. |
+
+### Earlier that day
+
+Commit `de784f80` on another such machine, with the same checks, beside `6e1c3a4e`, which is about 70 commits older. It is no slower. Our first run of `uniform` (13.2 s) and each build's first of a thousand rows (3.3 to 4.0 s) were warm-ups, and are left out.
+
+| | seconds of each run | CPU seconds | result MB | shuffle MB |
+| --- | --- | --- | --- | --- |
+| **`uniform` 15**, seed 389669 | 13.2, 12.1, 12.0 | 272 | 7,954 | 7,970 |
+| `6e1c3a4e` | 14.3, 12.8, 12.5 | 290 | 7,931 | 8,589 |
+| 0.1 | 24.5, 21.8, 21.8 | 509 | 8,851 | 14,576 |
+| Sail | 22.6, 22.1, 21.1 | 634 | 14,491 | |
+| **`nightly` 15**, seed 109446 | 12.6, 13.4, 13.6 | 309 | 7,988 | 9,039 |
+| `6e1c3a4e` | 13.7, 13.7, 14.1 | 320 | 7,985 | 9,595 |
+| 0.1 | 23.2, 25.2, 24.8 | 577 | 8,962 | 14,654 |
+| **a thousand rows**, seed 849911 | 2.9, 3.0, 2.9 | 19 | 0 | 0 |
+| `6e1c3a4e` | 2.9, 3.1, 2.9 | 14 | 0 | 0 |
+| 0.1 | 3.1, 3.0, 3.2 | 15 | 0 | 0 |
+
+## As pipelines write it
+
+`nightly` 5 in a warm stock Spark with the jar, on a build just before `9503e8fb`, on 32 cores. The ratio is to the bare write of the same session, which took 4.1 to 4.4 s.
+`harness/run pipelines --scale 5 --seed 730519 --repeats 2 [--format F] FORM` repeats a row. These runs were not checked; the first seven forms were, against DuckDB, at scale 0.3.
+
+| the write | form | seconds | ratio | goal |
+| --- | --- | --- | --- | --- |
+| one partition of a catalog's table | `static-partition` | 3.9, 4.0 | 0.97 | 1.3 |
+| filters of one side | `filter-over` | 3.9, 4.3 | 1.00 | 1.3 |
+| columns of one side | `one-sided` | 4.5, 4.5 | 1.09 | 1.3 |
+| a broadcast lookup | `lookup` | 4.9, 4.9 | 1.19 | 1.3 |
+| 25 partitions, which store 1.7 times the bytes | `dynamic-hours` | 7.1, 7.1 | **1.73** | 1.3 |
+| a decimal of both sides | `both-decimal` | 6.3, 6.9 | 1.60 | 3 |
+| a text of both sides | `both-text` | 8.2, 8.4 | 2.03 | 3 |
+| one partition of a Delta table; Delta takes 1.2 s to replace one by a single row | `delta`: `one-partition` | 5.9, 6.5 | **1.41** | 1.3 |
+| 25 partitions of a Delta table | `delta`: `by-hour` | 9.3, 9.8 | **2.17** | 1.3 |
+| a folder on S3Proxy, which ran on the same machine | `s3`: `s3-folder` | 7.1, 7.3 | **1.69** | 1.3 |
+
+The command line took 8.8 and 9.0 s for the bare write as a whole process, after a first run of 67 s that we did not examine. The session's own first write took 15.5 s.
+A `double` of both sides took **7.7** times as long at an older commit, since it makes the result 11 times as large.
+
+Two figures are only from four cores of a busy machine. Into Iceberg, `nightly` 0.4 took 1.01 times the bare write for one partition, and **1.91** times for 25.
+With a costly UDF on one side, `uniform` 0.5 took 18 s, and 33 s in stock Spark.
+
+## Commit 3c60a2e1, against 0.1 and two peers
 
 Commit `3c60a2e1`, on 2027-01-05, on two machines of 32 idle cores, with new seeds. Each figure is a median of whole processes, with its range, and the engines ran in turn.
 *0.1* is `d87c592`. `54db7880` is an earlier build with the new data path. Our times include forcing the result to disk, and the peers' do not.
