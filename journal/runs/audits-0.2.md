@@ -50,6 +50,77 @@ Scripts that are not kept tried what the fuzzers do not generate, on a stock PyS
 **Seeds that had failed.** 8100027 and 8100201, with their old generator, still fail where Spark stops early. 77109 passes, as do 20430174 and 22350036 after their mends. The climbs of `WorstLoadTest` from 1000004, 1000263, 1000415,
 1000468, 1000639 and 1000725 end at 1.71 at most; a climb follows the ratios, so it may now go elsewhere. The other failures of the past have no recorded seed.
 
+## The audit of the release
+
+An auditor who wrote none of the code read what was new, and wrote clients for what the harness does not reach. The same auditor wrote the mends. Another ran the harness on virtual machines.
+
+### What reading found
+
+Each was first seen to happen, and now has a test.
+
+| what happened | mended in |
+| --- | --- |
+| **An interrupted append was doubled by its rerun,** if a random UDF chose its rows, or if it had a UDF and sums of doubles in a struct: 60 rows where 30 were right. [The rule](../rerun-or-next-load.md#the-comparison) now assumes chance wherever it cannot be ruled out. | `088d1de2` |
+| **Two batches at once on one checkpoint both appended** (seed 200201). The checkpoint now has [a lock](../statements-in-a-batch.md#two-runs-at-once). | `0d44eba2` |
+| **A statement that read a table through a link did not wait for the line that filled it,** and counted 1 row of 201. | `9b39050c` |
+| Appends of one batch to a table on S3 discarded each other's uploads, and one failed with `COMMIT_UNKNOWN`. They now take turns. | `8fc6132f` |
+
+Two more were only read: a rerun whose `IN` list had another order counted as another statement, and a join of another type as the same one. They are mended and tested too.
+
+One test changed its meaning. The next run of a UDF that selects other rows used to add them, and now asks, since nothing tells a lookup from a random function.
+
+### Clients outside the harness
+
+These scripts are not kept. Three to five clients sent random statements to one stock Spark with the jar, on three executors of one core, and a fault came every 10 to 20 s. The statements had all six join types and as-of joins,
+with no condition, a window or an unbounded one. They wrote new folders, raced to append to and overwrite folders, partitions and tables, merged, or fed an aggregate or Spark's own writer. Each row carried its statement's number.
+A reader polled the results that promise all or nothing, and every result was read at the end. The checks were:
+
+- each statement's rows are DuckDB's, by count and checksum, or absent;
+- those of a statement that succeeded are there until an overwrite replaces them, and those of one that failed are not;
+- a table has the rows of one overwrite at most, and not of one that ended before another began;
+- every statement ends within five minutes of the last fault.
+
+| code | seed | Spark | results in | faults besides killed executors | statements (faulted) | failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0d44eba2`; the first two, just before its rebase | 200101 | 4.3, Connect | a local disk, Delta | workers, the master, all executors | 24 (24) | 1 |
+| | 200102 | 4.3 | S3, Delta | the store is down, refuses requests, or loses replies | 55 (53) | 5 |
+| | 200104 | 4.3, Connect, `auto` | a local disk | frozen executors; clocks jump by up to two days | 155 (70) | 7 |
+| | 200105 | 3.5, YARN | HDFS, Delta, Iceberg | workers, frozen executors, the name node, the catalog | 77 (55) | 13 |
+| | 200106 | 4.3, Connect | a local disk | clocks go back by hours, and stay there | 41 (26) | 0 |
+| | 200107 | 4.1, the plugin | HDFS, Delta, Iceberg | workers, the master, frozen executors and name node, the catalog | 124 (78) | 15 |
+| | 200108 | 4.3 | S3, Delta | as in 200102 | 135 (70) | 18 |
+| | 200109 | 3.5, the plugin, `auto` | a local disk, Delta, Iceberg | workers, the master, frozen executors, all executors | 174 (83) | 9 |
+| `8fc6132f` | 200401 | 4.3, Connect | a local disk, Delta | workers, the master, frozen executors, clocks | 144 (97) | 6 |
+| | 200403 | 3.5, YARN | HDFS, Delta, Iceberg | as in 200105 | 70 (48) | 5 |
+| | 200404 | 4.1, the plugin, `auto` | HDFS, Delta, Iceberg | as in 200107 | 76 (64) | 7 |
+| | 200405 | 4.3 | S3, Delta | as in 200102 | 76 (49) | 2 |
+| `35e426e6`, the released code | 200501 | 4.3, Connect | a local disk, Delta | workers, the master, frozen executors | 180 (68) | 6 |
+
+Every failure was an error: the loser of a race, a catalog or a name node that was down, or `COMMIT_UNKNOWN` on S3. No lost executor, worker or master failed a statement. On S3, 22 appends ended with that code, and were run again unless all their rows were there.
+All but one then ended exact; the script gave that one up, after an error in its own read.
+
+**Two checks failed,** both in seed 200108: a plain folder on S3 held the rows of a finished overwrite, and of one or two that had ended with `COMMIT_UNKNOWN` and were not run again. [The docs](../../docs/spark.md#what-a-reader-sees) allow that. The later run had no such overwrites.
+
+**The load bound** was missed five times in seed 200101, by up to 3.0, each time with its warning: five clients kept all three cores busy, so the cap was lifted. With `placementWaitSeconds=60`, seed 200104 had no warning, but its slowest statement took 141 s.
+In seeds 200106, 200109, 200401 and 200501, the highest ratio of 107 results was 1.64.
+
+Two runs do not count. Seed 200103 shared its name node's address with another cluster, and the first run of 200107 ended with a mistake of the script's. Neither had flagged anything.
+
+**Batches** had ten random lines: appends, overwrites, new tables, plain joins, and statements that read an earlier one's table. About half of them shared a join. Each batch was run until it succeeded, and DuckDB then checked every table. All were exact.
+
+| code | seed | where | faults | batches | faulted runs | highest load ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| just before `0d44eba2` | 200202 | embedded, a local disk | the driver is killed, mostly while files move; a second batch at once | 12 | 18 | |
+| `0d44eba2` | 200203 | our cluster | killed drivers, workers and coordinators; a second batch; a driver that sleeps until its lock is taken | 9 | 12 | 1.23 |
+| | 200204 | YARN | killed drivers, executors, workers and name nodes; a sleeping driver | 7 | 8 | 1.52 |
+| just before `8fc6132f` | 200205 | embedded, a local disk | as in 200202, and SIGTERM | 12 | 26 | |
+| `8fc6132f` | 200402 | our cluster | as in 200203, but for coordinators | 7 | 7 | 1.97 |
+| `35e426e6` | 200502 | embedded, a local disk | killed drivers; a second batch | 7 | 8 | |
+| | 200503 | our cluster | coordinators, SIGTERM | 3 | 5 | 1.80 |
+
+**Partitions of an Iceberg table** were overwritten by four commands at once, while commands were killed in their commit and the catalog was locked: 103 jobs (89 faulted) at `0d44eba2`, and 74 (64) at `8fc6132f`, with the seeds 200301 and 200406.
+Each of the 71 snapshots, as PyIceberg lists it, changed one partition to a whole result.
+
 ## The audit of shared joins, as-of joins and packed ids
 
 An auditor who wrote none of that code ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
