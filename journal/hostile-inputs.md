@@ -51,7 +51,7 @@ Six of the seven cases chosen by hand were bugs, and they included the worst one
   pad their pages.
 - Our reader declined 1,379 files, and so left them to Spark's reader. That reader, and the code that first reads a table's
   schemas, get only the damaged files that go through the commands, where allocation is not measured.
-- [A later audit](runs/audits-0.2.md#differential-queries-and-hostile-files) damaged other writers' files, nested columns too. It found a hang on Spark 3.5, and two files that only stricter readers refuse.
+- [A later audit](runs/audits-0.2.md#differential-queries-and-hostile-files) damaged other writers' files, nested columns too. It found a hang on Spark 3.5, and two files that only other readers refused. All three are mended.
 - Not attacked: HDFS, Iceberg tables, and the files of a result that is not packed.
 
 ## Valid files that were called corrupt

@@ -73,6 +73,8 @@ final class ColumnReader {
             spread(window, present, levelWindow, rows);
         }
         leftInPage -= rows;
+        MalformedFileException.check(
+                leftInPage > 0 || levels == null || !levels.isInsideRepeatedRun(), "a page has more levels than rows");
         windowRows = rows;
         windowBytes = holdsBytes ? totalLength(window, 0, rows) : 0;
     }

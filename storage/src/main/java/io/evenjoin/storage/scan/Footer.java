@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -31,6 +33,7 @@ public final class Footer {
     private final byte[] stored;
     private final FileMetaData metadata;
     private final Map<String, List<Field>> fieldsByLowerCaseName = new HashMap<>();
+    private Boolean disjoint;
 
     /** A top-level field, and the index of its first column chunk in each row group. */
     private record Field(SchemaElement element, int chunkIndex) {}
@@ -136,8 +139,16 @@ public final class Footer {
     /** Whether a {@link SplitReader} can read this column of this file. */
     public boolean canRead(ScanColumn column) {
         return source(column)
-                .filter(source -> rowGroups().stream().allMatch(group -> isReadable(group, source)))
-                .isPresent();
+                        .filter(source -> rowGroups().stream().allMatch(group -> isReadable(group, source)))
+                        .isPresent()
+                && hasDisjointChunks();
+    }
+
+    /** The position of a column chunk's first page. */
+    static long startOf(ColumnMetaData chunk) {
+        long dictionaryAt = chunk.getDictionary_page_offset();
+        long dataAt = chunk.getData_page_offset();
+        return dictionaryAt > 0 && dictionaryAt < dataAt ? dictionaryAt : dataAt;
     }
 
     /**
@@ -179,6 +190,23 @@ public final class Footer {
         }
         return column.conversionFrom(element)
                 .map(conversion -> new Source(element, matches.get(0).chunkIndex(), conversion));
+    }
+
+    /** A damaged offset would give one column the pages of another, and nothing in a page says whose it is. */
+    private boolean hasDisjointChunks() {
+        if (disjoint == null) {
+            List<ColumnMetaData> chunks = rowGroups().stream()
+                    .filter(group -> group.getNum_rows() > 0)
+                    .flatMap(group -> group.getColumns().stream())
+                    .filter(ColumnChunk::isSetMeta_data)
+                    .map(ColumnChunk::getMeta_data)
+                    .sorted(Comparator.comparingLong(Footer::startOf))
+                    .toList();
+            disjoint = IntStream.range(1, chunks.size())
+                    .allMatch(next -> startOf(chunks.get(next)) - startOf(chunks.get(next - 1))
+                            >= chunks.get(next - 1).getTotal_compressed_size());
+        }
+        return disjoint;
     }
 
     private static boolean isReadable(RowGroup group, Source source) {

@@ -68,12 +68,7 @@ final class PageReader {
         this.chunk = chunk;
         dictionary = DecodedDictionary.NONE;
         rowsLeft = chunk.getNum_values();
-        long dictionaryAt = chunk.getDictionary_page_offset();
-        long dataAt = chunk.getData_page_offset();
-        input.open(
-                file,
-                dictionaryAt > 0 && dictionaryAt < dataAt ? dictionaryAt : dataAt,
-                chunk.getTotal_compressed_size());
+        input.open(file, Footer.startOf(chunk), chunk.getTotal_compressed_size());
     }
 
     /**

@@ -81,6 +81,11 @@ final class RleBitPackingDecoder implements Decoder {
         return all;
     }
 
+    /** Whether a repeated value has not been read to its end. A packed run may be padded, but this kind never is. */
+    boolean isInsideRepeatedRun() {
+        return !packed && leftInRun > 0;
+    }
+
     private void ensureRun() {
         while (leftInRun == 0) {
             long header = input.readVarint();
