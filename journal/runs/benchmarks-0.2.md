@@ -77,7 +77,7 @@ Every value of every result was checked, the peers' too, except that the rows of
 | `ee94164` | 6.8, 8.4 | 18 | 0 | |
 | DuckDB | 0.2, 0.2, 0.2 | 0 | 0 | |
 
-**Peers and scales were chosen from the peers' times alone.** For twelve workloads, all five engines for one machine ran once at a scale where the fastest needed 1 to 4 s, and we extrapolated to 10 s. For the others we kept the choice of
+**Peers and scales were chosen from the peers' times alone.** For twelve workloads, all five engines for one machine ran once at a scale where the fastest needed a few seconds, and we extrapolated to 10 s. For the others we kept the choice of
 [an earlier run](#an-earlier-run-with-more-workloads). So at the final scale another peer might be faster, and on five workloads the peer needed only 6.8 to 9.8 s. Starting is then a larger part of our time.
 
 | | required | aim | measured |
@@ -90,6 +90,22 @@ Every value of every result was checked, the peers' too, except that the rows of
 | shuffle bytes of `uniform` and `nightly`, against 0.1 | 0.85 | 0.65 | 0.55 and 0.62: the aim is met |
 | a join of a thousand rows | no slower | 2 s | 2.9 s against 3.0: met, but not the aim. It takes 19 CPU seconds against 14. |
 | the result's size, against 0.1 | at most 1.1 | | 0.85 to 1.07, but 1.17 on `day-window`: missed there. We did not find out why. |
+
+### After the last fixes
+
+Commit `383ecf60` on another such machine, with no other build beside it. One run each, with the same checks: `uniform` 15 (seed 11671) took 13.4 s and 293 CPU seconds, and `nightly` 15 (seed 93589) 13.8 s and 318.
+The first runs above took 13.4 and 13.0 s. The same machine then ran `harness/run pipelines --scale 5`:
+
+| | options | warm-up, s | seconds | CPU seconds | result MB |
+| --- | --- | --- | --- | --- | --- |
+| `uniform`, the bare write | `--workload uniform --seed 41877 static-partition` | 7.6 | 3.4, 3.3 | 84 | 2,652 |
+| `INSERT OVERWRITE` of a partition | the same run | 3.7 | 3.3, 3.1 | 81 | 2,653 |
+| the same in tuned Spark | also `--engine spark-tuned` | 33.7 | 27.3 | 662 | 4,931 |
+| `nightly`, the bare write | `--seed 52931 both-sides` | 8.5 | 3.4 | 90 | 2,694 |
+| with a `double` of both sides | the same run | 38.4 | 27.6 | 195 | 29,531 |
+
+Only the first two rows were checked, by their count and one click in 101. The `double` takes 8.1 times as long but only 2.2 times the CPU time, so we suspect that it waits for the disk; we did not profile it.
+A run of `s3-folder` was stopped for lack of time, before it gave a figure.
 
 ### Earlier that day
 
