@@ -68,7 +68,7 @@ after the other).
 
 ## The compiler's low priority did harm
 
-The JIT compiler's low priority had never been measured alone. [The release audit](runs/audits-0.2.md) found joins on five one-core workers
+The JIT compiler's low priority had never been measured alone. [The release audit](runs/audits-0.2.md#the-release-audit-on-virtual-machines) found joins on five one-core workers
 that took 55 s at one time and up to 230 s at another. AES-GCM uses the processor's instructions only once the optimising compiler has reached it. Until then the shuffle's
 threads took the whole core for about 2 MB a second, and so kept the compiler from running: in one executor, it reached the cipher after 70 s.
 

@@ -121,6 +121,51 @@ Two runs do not count. Seed 200103 shared its name node's address with another c
 **Partitions of an Iceberg table** were overwritten by four commands at once, while commands were killed in their commit and the catalog was locked: 103 jobs (89 faulted) at `0d44eba2`, and 74 (64) at `8fc6132f`, with the seeds 200301 and 200406.
 Each of the 71 snapshots, as PyIceberg lists it, changed one partition to a whole result.
 
+## The release audit on virtual machines
+
+An auditor who wrote none of the code ran the harness on virtual machines for 75 minutes, with its checks and limits unchanged. **No row was wrong, no result was lost, and no reader saw part of one.**
+Two defects were mended. Promise 5 was broken twice, and [those and two other findings are open](#what-was-flagged). `ada6aca4` ran with [the mend of the compiler's priority](../broken-links.md#the-compilers-low-priority-did-harm).
+
+**Within one machine.** Fourteen machines of 8 cores each had one or two runs at a time, for a fixed time. The options were those of [the harness's README](../../harness/README.md#fault-runs): every scenario, table and sink,
+three coordinators, ten workers, Hive's catalog, S3Proxy, and Iceberg on Spark 4.1.
+
+| commit | seeds | runs | joins (faulted) | statements (faulted) | highest load ratio |
+| --- | --- | --- | --- | --- | --- |
+| `3fd57b55` | from 775001; 771004, 771006 and 771119 again, in part | 21 | 634 (453) | 167 (110) | 1.75 |
+| `ada6aca4` | from 772001 | 23 | 615 (416) | 160 (106) | 1.64 |
+| `29706d42` | from 771001 | 27 | 1,602 (1,193) | 457 (303) | 1.99 |
+| `29706d42` | the 34 that had ever been flagged; most of those before 0.1 for 12 episodes. None was flagged now. | 34 | 649 (420) | 80 (62) | under 1.99 |
+
+About three in four of the faults found a join still starting, waiting for its turn, or showing no stages. 555 of the faulted joins were racing overwrites.
+
+**On separate machines.** Each cluster had five one-core workers, one or three coordinators, and a client that ran `faults watch --tables HEX --clients 1`. A fault came about every 100 s:
+one or two workers or a coordinator lost power with their unforced writes, or were killed, frozen or cut off. Three times, all machines lost power. The hosts differ in speed, and their network uses their cores.
+
+| commit | seeds | `--scale` | calm seconds | jobs (faulted) | of those, neither refused nor repeats (met a power loss) | slowest that had to survive, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ada6aca4` | 774001, 774002, 774004 to 774006 | 100 | 45 to 147; 16 of 19 over 60 | 73 (40) | 35 (23) | 213, against 145 when calm |
+| `29706d42` | 773001 to 773007 | 64 | 35 to 123; 8 of 22 over 60 | 161 (96) | 74 (44) | 231, against about 60 |
+
+So fewer than the 109 took a minute when calm: about half. 77 results were read back exactly after a later power loss, 18 of them after one of all machines, 11 s or more after their commit.
+Apart from the two below, the highest load ratio was 1.97. In the first minutes of seeds 773001 to 773007, links were capped at 100 Mbit/s; those jobs count as neither calm nor faulted.
+
+### What was flagged
+
+- **Joins took 169, 222 and 231 s, where 131 to 138 were allowed** (773003, 773007). The shuffle's threads [starved the JIT compiler](../broken-links.md#the-compilers-low-priority-did-harm) in calm jobs, which `a6fbc082` mends. These jobs' long waits for fetches fit that cause, but we did not profile them.
+- **A batch that got SIGTERM gave no error** for jobs that it had not started (771009). `ec5af163` mends that, with `InterruptedBatchTest`.
+- **Open: a load ratio of 2.05 in bytes, and 1.91 in rows** (774005). Two workers were cut from their peers until the join stage. One of the other three then had a single task of that stage, which a speculative attempt won.
+  The average is over those three, and the busiest worker was one that had come back. The job warned of it.
+- **Open: a load ratio of 2.81** (773002), in a job that outlived a power loss of every machine, so that no worker was up throughout. It warned too.
+- **Open: a job failed although its only coordinator was back in time** (771004). The kill came while Spark started, and Spark stopped before it had an application. That gave `JOB_FAILED` after 66 s. The rerun was right.
+- **Open: three reports over a packed result were a minute late,** with right answers: 87 s where 76 were allowed (771006), just over 70 where 70 were (771119), and 94 s without a fault (412).
+  We did not find the cause. Neither the first two seeds' replays nor 25 calm reports showed it again.
+- **False alarms:** 19 winners of racing overwrites were "never read back". The checker ignores a read within 2 s of the next overwrite's commit, which fast machines reach sooner. Each of those reads had the right rows.
+- **Machines that were taken from us.** Over a dozen vanished, so several runs end early or are missing, and the last result of a few was never read. In seed 774001, one of three coordinators vanished
+  just before a second lost power. The cluster [waited, as documented](../../docs/cluster.md#when-machines-fail), and jobs and reads failed explicitly until the first was replaced with an empty disk. The last result was then read back exactly.
+  That seed had no calm job, so its limit on delay means nothing. One of its batches met three faults in a row, and was still advancing when the harness ended it after 300 s.
+
+**Not tried:** separate machines on `3fd57b55`, faults of their client, workers of several cores there, and faults aimed at their commit.
+
 ## The audit of shared joins, as-of joins and packed ids
 
 An auditor who wrote none of that code ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
