@@ -94,7 +94,7 @@ A reader polled the results that promise all or nothing, and every result was re
 | | 200403 | 3.5, YARN | HDFS, Delta, Iceberg | as in 200105 | 70 (48) | 5 |
 | | 200404 | 4.1, the plugin, `auto` | HDFS, Delta, Iceberg | as in 200107 | 76 (64) | 7 |
 | | 200405 | 4.3 | S3, Delta | as in 200102 | 76 (49) | 2 |
-| `35e426e6`, the released code | 200501 | 4.3, Connect | a local disk, Delta | workers, the master, frozen executors | 180 (68) | 6 |
+| `35e426e6` | 200501 | 4.3, Connect | a local disk, Delta | workers, the master, frozen executors | 180 (68) | 6 |
 
 Every failure was an error: the loser of a race, a catalog or a name node that was down, or `COMMIT_UNKNOWN` on S3. No lost executor, worker or master failed a statement. On S3, 22 appends ended with that code, and were run again unless all their rows were there.
 All but one then ended exact; the script gave that one up, after an error in its own read.
