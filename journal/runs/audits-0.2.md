@@ -38,7 +38,7 @@ Scripts that are not kept tried what the fuzzers do not generate, on a stock PyS
 | Under a limit, a forced join read to its end a join below it, whose condition failed on rows that Spark never reaches (20430174). | Mended: `errors-after-spark-stops.test`. |
 | A valid file was called corrupt, or its query faulty, for a date before 1582 under Spark 3.5's defaults, or for a column of another type. | Mended: `CommittedJoinTest`. |
 | We failed in a join that Spark drops (23350086), stops reading (once on 4.2), or skips beside an empty side (once in a script). | [Stated limits](../errors-in-conditions.md#where-spark-may-still-finish-and-we-fail). |
-| Two damaged files without checksums gave other values, where Spark and Arrow refuse them. One had a run of levels longer than its page. In the other, a forged offset led into the next column. | Mended: `UncheckedPagesTest`. Such a run is refused, and a file whose column chunks overlap is left to Spark's reader. Neither check struck any of 300 intact files by five other writers. |
+| Two damaged files without checksums gave other values, where Spark and Arrow refuse them. One had a run of levels longer than its page. In the other, a forged offset led into the next column. | Mended: `UncheckedPagesTest`. Such a run is refused, and a file whose column chunks overlap is left to Spark's reader. Neither check struck any of 236 intact files by five other writers. |
 | Spark lost the rows with `-0.0` under `d >= 0` (23430090). Without `spark.sql.parquet.filterPushdown` it gives our rows. | Spark's fault. |
 | In a Delta partition, Spark's writer turns the least timestamp into another. Ours keeps it. | Spark's fault. |
 | Spark's reader could not read 31 inputs that ours did. Our rows were Spark's on a plain copy. | Spark's limit. |
