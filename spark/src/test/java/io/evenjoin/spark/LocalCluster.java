@@ -73,6 +73,15 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Returns once the driver has forgotten that executor, which may be seconds after its death. */
+    public void killAnExecutor() throws InterruptedException {
+        String victim = spark.sparkContext().getExecutorIds().head();
+        spark.sparkContext().killAndReplaceExecutor(victim);
+        while (spark.sparkContext().getExecutorIds().contains(victim)) {
+            Thread.sleep(100);
+        }
+    }
+
     @Override
     public void close() {
         spark.stop();

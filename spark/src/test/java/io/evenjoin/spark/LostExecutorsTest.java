@@ -270,8 +270,7 @@ class LostExecutorsTest {
         report.queryExecution().toRdd(); // This joins the tiles, and leaves their groups on the executors.
         spark.conf().unset("spark.sql.adaptive.enabled");
 
-        spark.sparkContext()
-                .killAndReplaceExecutor(spark.sparkContext().getExecutorIds().head());
+        cluster.killAnExecutor();
         cluster.awaitExecutors(WORKERS);
 
         List<Row> rows = report.collectAsList();
@@ -344,9 +343,7 @@ class LostExecutorsTest {
 
         spark.sparkContext().requestTotalExecutors(WORKERS - 1, 0, Map$.MODULE$.empty());
         try {
-            spark.sparkContext()
-                    .killAndReplaceExecutor(
-                            spark.sparkContext().getExecutorIds().head());
+            cluster.killAnExecutor();
             cluster.awaitExecutors(WORKERS - 1);
 
             assertThat(spark.sql(query).head()).isEqualTo(first);

@@ -18,8 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.TaskKilled;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -100,23 +104,53 @@ class StragglersTest {
         assertThat(stalled).exists();
     }
 
-    /** Left to Spark, the one fast executor would run nearly every task. */
+    /**
+     * Left to Spark, the one fast executor would run nearly every task. The others begin only once it has declined one,
+     * so the cap has to act however busy this machine is.
+     */
     @Test
     void aFastExecutorTakesOverOnlyAsMuchAsTheLoadCapAllows() {
-        UDF1<Long, Long> slow = sum -> {
-            if (!SparkEnv.get().executorId().equals("0")) {
-                Thread.sleep(2);
+        File declined = folder.resolve("declined").toFile();
+        SparkListener listener = new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd event) {
+                if (event.taskType().equals("ResultTask")
+                        && event.taskInfo().executorId().equals("0")
+                        && event.reason() instanceof TaskKilled killed
+                        && killed.reason().contains("left for another executor")) {
+                    Failable.run(declined::createNewFile);
+                }
+            }
+        };
+        spark.sparkContext().addSparkListener(listener);
+        try {
+            double loadRatio = loadRatioUnder(sum -> {
+                if (!SparkEnv.get().executorId().equals("0")) {
+                    do {
+                        Thread.sleep(2);
+                    } while (!declined.exists());
+                }
+                return sum;
+            });
+
+            assertThat(declined).exists();
+            assertThat(loadRatio).isLessThanOrEqualTo(1.7);
+        } finally {
+            spark.sparkContext().removeSparkListener(listener);
+        }
+    }
+
+    /** One idle core of four need not raise the cap by a whole task. Three must. */
+    @Test
+    void aHungExecutorsTasksAreTakenOverWithinTheLoadCap() {
+        double loadRatio = loadRatioUnder(sum -> {
+            if (SparkEnv.get().executorId().equals("0")) {
+                Thread.sleep(Long.MAX_VALUE);
             }
             return sum;
-        };
-        Column condition = udf(slow, LongType).apply(col("a").plus(col("b"))).geq(0);
-        Dataset<Row> joined =
-                saved("a").join(saved("b"), col("a").equalTo(col("b")).and(condition));
+        });
 
-        JoinReport report = commit(joined).manifest().report();
-
-        assertThat(report.loadRatio()).isBetween(1.1, 1.7);
-        assertEachRowOnce(spark.read().parquet(path("out")));
+        assertThat(loadRatio).isBetween(1.1, 1.7);
     }
 
     /** The first tasks are the largest, and the load cap must leave room for a second attempt of one. */
@@ -140,6 +174,17 @@ class StragglersTest {
 
         assertThat(stalled).exists();
         assertEachRowOnce(spark.read().parquet(path("out")));
+    }
+
+    /** Commits a join that calls the function for each pair, and checks its rows. */
+    private double loadRatioUnder(UDF1<Long, Long> function) {
+        Column condition =
+                udf(function, LongType).apply(col("a").plus(col("b"))).geq(0);
+        Dataset<Row> joined =
+                saved("a").join(saved("b"), col("a").equalTo(col("b")).and(condition));
+        JoinReport report = commit(joined).manifest().report();
+        assertEachRowOnce(spark.read().parquet(path("out")));
+        return report.loadRatio();
     }
 
     private Committed commit(Dataset<Row> joined) {
