@@ -41,7 +41,7 @@ The peers ran without encryption, and their results were not checked. Even the f
 | is frozen; another was lost for good earlier in that job, which we had not planned | 40.1 | 9.8 | 1.32 |
 | is cut off, one of the 31 that were left | 39.1 | 8.8 | 1.31 |
 
-All three results were verified. The goal is at most 15 s more. These and [the night](../shared-joins.md#the-figures) cost 97 core-hours.
+All three results were verified. The goal is at most 15 s more.
 
 ## The same, before the rising cap
 
