@@ -32,12 +32,15 @@ final class CsvLines {
         boolean hasNanos = Stream.of(rows.schema().fields())
                 .anyMatch(field -> field.dataType().simpleString().matches("time\\w*\\([7-9]\\)"));
         String time = hasNanos ? "HH:mm:ss.SSSSSSSSS" : "HH:mm:ss.SSSSSS";
+        // The legacy formatter knows no offset with seconds.
+        String policy = rows.sparkSession().conf().get("spark.sql.legacy.timeParserPolicy");
+        String offset = policy.equalsIgnoreCase("legacy") ? "XXX" : "XXXXX";
         return Map.ofEntries(
                 Map.entry("escape", "\""),
                 Map.entry("ignoreLeadingWhiteSpace", "false"),
                 Map.entry("ignoreTrailingWhiteSpace", "false"),
                 Map.entry("timeFormat", time),
-                Map.entry("timestampFormat", "yyyy-MM-dd'T'" + time + "XXXXX"),
+                Map.entry("timestampFormat", "yyyy-MM-dd'T'" + time + offset),
                 Map.entry("timestampNTZFormat", "yyyy-MM-dd'T'" + time));
     }
 }

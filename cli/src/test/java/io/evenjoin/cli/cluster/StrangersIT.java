@@ -91,6 +91,13 @@ class StrangersIT {
         assertThat(cat.out()).as(cat.err()).isEqualTo("/shared");
     }
 
+    @Test
+    void soDoesASparkOnOneMachine() throws Exception {
+        Run query = cluster.runEmbedded("worker-0", "sql", "--master=local[1]", "--table=l=/tables/left", "FROM l");
+
+        assertThat(query.succeeded().get("rows").asInt()).isOne();
+    }
+
     /** A standby reads the journal and sends its checkpoint by HTTP, usually only after ten minutes. */
     @Test
     void theNameNodesStillGetInAtEachOther() throws Exception {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.commons.io.FileUtils;
@@ -170,9 +171,30 @@ final class TestCluster implements AutoCloseable {
                 installation.java().toString(), "-Xmx256m", "-Djava.security.krb5.conf=" + access.resolve("krb5.conf"));
         tool.command().addAll(List.of(mainAndArguments));
         tool.environment().put("CLASSPATH", String.join(":", classPath));
-        tool.environment().put("KRB5PRINCIPAL", "evenjoin/cluster");
-        tool.environment().put("KRB5KEYTAB", access.resolve("keytab").toString());
-        return launch(tool).finish();
+        return runWithLogin(tool, access);
+    }
+
+    /** Runs a command with an embedded Spark, with the variables and options that docs/cluster.md gives for Spark. */
+    Run runEmbedded(String node, String... arguments) throws IOException, InterruptedException {
+        Path access = folderOf(node).resolve("access");
+        ProcessBuilder spark =
+                new ProcessBuilder(Installation.current().launcher().toString());
+        spark.command().addAll(List.of(arguments));
+        Pattern.compile("--principal \\S+ --keytab \\$access/keytab")
+                .matcher(Files.readString(Path.of("../docs/cluster.md")))
+                .results()
+                .flatMap(options -> Stream.of(options.group().split(" ", -1)))
+                .forEach(word -> spark.command().add(word.replace("$access", access.toString())));
+        spark.environment().put("EVENJOIN_HEAP", "1g");
+        spark.environment().put("HADOOP_CONF_DIR", access.toString());
+        spark.environment().put("JAVA_TOOL_OPTIONS", "-Djava.security.krb5.conf=" + access.resolve("krb5.conf"));
+        return runWithLogin(spark, access);
+    }
+
+    private Run runWithLogin(ProcessBuilder program, Path access) throws IOException, InterruptedException {
+        program.environment().put("KRB5PRINCIPAL", "evenjoin/cluster");
+        program.environment().put("KRB5KEYTAB", access.resolve("keytab").toString());
+        return launch(program).finish();
     }
 
     JsonNode status() {

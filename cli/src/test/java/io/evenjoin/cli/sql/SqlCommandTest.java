@@ -50,6 +50,19 @@ class SqlCommandTest {
     }
 
     @Test
+    void printsTimesUnderTheLegacyParserToo() {
+        Run run = sql(
+                "SELECT to_timestamp('2027-1-4', 'yyyy-MM-dd'), TIMESTAMP '2027-01-04 10:00:00.012345',"
+                        + " TIMESTAMP_NTZ '2027-01-04 10:00:00.012345', TIME '10:00:00.012345'",
+                "--conf=spark.sql.legacy.timeParserPolicy=legacy");
+
+        run.succeeded();
+        assertThat(run.out().lines().toList().get(1))
+                .isEqualTo(
+                        "2027-01-04T00:00:00.000000Z,2027-01-04T10:00:00.012345Z,2027-01-04T10:00:00.012345,10:00:00.012345");
+    }
+
+    @Test
     void aSingleNullIsAnEmptyLine() {
         assertThat(sql("SELECT explode(array(NULL, 'null', '')) AS site").out().lines())
                 .startsWith("site", "", "null", "\"\"");
