@@ -39,6 +39,8 @@ are numbered through the whole join.
 Filters and lookups change the number of rows, and the commit compares the files' rows with the join's. Each step counts what it adds
 and removes from its function's answers, not from what it hands on, so the comparison still finds a lost row.
 
+A lookup that can multiply rows [broke the load bound](bug-r08-lookup-that-fans-out.md), and is now planned as a join wherever that changes no answer.
+
 ## A column of both sides
 
 CPU seconds of the whole write on a busy machine, as a multiple of the bare write's, with `nightly` 0.2 or 0.3 on six cores. They are single runs and

@@ -49,6 +49,11 @@ public final class WorkerLoads {
                         outcome.bytesEmitted()));
     }
 
+    /** Counts output that no unit reported. It is negative for rows that a filter has removed. */
+    public void addOutput(String worker, Volume output) {
+        add(worker, new Load(0, (long) output.rows(), 0, output.bytes()));
+    }
+
     synchronized void add(String worker, Load load) {
         ofUnits.merge(worker, load, Load::plus);
     }

@@ -224,7 +224,7 @@ public final class JoinRun implements AutoCloseable {
                         Math.max(plannedWorkers, workers.now().size()));
         SparkStages<Projected<R>> stages = stages(
                 broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> bothSides(withIds)),
-                new ProjectedOutput<>(projection, sinks, !spec.isLazy()),
+                new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads()),
                 spec.narrowerJoins() == 0
                         ? DISCARD
                         : ProjectedOutput.before(

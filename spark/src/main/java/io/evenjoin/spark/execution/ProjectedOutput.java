@@ -1,5 +1,7 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
@@ -17,9 +19,11 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     private final ProjectionPlan projection;
     private final SinkFactory<R> sinks;
     private final boolean mayRepack;
+    private final WorkerLoads loads;
     private int earlierTasks;
 
-    ProjectedOutput(ProjectionPlan projection, SinkFactory<R> sinks, boolean mayRepack) {
+    ProjectedOutput(ProjectionPlan projection, SinkFactory<R> sinks, boolean mayRepack, WorkerLoads loads) {
+        this.loads = loads;
         this.mayRepack = mayRepack;
         this.projection = projection;
         this.sinks = sinks;
@@ -37,6 +41,13 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     @Override
     public boolean mayRepack() {
         return mayRepack;
+    }
+
+    /** A worker's output is what its sinks were given, after lookups and filters. */
+    @Override
+    public void count(Attempt<Projected<R>> winner) {
+        Projected<R> task = winner.result();
+        loads.addOutput(winner.finished().worker(), new Volume((double) task.addedRows(), task.addedBytes()));
     }
 
     /** Puts the projection in front of each sink, within the sink's memory. */

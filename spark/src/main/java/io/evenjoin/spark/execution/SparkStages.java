@@ -89,6 +89,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                 tasks.stream().map(Task::cost).toList(),
                 repacks);
         winners.stream().flatMap(Optional::stream).forEach(winner -> {
+            setup.taskOutput().count(winner);
             taskResults.add(winner.result());
             shuffledBytes += winner.fetchedBytes();
         });

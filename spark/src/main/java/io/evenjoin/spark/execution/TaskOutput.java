@@ -24,6 +24,9 @@ interface TaskOutput<R> {
         return false;
     }
 
+    /** Called on the driver for each attempt that won, before the next stage is planned. */
+    default void count(Attempt<R> winner) {}
+
     /** What a successful task attempt reports to the driver. */
     record Attempt<R>(Finished finished, R result, long fetchedBytes) implements Serializable {
         Attempt<R> map(UnaryOperator<TileOutcome> change) {

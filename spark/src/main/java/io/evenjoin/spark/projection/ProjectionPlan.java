@@ -56,8 +56,8 @@ public record ProjectionPlan(
         }
     }
 
-    /** A sink's result, and how many more rows it was given than the join made. That may be negative. */
-    public record Projected<R>(R result, long addedRows) implements Serializable {}
+    /** A sink's result, and how many more rows and bytes it was given than the join made. Those may be negative. */
+    public record Projected<R>(R result, long addedRows, double addedBytes) implements Serializable {}
 
     /** The memory that the steps of one task want. They make do with less. */
     public long memoryBytes() {
@@ -77,6 +77,8 @@ public record ProjectionPlan(
              */
             private Projection projection;
 
+            private double addedBytes;
+
             @Override
             public void accept(OutputBatch output) {
                 if (projection == null) {
@@ -84,16 +86,27 @@ public record ProjectionPlan(
                             steps.stream().map(step -> step.open(task)).reduce(Projection.NONE, Projection::andThen);
                 }
                 if (output.rows() > 0) {
-                    projection.apply(output, sink::accept);
+                    addedBytes -= bytesOf(output);
+                    projection.apply(output, this::handOn);
                 }
+            }
+
+            private void handOn(OutputBatch output) {
+                addedBytes += bytesOf(output);
+                sink.accept(output);
+            }
+
+            /** Without a step nothing is added, so nothing need be measured. */
+            private double bytesOf(OutputBatch output) {
+                return steps.isEmpty() ? 0 : output.bytes();
             }
 
             @Override
             public Projected<R> finish() {
                 if (projection != null) {
-                    projection.finish(sink::accept);
+                    projection.finish(this::handOn);
                 }
-                return new Projected<>(sink.finish(), task.addedRows);
+                return new Projected<>(sink.finish(), task.addedRows, addedBytes);
             }
 
             @Override

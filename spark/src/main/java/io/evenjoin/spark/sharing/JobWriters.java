@@ -82,7 +82,7 @@ final class JobWriters implements AutoCloseable {
         for (Writer writer : jobs) {
             writer.isolation.execute(() -> {
                 Projected<ArrayList<DataFile>> files = writer.sink == null
-                        ? new Projected<>(new ArrayList<>(shared.finish(writer.target)), 0)
+                        ? new Projected<>(new ArrayList<>(shared.finish(writer.target)), 0, 0)
                         : writer.sink.finish();
                 results.accept(
                         writer.job, new SharedSink.Written(files.result(), writer.givenRows + files.addedRows()));

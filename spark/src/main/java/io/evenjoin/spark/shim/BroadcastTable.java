@@ -24,6 +24,10 @@ public final class BroadcastTable implements Serializable {
         return EmptyHashedRelation$.MODULE$.equals(table.value());
     }
 
+    public boolean hasUniqueKeys() {
+        return table.value().keyIsUnique();
+    }
+
     /** Finds the rows that have a key, or null if there are none. For use in one task. */
     public Function<InternalRow, Iterator<InternalRow>> open() {
         return table.value().asReadOnlyCopy()::get;

@@ -2,8 +2,8 @@ package io.evenjoin.spark.operator
 
 import scala.annotation.tailrec
 
-import io.evenjoin.spark.projection.{ProjectionPlan, ProjectionPlanner}
-import io.evenjoin.spark.shim.SessionScope
+import io.evenjoin.spark.projection.{Pipeline, ProjectionPlan, ProjectionPlanner}
+import io.evenjoin.spark.shim.{BroadcastTable, SessionScope}
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.execution._
@@ -28,6 +28,14 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
 
   /** Whether a row's values, or its being kept, depend on its task and its position there. */
   def dependsOnPositions: Boolean = nodes.flatMap(_.expressions).exists(TagNumberedRows.dependsOnPosition)
+
+  /** For each broadcast join, the lowest first, whether it could make several rows of one. It waits for their tables. */
+  def lookupsMayMultiply: Seq[Boolean] = SessionScope.run(operator.session) {
+    nodes.collect { case join: BroadcastHashJoinExec =>
+      val table = if (join.buildSide == BuildRight) join.right else join.left
+      Pipeline.lookupType(join.joinType, join.buildSide).exists(_.emitsPairs) && !new BroadcastTable(table).hasUniqueKeys
+    }
+  }
 
   def projection(indicator: Boolean): ProjectionPlan = SessionScope.run(operator.session) {
     ProjectionPlanner.plan(operator.operands.layouts, operator.condition, nodes, plan.output, indicator)

@@ -17,7 +17,10 @@ import scala.jdk.CollectionConverters._
  */
 case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
   @transient private lazy val written: Array[InternalRow] = {
-    val (last, manifest) = StartOver.ifNeeded(this)(attempt => attempt -> attempt.write())
+    val (last, manifest) = StartOver.ifNeeded(this) { planned =>
+      val attempt = LookupsAsJoins.in(planned)
+      attempt -> attempt.write()
+    }
     postMetrics(manifest.files.asScala.toSeq)
     last.direct.target.afterCommit(session, manifest)
     Array.empty

@@ -20,9 +20,15 @@ import org.apache.spark.sql.types.StringType
  * broadcast tables.
  *
  * @param query has the written columns as its output
+ * @param lookups the broadcast joins over ours, the lowest first
  * @param planned plans the query, given the plan of the join
  */
-final class WrittenJoin private (val join: Join, reason: String, val query: LogicalPlan, planned: SparkPlan => SparkPlan) {
+final class WrittenJoin private (
+    val join: Join,
+    val reason: String,
+    val query: LogicalPlan,
+    val lookups: Seq[Join],
+    planned: SparkPlan => SparkPlan) {
 
   /** The child of the write's operator, which runs it as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
   def plan: SparkPlan = planned(DeferredColumns.around(join)(EvenJoinExec.of(_, reason)))
@@ -32,7 +38,11 @@ final class WrittenJoin private (val join: Join, reason: String, val query: Logi
 
   def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
 
-  private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) = new WrittenJoin(join, reason, node, planned.andThen(physical))
+  private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) =
+    new WrittenJoin(join, reason, node, lookups, planned.andThen(physical))
+
+  private def underLookup(lookup: Join)(physical: SparkPlan => SparkPlan) =
+    new WrittenJoin(join, reason, lookup, lookups :+ lookup, planned.andThen(physical))
 }
 
 object WrittenJoin {
@@ -51,7 +61,7 @@ object WrittenJoin {
     case ArrowEvalPython(udfs, results, child, evalType) =>
       of(child).map(_.under(query)(ArrowEvalPythonExec(udfs, results, _, evalType)))
     case join: Join =>
-      JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, identity)).left.flatMap { why =>
+      JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, Nil, identity)).left.flatMap { why =>
         lookup(join).toRight(s"the join directly under it is not evenjoin's to write, as $why")
       }
     case _ => Left("it is not directly over the join")
@@ -63,7 +73,7 @@ object WrittenJoin {
       val (byLeft, byRight) = (leftKeys.map(SinceSpark40.collationKey), rightKeys.map(SinceSpark40.collationKey))
       val built = broadcastSide(join).filter(Pipeline.lookupType(joinType, _).nonEmpty)
       for (side <- built; streamed <- of(if (side == BuildRight) left else right).toOption)
-        yield streamed.under(join) { rows =>
+        yield streamed.underLookup(join) { rows =>
           val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)
           BroadcastHashJoinExec(byLeft, byRight, joinType, side, condition, leftPlan, rightPlan)
         }

@@ -12,19 +12,26 @@ import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ToLongFunction;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Joins that break the bound on the load on a calm cluster. They are planned for workers of one core, and a single task
@@ -33,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class UnevenLoadTest {
     private static final int WORKERS = 8;
+    private static final Queue<TaskMetrics> TASKS = new ConcurrentLinkedQueue<>();
 
     private static SparkSession spark;
 
@@ -50,6 +58,17 @@ class UnevenLoadTest {
                 .config(Setting.MIN_JOIN_BYTES.key(), 1)
                 .config(Setting.SEED.key(), 1)
                 .getOrCreate();
+        spark.sparkContext().addSparkListener(new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd event) {
+                Optional.ofNullable(event.taskMetrics()).ifPresent(TASKS::add);
+            }
+        });
+    }
+
+    @AfterEach
+    void restoreSettings() {
+        spark.conf().unset("spark.sql.adaptive.enabled");
     }
 
     @AfterAll
@@ -58,7 +77,6 @@ class UnevenLoadTest {
     }
 
     @Test
-    @KnownBug("R8")
     void theRowsThatALookupAddsCountAsLoad() {
         table("clicks", 1000, 2, "id k", "least(id, 1) campaign");
         table("impressions", 1000, 2, "id k");
@@ -72,27 +90,60 @@ class UnevenLoadTest {
                 .isEqualTo(10_999);
     }
 
+    @Test
+    void aFilterAndALookupWithUniqueKeysAreCountedAtTheSink() {
+        table("clicks", 1000, 2, "id k", "id % 10 campaign");
+        table("impressions", 1000, 2, "id k");
+        table("campaigns", 5, 1, "id campaign", "repeat('x', 1000) name");
+
+        JoinReport report = write(
+                "SELECT /*+ BROADCAST(campaigns) */ k, name FROM clicks FULL JOIN impressions USING (k) JOIN campaigns"
+                        + " ON campaigns.campaign = nvl(clicks.campaign, 0)");
+
+        assertThat(report.counts().projected()).as("it is still a lookup").isEqualTo(-500);
+        assertThat(report.workers().get(0).rowsOut()).isEqualTo(500);
+        assertThat(report.workers().get(0).bytesOut()).isBetween(500_000L, 550_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/*+ BROADCAST(tags) */, true", "/*+ BROADCAST(tags) */, false", "'', true", "'', false"})
+    void theRowsOfALookupThatMultipliesAreSpread(String hint, boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+
+        assertThatMultipliedRowsAreSpread(hint + " k, tag");
+    }
+
+    /** The write must number the rows as a query does, which has Spark's broadcast join. */
+    @Test
+    @KnownBug("R8")
+    void theRowsOfALookupThatMultipliesAreSpreadUnderGeneratedIds() {
+        assertThatMultipliedRowsAreSpread("k, tag, monotonically_increasing_id() id");
+    }
+
+    /** Four clicks of one key have 100,000 tags each. */
+    private void assertThatMultipliedRowsAreSpread(String columns) {
+        table("clicks", 1000, 2, "if(id < 4, 0, id) k", "if(id < 4, 0, 1) campaign");
+        table("impressions", 1000, 2, "id k");
+        table("tags", 100_001, 1, "if(id = 0, 1, 0) campaign", "id tag");
+
+        JoinReport report = write(
+                "SELECT " + columns + " FROM clicks FULL JOIN impressions USING (k) LEFT JOIN tags USING (campaign)");
+
+        validState(report.workers().get(0).rowsOut() == 400_999, "%s", report.workers());
+        assertThat(most(task -> task.outputMetrics().recordsWritten()))
+                .isBetween(1L, 2 * report.workers().get(0).load() / WORKERS);
+    }
+
     /** The documents lie evenly in 16 files. */
     @Test
     @KnownBug("R9")
-    void aFewWideRowsAreScannedBySeveralTasks() throws TimeoutException {
+    void aFewWideRowsAreScannedBySeveralTasks() {
         table("documents", 800, 16, "id k", "repeat(md5(string(id)), 600) text");
         table("narrow", 20_000, 2, "id k");
-        AtomicLong mostBytes = new AtomicLong();
-        SparkListener listener = new SparkListener() {
-            @Override
-            public void onTaskEnd(SparkListenerTaskEnd event) {
-                mostBytes.accumulateAndGet(
-                        event.taskMetrics().shuffleWriteMetrics().bytesWritten(), Math::max);
-            }
-        };
-        spark.sparkContext().addSparkListener(listener);
 
         JoinReport report = write("SELECT * FROM narrow FULL JOIN documents USING (k)");
 
-        spark.sparkContext().listenerBus().waitUntilEmpty(60_000);
-        spark.sparkContext().removeSparkListener(listener);
-        assertThat((double) mostBytes.get())
+        assertThat((double) most(task -> task.shuffleWriteMetrics().bytesWritten()))
                 .isLessThanOrEqualTo(2 * report.workers().get(0).loadBytes() / WORKERS);
     }
 
@@ -133,8 +184,20 @@ class UnevenLoadTest {
         spark.read().parquet(path).createOrReplaceTempView(name);
     }
 
+    /** The greatest value among the tasks of the last write. */
+    private static long most(ToLongFunction<TaskMetrics> metric) {
+        awaitListeners();
+        return TASKS.stream().mapToLong(metric).max().orElseThrow();
+    }
+
+    private static void awaitListeners() {
+        Failable.run(() -> spark.sparkContext().listenerBus().waitUntilEmpty(60_000));
+    }
+
     private JoinReport write(String query) {
         String out = folder.resolve("out").toString();
+        awaitListeners();
+        TASKS.clear();
         spark.sql(query).write().parquet(out);
         return Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(out))
                 .report();

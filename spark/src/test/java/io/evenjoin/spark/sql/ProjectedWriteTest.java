@@ -64,7 +64,9 @@ class ProjectedWriteTest {
                 "SELECT counted(a) AS c, b" + JOIN,
                 "SELECT a, counted(b) AS c" + JOIN,
                 "SELECT a, b" + JOIN + " WHERE counted(a) % 20 < 5",
-                "SELECT a, b, tag" + JOIN + " LEFT JOIN " + SMALL + " ON small.day = counted(a) % 3",
+                "SELECT a, b, tag" + JOIN + " LEFT JOIN " + SMALL + " ON tag = counted(a) % 10",
+                "SELECT a, b, tag, monotonically_increasing_id() AS id" + JOIN + " LEFT JOIN " + SMALL
+                        + " ON small.day = counted(a) % 3",
                 "SELECT counted(b) AS c, a FROM l JOIN r ON l.k = r.k AND a <> b"
             })
     void anExpressionOfOneSideIsEvaluatedForRowsAndNotForPairs(String query) {

@@ -239,6 +239,15 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void aLookupThatMultipliesRowsStaysOursAsAJoin() {
+        lake.table("multiplied").prepare(CREATE).write("""
+                INSERT INTO $t SELECT /*+ BROADCAST(names) */ a, name, b, day
+                FROM l FULL JOIN (SELECT k, b, count(*) FROM r GROUP BY k, b) r ON l.k = r.k
+                LEFT JOIN (SELECT id % 2 AS id, concat('day ', id) AS name FROM range(3)) names ON day = names.id
+                """);
+    }
+
+    @Test
     void aWriteThatIsNotOverTheJoinFallsBack() {
         lake.table("sorted")
                 .prepare(CREATE)
