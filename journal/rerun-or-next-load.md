@@ -30,6 +30,8 @@ Only the last was built.
 
 ## The comparison
 
+This section describes 0.2. Since [W16](bug-w16-rerun-with-other-constants.md), a run with any row that the interrupted one lacks asks.
+
 Two runs are of one statement if they have the same *form*: the operators and the user's constants, before the optimizer. `ColumnSources` says what each column is made of.
 `AppendComparison` hashes each row twice. One hash leaves out random values and the recorded time, and shows whether the runs gave the same rows. The other has only the columns that depend on the inputs alone,
 and shows whether a row is there already with another date or another answer of a UDF.

@@ -35,7 +35,6 @@ private final class ColumnSources(query: LogicalPlan, constantsVary: Boolean = f
   private val clockColumns = mutable.Map.empty[ExprId, Expression]
   private val clockUses = mutable.Buffer.empty[Expression]
   private var rowsVary = false
-  private var sampled = false
   private var found = Reads.FILES
 
   visit(query)
@@ -48,9 +47,6 @@ private final class ColumnSources(query: LogicalPlan, constantsVary: Boolean = f
   /** How far the query's use of the clock keeps it from being repeatable. */
   def reads: Reads = found
 
-  /** Whether chance may have a part in choosing its rows. */
-  def isSample: Boolean = sampled
-
   private def visit(plan: LogicalPlan): Unit = {
     (plan.children ++ plan.subqueries).foreach(visit)
     val expressions = plan.expressions.map(withClocks)
@@ -61,7 +57,6 @@ private final class ColumnSources(query: LogicalPlan, constantsVary: Boolean = f
       case _ => expressions
     }
     val used = mixed(deciding.flatMap(of).toSet + Inputs)
-    sampled ||= used(Chance) || picksAmongEqualRows(plan)
     rowsVary ||= used != Set(Inputs) || plan.isInstanceOf[Sample] || plan.isInstanceOf[ScriptTransformation]
     for (alias <- plan.expressions.flatMap(_.collect { case alias: Alias => alias }); value = withClocks(alias.child)) {
       add(alias.exprId, of(value))
@@ -141,12 +136,6 @@ private object ColumnSources {
 
   /** Anything else that may differ between two runs on the same inputs. */
   case object Varying extends Source
-
-  private def picksAmongEqualRows(plan: LogicalPlan): Boolean = plan match {
-    case _: Sample | _: GlobalLimit | _: Offset | _: AsOfJoin => true
-    case first: Deduplicate => !first.outputSet.subsetOf(first.references)
-    case _ => false
-  }
 
   /** A text that Spark casts to a time near the present. */
   private def isSpecialTime(value: Expression): Boolean = value match {

@@ -177,7 +177,7 @@ final class FolderTarget private (
    */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
-    else if (once.nonEmpty) once.map(_.id()).map(id => new Statement.Digest(id, id, id, Statement.Reads.FILES, false))
+    else if (once.nonEmpty) once.map(_.id()).map(id => new Statement.Digest(id, id, id, Statement.Reads.FILES))
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
       def isReplaced(file: Path) = replaced.exists(folder => isIn(file, Location.child(root, folder)))

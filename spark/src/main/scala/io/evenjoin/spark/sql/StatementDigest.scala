@@ -177,7 +177,7 @@ private object StatementDigest {
     val exact = new StatementDigest(sources.flatMap(_.clock))
     sources.foreach(known => exact.note(known.reads))
     val text = exact.of(whole, whole.schema, form, inputs)
-    new Digest(shape, form, inputs, text, exact.reads, sources.forall(_.isSample))
+    new Digest(shape, form, inputs, text, exact.reads)
   }
 
   /**

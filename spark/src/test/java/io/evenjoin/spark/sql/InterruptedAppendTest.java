@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -179,26 +178,44 @@ class InterruptedAppendTest {
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
     }
 
-    @Test
-    @KnownBug("W16")
-    void aRerunThatReadsItsIdFromAFileDoublesNoRow() throws IOException {
+    /** The run's id is in an input that has been rewritten, or in a row that a constant or the clock picks. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "parquet.`INPUT` JOIN r USING (k)",
+                "parquet.`RUNS` JOIN r USING (k) WHERE attempt = ATTEMPT",
+                "parquet.`RUNS` JOIN r USING (k) WHERE (now() > 'MOMENT') = (attempt = 2)"
+            })
+    void aRerunThatReadsItsIdFromAFileDoublesNoRow(String from) throws IOException {
         String input = folder.resolve("input").toString();
-        String query = "SELECT a, b, run, day FROM parquet.`" + input + "` JOIN r USING (k)";
+        String attempts = folder.resolve("attempts").toString();
+        String query = "SELECT a, b, run, day FROM "
+                + from.replace("INPUT", input)
+                        .replace("RUNS", attempts)
+                        .replace("MOMENT", Instant.now().plusSeconds(3600).toString().replace("Z", ""));
+        session().sql("SELECT * FROM l, VALUES (1, 1), (2, 2) t(attempt, run)").write().parquet(attempts);
         session().sql("SELECT *, 1 run FROM l").write().parquet(input);
-        interrupt(query);
+        List<String> seen = interrupt(query.replace("ATTEMPT", "1"));
         session().sql("SELECT *, 2 run FROM l").write().mode("overwrite").parquet(input);
+        zone = "+12:00";
+        String rerun = query.replace("ATTEMPT", "2");
 
-        Throwable unused = catchThrowable(() -> append(query));
+        assertThatThrownBy(() -> append(rerun)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        choice = "replace";
+        append(rerun);
 
-        assertThat(table().count())
-                .isLessThanOrEqualTo(sessions.sparksRows(JOIN).size());
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows("SELECT a, b, 2, day FROM l JOIN r USING (k)"));
     }
 
     @Test
-    void aLoadOfOtherRowsWithAnotherIdNeedsNoAnswer() throws IOException {
+    void aLoadOfOtherRowsWithAnotherIdAsksWhatToDo() throws IOException {
         String query = "SELECT a, b, '%s' run, day FROM l JOIN r USING (k) WHERE a %% 2 = %d";
         List<String> seen = interrupt(query.formatted("first", 0));
 
+        assertThatThrownBy(() -> append(query.formatted("second", 1))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        choice = "keep";
         append(query.formatted("second", 1));
 
         assertThat(sorted(table().where("run = 'first'"))).isEqualTo(seen);
@@ -243,12 +260,16 @@ class InterruptedAppendTest {
                 "WITH c AS (SELECT *, now() t FROM l) SELECT a, b, day FROM c JOIN r USING (k) WHERE (t > 'MOMENT') = (a % 2 = 0)",
                 JOIN + " WHERE (cast('now' AS TIMESTAMP) > 'MOMENT') = (a % 2 = 0)"
             })
-    void theNextRunOfAFilterByTheClockAddsItsOwnRowsAndCompletesTheOthers(String template) throws IOException {
+    void theNextRunOfAFilterByTheClockAsksWhatToDo(String template) throws IOException {
         Instant moment = Instant.now().plusSeconds(3600);
         String query = template.replace("MOMENT", moment.toString().replace("Z", ""));
-        interrupt(query);
+        List<String> seen = interrupt(query);
         zone = "+12:00"; // In this zone the moment has passed.
 
+        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        choice = "complete";
+        append(query);
         append(query);
 
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));

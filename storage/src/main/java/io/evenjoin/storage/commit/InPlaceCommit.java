@@ -168,7 +168,6 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             InterruptedRun run = entry.getKey();
             switch (entry.getValue()) {
                 case COMPLETE -> instead = Optional.of(complete(output, statement, run));
-                case COMPLETE_AND_ADD -> complete(output, statement, run);
                 case REPLACE -> run.undo();
                 case KEEP -> run.forget();
                 case LEAVE, AMBIGUOUS -> {}

@@ -15,15 +15,13 @@ import java.time.Instant;
  *   the plan shows that it would give the same rows                  COMPLETE, without a join
  *   otherwise an append joins, and compares the rows:
  *     the same rows, or on the same inputs some of them              COMPLETE
- *     other rows of a sample                                         AMBIGUOUS
- *     on the same inputs, no row of the interrupted run              COMPLETE_AND_ADD
- *     no row that has arrived                                        LEAVE
+ *     only rows of the interrupted run that have not arrived         LEAVE
  *   anything else                                                    AMBIGUOUS: the user chooses
  * </pre>
  *
- * <p>A statement with other constants may be the rerun too, with another id or time in a column. Its rows are compared in
- * the same way, but it never completes the interrupted run unasked. Nor does a run whose rows record another time, however
- * soon it follows.
+ * <p>Other rows prove no new load. Any column may hold the id or the time of a run, and any change of the inputs, the
+ * constants or the clock may have given it another value. So a statement with other constants counts as the same, though it
+ * never completes the interrupted run unasked. Nor does a run whose rows record another time, however soon it follows.
  */
 public record RerunPolicy(Choice choice, RowComparison comparison) {
     public static final String SETTING = "spark.evenjoin.ambiguousRerun";
@@ -44,8 +42,6 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
     enum Action {
         /** Make its remaining moves, in place of this run. */
         COMPLETE,
-        /** Make its remaining moves. */
-        COMPLETE_AND_ADD,
         /** Delete the files that have arrived. */
         REPLACE,
         /** Keep those, and delete its record. */
@@ -91,13 +87,11 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
         if (mayComplete && !overlap.ownHasMore() && (sameInputs || !overlap.interruptedHasMore())) {
             return Action.COMPLETE;
         }
-        if (overlap.repeatsArrived()
+        boolean mayRepeat = overlap.ownHasMore()
+                || overlap.repeatsArrived()
                 || !versioned
-                || (own.isSample() && overlap.ownHasMore())
-                || (overlap.mended() && overlap.repeatsPending())) {
-            return Action.AMBIGUOUS;
-        }
-        return mayComplete && sameInputs && !overlap.repeatsPending() ? Action.COMPLETE_AND_ADD : Action.LEAVE;
+                || (overlap.mended() && overlap.repeatsPending());
+        return mayRepeat ? Action.AMBIGUOUS : Action.LEAVE;
     }
 
     /** Replaces {@link Action#AMBIGUOUS} by the user's choice, or throws. */
@@ -120,7 +114,7 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
                                 + "lists. This run may give other rows, so it could be its rerun or a new load. It has written nothing.")
                         .formatted(run.at(), run.list(), out),
                 "Run it once with " + SETTING + " set to "
-                        + (run.canComplete() ? "complete, to finish that run in place of this one; or to " : "")
+                        + (run.canComplete() ? "complete, to finish that run in place of this one (a new load must then run again); or to " : "")
                         + (run.canReplace() ? "replace, to delete that run's rows and add this one's; or to " : "")
                         + "keep, to leave that run's rows as they are and go on.");
     }

@@ -42,13 +42,11 @@ public record Statement(
      * @param form equal for all runs of one statement, whenever they run and whatever its inputs hold
      * @param inputs equal for runs that read the same versions of the same files
      * @param text equal only for runs whose rows can differ in nothing but what {@code reads} allows
-     * @param isSample whether its rows may be a random sample, so that even a rerun may have none in common with the
-     *     first run
      */
-    public record Digest(String shape, String form, String inputs, String text, Reads reads, boolean isSample) {
+    public record Digest(String shape, String form, String inputs, String text, Reads reads) {
         /** For a statement that has the same constants in every run. */
-        public Digest(String form, String inputs, String text, Reads reads, boolean isSample) {
-            this(form, form, inputs, text, reads, isSample);
+        public Digest(String form, String inputs, String text, Reads reads) {
+            this(form, form, inputs, text, reads);
         }
     }
 

@@ -36,7 +36,7 @@ record CommitFixture(Configuration hadoop, Path root) {
     }
 
     static Statement.Digest digest(String statement, Statement.Reads reads) {
-        return new Statement.Digest(statement, "inputs", statement, reads, false);
+        return new Statement.Digest(statement, "inputs", statement, reads);
     }
 
     static JoinReport report(long rows) {
