@@ -5,8 +5,8 @@ local files were readable by all. YARN's cluster mode put `--conf` secrets on a 
 
 **Cause.** Only the SQL tab asked for the two settings. The local store bypasses Hadoop's file system, and with it the umask.
 
-**Fix.** Under either setting the manifest has no key's value or hash, and the pattern applies to the clause. The local store applies a umask that differs from Hadoop's default.
+**Fix.** Under either setting the manifest has no key's value or hash, and the pattern applies to the clause. The local store applies a umask that the site has set, even to Hadoop's default of 022.
 
-**Test.** `PrivateResultTest`.
+**Test.** `PrivateResultTest` and `UmaskTest`.
 
 **Cost.** A report of such a result shows no keys. Each process that writes local files parses Hadoop's defaults once.

@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.LocalUmask;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,8 +28,7 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     }
 
     private static Map<String, String> umaskOf(Configuration hadoop) {
-        String umask = hadoop.get(FsPermission.UMASK_LABEL);
-        return umask == null ? Map.of() : Map.of(FsPermission.UMASK_LABEL, umask);
+        return LocalUmask.of(hadoop).map(umask -> Map.of(FsPermission.UMASK_LABEL, umask)).orElse(Map.of());
     }
 
     static Map<String, String> settingsOf(Configuration hadoop) {

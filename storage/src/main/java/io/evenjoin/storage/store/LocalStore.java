@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.CommonConfigurationKeys;
 import org.apache.hadoop.fs.permission.FsPermission;
 
 /**
@@ -212,10 +211,10 @@ final class LocalStore implements Store {
         return LocalLease.deleteIfExpired(root.resolve(lease));
     }
 
-    /** Obeys a umask that the site has set for Hadoop, as Spark's writer does. Otherwise the process's own holds. */
     private void applyUmask(Path created, FsPermission widest) throws IOException {
-        FsPermission umask = FsPermission.getUMask(hadoop.get());
-        if (umask.toShort() != CommonConfigurationKeys.FS_PERMISSIONS_UMASK_DEFAULT) {
+        Configuration settings = hadoop.get();
+        if (LocalUmask.of(settings).isPresent()) {
+            FsPermission umask = FsPermission.getUMask(settings);
             int inherited = (int) Files.getAttribute(created, MODE) & SET_GROUP_ID;
             Files.setAttribute(
                     created, MODE, inherited | widest.applyUMask(umask).toShort());
