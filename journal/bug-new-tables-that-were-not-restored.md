@@ -1,16 +1,20 @@
 # Some tables were not mended after a crashed overwrite, and others were looked at needlessly
 
-**How it showed.** After a crash between an overwrite's two renames, a table of ORC or CSV files read as empty. So did a partition that was overwritten by its path, as in `write.parquet("t/day=1")`, for a reader of `t`.
-And `DESCRIBE` and `ALTER TABLE ... SET LOCATION` of a table whose name nodes were gone waited until HDFS's client had given up.
+**How it showed.** After a crash between an overwrite's two renames, a table of ORC or CSV files read as empty. So did a partition that was overwritten by its path, as in `write.parquet("t/y=1/day=1")`, for a reader of `t`,
+and one that an overwrite of `t` had set aside, for a reader of `t/y=1`. A write to `t/day=1` made that folder anew, so that the old rows could not return. `join` read an input without its missing partition.
+And `DESCRIBE`, `SHOW PARTITIONS` and `DROP TABLE` of a table whose name nodes were gone waited until HDFS's client had given up.
 
 **Cause.** The fix of W15 knew only Parquet, though a batch commits any format by the same renames. It looked only for the jobs that had named the table's own folder. And it looked before every command that names a table.
 
-**Fix.** `RestoreTables` takes tables of any format, and skips those two commands. `MissingFiles` also finds the jobs that have named a partition of the first level, whose folders are in the listing that it has already.
+**Fix.** `RestoreTables` takes tables of any format, and the command line's listing does the same. `MissingFiles` finds the jobs at any level. It lists the folders above a partition, which are few. For those below, the job itself
+leaves a marker at each level above its own (`AncestorMarkers`), because a listing of the whole tree for each query would undo the pruning of partitions. There is no marker where the job's user may not write, nor above a symbolic link to the partition.
+Readers of the table then miss the partition until a job writes beside it, as they would for good after a crash of Spark's own overwrite.
 
-**Still open.** A reader misses a deeper partition, such as `t/y=1/day=1`, that was set aside by an overwrite of that path, until a job writes into `t/y=1`. Finding it would take a listing of every partition's parent for each query.
-And if two partitioned tables share a folder, the first that is used after a crash takes the record of W14, and the table that was overwritten may then lack its new partitions until `MSCK REPAIR TABLE`. The record would have to name a table and its catalog, and Spark has no name for a catalog that is the same in all applications. Neither was built.
+Commands that describe, show or repoint a table, or that set its properties, do not look at its folder. `SHOW PARTITIONS`, and the drop of an external table whose files stay, look only if the name node answers within 3 s.
 
-**Test.** In `InterruptedOverwriteTest`: `soDoesTheReaderOfATableOfAnotherFormat`, `soDoesAReaderOfAPartitionThatWasOverwrittenByItsPath` and `describingOrRepointingATableDoesNotLookAtItsFolder`. The open parts are the expected failures
-`aReaderPutsBackADeeperPartitionThatWasOverwrittenByItsPath` and `aReaderOfAnotherTableInTheSameFolderLeavesTheRecord`.
+**Test.** In `InterruptedOverwriteTest`: `soDoesTheReaderOfATableOfAnotherFormat`, `soDoesAReaderOfAPartitionThatWasOverwrittenByItsPath`, `aReaderPutsBackADeeperPartitionThatWasOverwrittenByItsPath`,
+`aWriteIntoAPartitionByItsPathFirstPutsBackWhatItsTableLacks`, `describingOrRepointingATableDoesNotLookAtItsFolder` and `aCommandThatNeedsNoFilesDoesNotWaitForADeadNameNode`.
+`PartitionContract.aReaderAtAnotherLevelPutsBackAPartitionThatWasSetAside` crashes at each call. `TableFilesTest` is for the command line.
 
-**Cost.** The listings of W14 and W15 now apply to tables of every format. Other commands, such as `DROP TABLE`, still wait for a name node that is gone, and then go on.
+**Cost.** The listings of W14 and W15 apply to tables of every format, and to the command line's inputs. A path that names a partition costs one more listing for each level. An overwrite below the first level makes and deletes a hidden folder at each level above.
+Commands that add, drop or rename partitions still wait for a name node that is gone.

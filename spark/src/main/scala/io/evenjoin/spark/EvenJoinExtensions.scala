@@ -13,7 +13,7 @@ import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
   EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy,
   ResolveHints, RestoreOutput}
-import io.evenjoin.spark.sql.{KeepJoinUnderWrite, RestoreTables}
+import io.evenjoin.spark.sql.{KeepJoinUnderWrite, RelistFolders, RestoreTables}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap
@@ -51,6 +51,7 @@ private object Warnings {
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
+    extensions.injectPostHocResolutionRule(new RelistFolders(_))
     extensions.injectPlanNormalizationRule(_ => KeepJoinUnderWrite.Before)
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(new RestoreTables(_))

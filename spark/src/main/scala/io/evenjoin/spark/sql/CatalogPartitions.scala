@@ -2,20 +2,37 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.storage.parquet.DataFile
-import io.evenjoin.storage.store.Location
+import io.evenjoin.storage.store.{Location, Polling}
 import io.evenjoin.storage.table.TableFiles
 import java.io.FileNotFoundException
+import java.util.Locale
+import java.util.concurrent.TimeUnit.MILLISECONDS
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.catalog.CatalogTypes.TablePartitionSpec
 import org.apache.spark.sql.execution.command.{AlterTableAddPartitionCommand, AlterTableDropPartitionCommand, CommandUtils}
 import org.apache.spark.sql.execution.datasources.PartitioningUtils
 import scala.collection.compat._
+import scala.util.control.NonFatal
 
 /** The list of a table's partitions in its catalog. A reader finds a partition only once it is listed there. */
 private final class CatalogPartitions private (spark: SparkSession, table: CatalogTable, root: Path) {
   private lazy val hadoop = spark.sessionState.newHadoopConfWithOptions(table.storage.properties)
+
+  /** Tells the table from others in its folder. One of the same name in another catalog was created at another time. */
+  def id: String = s"${CatalogPartitions.idOfAny(table.identifier)}$createdAt"
+
+  /** Whether the id is this table's, which may have been renamed since. */
+  def hasId(recorded: String): Boolean = recorded == id || (recorded.split("/", -1) match {
+    case Array(_, _, "") => id.startsWith(recorded)
+    case Array(database, name, time) => time == createdAt && !spark.sessionState.catalog.tableExists(TableIdentifier(name, Some(database)))
+    case _ => false
+  })
+
+  /** To the second, as Hive keeps it. */
+  private def createdAt: String = MILLISECONDS.toSeconds(table.createTime).toString
 
   /** A partition with the given values that does not lie in the folder of its name. */
   def elsewhere(values: TablePartitionSpec): Option[String] = {
@@ -72,6 +89,25 @@ private final class CatalogPartitions private (spark: SparkSession, table: Catal
 }
 
 private object CatalogPartitions {
+  private val Attempts = 3
+
+  /** The id of whichever table has this name. */
+  def idOfAny(name: TableIdentifier): String = s"${name.database.getOrElse("")}/${name.table}/".toLowerCase(Locale.ROOT)
+
+  /**
+   * Runs a commit's step in the catalog. Its job and any number of readers may take it at once, and Hive's metastore then
+   * fails all but one of those that add or drop a partition, despite IF NOT EXISTS and IF EXISTS.
+   */
+  def withRetries(step: => Unit): Unit = {
+    def attempt(number: Int): Unit =
+      try step
+      catch {
+        case NonFatal(_) if number < Attempts =>
+          Polling.pauseAtRandom()
+          attempt(number + 1)
+      }
+    attempt(1)
+  }
 
   /** None if readers find the table's partitions by listing its folder. */
   def of(spark: SparkSession, table: CatalogTable, root: Path): Option[CatalogPartitions] =

@@ -92,8 +92,7 @@ final class FolderTarget private (
     }
     if (!isAtomic) throughCommitter
     else if (effect.isInPlace) inPlace
-    else if (catalog.nonEmpty || keepsRecord) folder.withCatalog
-    else folder
+    else catalog.map(_.id).orElse(write.options.get(ReplaceTable.KeepsRecord)).fold(folder)(folder.withCatalog)
   }
 
   override def overwrites: Boolean = effect.overwrites
@@ -119,7 +118,7 @@ final class FolderTarget private (
 
   override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps) {
     announce(manifest.files)
-    if (catalog.nonEmpty) new PendingCatalog(hadoop, root.toString).delete(manifest)
+    catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
@@ -138,11 +137,9 @@ final class FolderTarget private (
   /** Whether a crash can interrupt its commit. */
   private def hasManySteps: Boolean = isOnObjectStore || effect.isInPlace
 
-  private def keepsRecord = write.options.contains(ReplaceTable.KeepsRecord)
-
   private def folder = FolderOutput.of(hadoop, root.toString).asInSpark
 
-  private def inPlace = InPlaceOutput.of(hadoop, root.toString, statement)
+  private def inPlace = catalog.map(_.id).foldLeft(InPlaceOutput.of(hadoop, root.toString, statement))(_.withCatalog(_))
 
   /**
    * The output on an object store. It refuses an overwrite of the query's own input: after a crash, a rerun would read
@@ -189,7 +186,7 @@ final class FolderTarget private (
    * still counts as an interruption.
    */
   private def announce(files: java.util.List[DataFile]): Unit = RestoreTables.suspended {
-    updateCatalog(files)
+    CatalogPartitions.withRetries(updateCatalog(files))
     write.fileIndex.foreach(_.refresh())
     spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
     write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))

@@ -36,7 +36,7 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
     val old = catalog.getTableMetadata(table.identifier)
     // The old table may lie in the same folder. Until it is dropped, its catalog lacks the new partitions.
     val keepsRecord = !isManaged && old.tracksPartitionsInCatalog && old.partitionColumnNames.nonEmpty
-    val options = table.storage.properties ++ Seq(ReplaceTable.KeepsRecord -> "true").filter(_ => keepsRecord)
+    val options = table.storage.properties ++ Seq(ReplaceTable.KeepsRecord -> CatalogPartitions.idOfAny(table.identifier)).filter(_ => keepsRecord)
     val creation = spark.sessionState.executePlan(
       CreateTable(table.copy(identifier = staged).withNewStorage(properties = options), SaveMode.Overwrite, Some(query)))
     // Analysis spells the columns of partitions, buckets and clusters as the query does.
@@ -59,7 +59,7 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
         spark.catalog.recoverPartitions(table.identifier.quotedString)
       }
     }
-    if (keepsRecord && FolderOutput.supports(hadoop, folder)) new PendingCatalog(hadoop, folder.toString).finish((_, _) => ())
+    if (keepsRecord && FolderOutput.supports(hadoop, folder)) new PendingCatalog(hadoop, folder.toString, _ => true).finish((_, _) => ())
     catalog.dropTable(staged, ignoreIfNotExists = true, purge = false)
     CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
     catalog.refreshTable(table.identifier)
@@ -84,7 +84,7 @@ final case class ReplaceTable(table: CatalogTable, query: LogicalPlan) extends L
 
 private object ReplaceTable {
 
-  /** An option of the staged write. It records a [[PendingCatalog]], and leaves that to us. */
+  /** An option of the staged write. It records a [[PendingCatalog]] for the table that this names, and leaves that to us. */
   val KeepsRecord = "evenjoin.keepsCatalogRecord"
 }
 

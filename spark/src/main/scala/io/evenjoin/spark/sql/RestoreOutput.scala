@@ -29,7 +29,7 @@ final class RestoreOutput(spark: SparkSession) extends Rule[LogicalPlan] {
     } {
       // No job of ours has set anything aside where we may not look, or among names that the locale cannot spell.
       val restored =
-        try FolderOutput.supports(hadoop, root) && recover(hadoop, root.toString)
+        try FolderOutput.supports(hadoop, root) && recover(hadoop, root)
         catch {
           case refusal: EvenJoinException if refusal.code.kind == USER && refusal.code != ErrorCode.OUTPUT_EXISTS => false
           case _: InvalidPathException => false
@@ -40,10 +40,9 @@ final class RestoreOutput(spark: SparkSession) extends Rule[LogicalPlan] {
   }
 
   /** Throws if old files cannot go back, because somebody has made their folder again and left it empty. */
-  private def recover(hadoop: Configuration, out: String): Boolean = {
-    val missing = Some(new MissingFiles(hadoop, out)).filter(files => Try(files.exist).getOrElse(false))
-    missing.foreach(_.restore())
-    InPlaceOutput.recover(hadoop, out) || missing.nonEmpty
+  private def recover(hadoop: Configuration, out: Path): Boolean = {
+    val restored = MissingFiles.restoreIfAny(hadoop, out)
+    InPlaceOutput.recover(hadoop, out.toString) || restored
   }
 
   /** A write's folder, and its options, which may set up the file system. */

@@ -1,16 +1,18 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.storage.commit.{FolderOutput, MissingFiles, PendingCatalog}
+import io.evenjoin.storage.store.DaemonThreads
+import java.util.Locale
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
-import org.apache.spark.sql.catalyst.catalog.{CatalogTable, HiveTableRelation}
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.command.{AlterTableSetLocationCommand, DescribeColumnCommand, DescribeCommandBase}
 import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, FileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 import scala.util.control.NonFatal
 
 /**
@@ -32,12 +34,33 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
       case scan: LogicalRelation =>
         Some(scan.relation).collect { case files: HadoopFsRelation => restoreScan(files, scan.catalogTable) }
       case scan: HiveTableRelation => restoreTable(scan.tableMeta)
-      // These need no files, and are how a user mends a table whose file system has gone.
-      case _: DescribeCommandBase | _: DescribeColumnCommand | _: AlterTableSetLocationCommand =>
-      case command: Command => command.productIterator.flatMap(tableOf).foreach(restoreTable)
+      case command: Command if !NeedsNoFiles.exists(command.nodeName.startsWith) =>
+        command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreTable)
       case _ =>
     }
     plan
+  }
+
+  /** A table's file system may be gone for good, and a command that Spark runs without it must not wait for it. */
+  private def isAffected(command: Command, table: CatalogTable): Boolean =
+    command.nodeName match {
+      // Its user may delete the folder next, and files that are still aside would return.
+      case name if name.startsWith("DropTable") => ownsItsFiles(table) || answersSoon(table)
+      case name if name.startsWith("Show") => name.startsWith("ShowPartitions") && answersSoon(table)
+      case _ => true
+    }
+
+  private def ownsItsFiles(table: CatalogTable): Boolean =
+    table.tableType != CatalogTableType.EXTERNAL || table.properties.keys.exists(_.toLowerCase(Locale.ROOT).contains("purge"))
+
+  private def answersSoon(table: CatalogTable): Boolean = table.storage.locationUri.map(new Path(_)).exists { folder =>
+    val hadoop = spark.sessionState.newHadoopConfWithOptions(table.storage.properties)
+    val probe = DaemonThreads.named("evenjoin-probe").newThread(() => { val _ = Try(folder.getFileSystem(hadoop).exists(folder)) })
+    folder.toUri.getScheme != "hdfs" || {
+      probe.start()
+      probe.join(ProbeMillis)
+      !probe.isAlive
+    }
   }
 
   private def restoreScan(files: HadoopFsRelation, table: Option[CatalogTable]): Unit = files.location match {
@@ -72,13 +95,14 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
     val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
     unlessItFails(folder.getFileSystem(hadoop).makeQualified(folder)).exists { root =>
       unlessItFails(FolderOutput.supports(hadoop, root)).contains(true) && {
-        val missing = unlessItFails(Some(new MissingFiles(hadoop, root.toString)).filter(_.exist)).flatten
-        missing.foreach(_.restore())
+        val wereMissing = MissingFiles.restoreIfAny(hadoop, root)
         val untold = for {
           partitions <- table.flatMap(CatalogPartitions.of(spark, _, root))
-          pending <- unlessItFails(Some(new PendingCatalog(hadoop, root.toString)).filter(_.exists)).flatten
-        } yield suspended(pending.finish((files, replaced) => partitions.recover(files.asScala.toSeq, replaced.asScala.toSeq)))
-        missing.nonEmpty || untold.nonEmpty
+          pending <- unlessItFails(Some(new PendingCatalog(hadoop, root.toString, partitions.hasId(_))).filter(_.exists)).flatten
+        } yield suspended(CatalogPartitions.withRetries {
+          pending.finish((files, replaced) => partitions.recover(files.asScala.toSeq, replaced.asScala.toSeq))
+        })
+        wereMissing || untold.nonEmpty
       }
     }
   }
@@ -95,6 +119,11 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
 
 private object RestoreTables {
   private val SessionCatalogName = "spark_catalog"
+
+  /** How the names of some commands begin. They are how a user mends a table whose file system has gone. */
+  private val NeedsNoFiles = Seq("Describe", "AlterTableSetLocation", "AlterTableSetProperties", "AlterTableUnsetProperties")
+
+  private val ProbeMillis = 3000L
 
   private val isBusy = ThreadLocal.withInitial[Boolean](() => false)
 

@@ -192,8 +192,13 @@ class InterruptedAppendTest {
         String query = "SELECT a, b, run, day FROM "
                 + from.replace("INPUT", input)
                         .replace("RUNS", attempts)
-                        .replace("MOMENT", Instant.now().plusSeconds(3600).toString().replace("Z", ""));
-        session().sql("SELECT * FROM l, VALUES (1, 1), (2, 2) t(attempt, run)").write().parquet(attempts);
+                        .replace(
+                                "MOMENT",
+                                Instant.now().plusSeconds(3600).toString().replace("Z", ""));
+        session()
+                .sql("SELECT * FROM l, VALUES (1, 1), (2, 2) t(attempt, run)")
+                .write()
+                .parquet(attempts);
         session().sql("SELECT *, 1 run FROM l").write().parquet(input);
         List<String> seen = interrupt(query.replace("ATTEMPT", "1"));
         session().sql("SELECT *, 2 run FROM l").write().mode("overwrite").parquet(input);

@@ -4,19 +4,41 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.storage.commit.BeginResult;
+import io.evenjoin.storage.commit.CommitStep;
+import io.evenjoin.storage.commit.FolderOutput;
+import io.evenjoin.storage.commit.IfExists;
+import io.evenjoin.storage.commit.InputDescription;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
+import io.evenjoin.storage.commit.PendingCommit;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.CreateTablePreEvent;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.execution.CommandExecutionMode;
@@ -26,6 +48,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -174,27 +197,127 @@ class InterruptedOverwriteTest {
         assertThat(warehouse.resolve(table)).doesNotExist();
     }
 
-    @Test
-    @KnownBug("W15")
-    void aReaderPutsBackADeeperPartitionThatWasOverwrittenByItsPath() throws IOException {
+    /** The name node accepts connections, and never answers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SHOW PARTITIONS %s", "SHOW CREATE TABLE %s", "DROP TABLE %s"})
+    @Timeout(value = 45, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCommandThatNeedsNoFilesDoesNotWaitForADeadNameNode(String statement, @TempDir Path folder) throws Exception {
+        spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                .formatted(table, folder));
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            // SET LOCATION would itself wait for it.
+            CatalogTable stored = spark.sharedState().externalCatalog().getTable("default", table);
+            URI gone = URI.create("hdfs://localhost:" + silent.getLocalPort() + "/t");
+            FieldUtils.writeField(stored.storage(), "locationUri", Option.apply(gone), true);
+            assertThat(spark.sql("DESCRIBE EXTENDED " + table).collectAsList().toString())
+                    .contains(gone.toString());
+
+            spark.sql(statement.formatted(table)).collect();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "parquet.`%2$s`"})
+    void aReaderPutsBackADeeperPartitionThatWasOverwrittenByItsPath(String source, @TempDir Path scratch)
+            throws IOException {
         spark.sql("CREATE TABLE " + table + " (a BIGINT, y INT, day INT) USING parquet PARTITIONED BY (y, day)");
         spark.sql("INSERT INTO " + table + " PARTITION (y = 1, day) " + OLD);
-        setAsideWhole(warehouse.resolve(table + "/y=1/day=1"));
+        Path folder = warehouse.resolve(table);
+        dieBetweenTheRenames(folder.resolve("y=1/day=1"), scratch);
+        assertThat(folder.resolve("y=1/day=1")).doesNotExist();
 
-        assertThat(sorted(sessions.newSession().table(table).drop("y"))).isEqualTo(sessions.sparksRows(OLD));
+        assertThat(sorted(sessions.newSession().sql("SELECT a, day FROM " + source.formatted(table, folder))))
+                .isEqualTo(sessions.sparksRows(OLD));
+        assertThat(folder.toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
+    /** It would make the folder anew, and the old files could never return. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "day=1"})
+    void aWriteIntoAPartitionByItsPathFirstPutsBackWhatItsTableLacks(String partition) throws IOException {
+        fill(true);
+        setAside(partition);
+
+        spark.sql("SELECT 77L AS a").write().mode("append").parquet(warehouse.resolve(table) + "/day=1");
+
+        assertThat(rows()).isEqualTo(sessions.sparksRows(OLD + " UNION ALL SELECT 77, 1"));
     }
 
     @Test
-    @KnownBug("W14")
     void aReaderOfAnotherTableInTheSameFolderLeavesTheRecord() throws ParseException {
         fill(true);
         spark.sql("CREATE TABLE other_%s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
                 .formatted(table, warehouse.resolve(table)));
         commitFiles(overwrite());
 
+        assertThat(spark.table("other_" + table).count()).isZero();
+
+        assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    /** The catalog cannot be told, because the table has another name just then. */
+    @Test
+    void soDoesItAfterAnOverwriteOfSomePartitions(@TempDir Path folder) throws ParseException {
+        for (String name : List.of(table, "other_" + table)) {
+            spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                    .formatted(name, folder));
+        }
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        JoinStatement overwrite = overwrite();
+        spark.sql("ALTER TABLE %1$s RENAME TO away_%1$s".formatted(table));
+        assertThatThrownBy(() -> commitFiles(overwrite)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        spark.sharedState().externalCatalog().renameTable("default", "away_" + table, table);
+
         spark.table("other_" + table).collect();
 
         assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void theRecordFollowsATableThatAProgramWithoutTheJarHasRenamed(@TempDir Path folder) throws ParseException {
+        spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                .formatted(table, folder));
+        commitFiles(overwrite());
+
+        spark.sharedState().externalCatalog().renameTable("default", table, "new_" + table);
+
+        assertThat(sorted(sessions.newSession().table("new_" + table))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    /** A reader may take a live job's step too, and Hive's metastore fails one of two that add a partition at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClashInTheCatalogFailsNeitherTheWriterNorAReader(boolean failsTheWriter) throws Exception {
+        fill(true);
+        JoinStatement overwrite = overwrite();
+        Manifest result = commitFiles(overwrite);
+
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("createPartitions", () -> {
+                throw new IllegalStateException("Partition already exists");
+            });
+            if (failsTheWriter) {
+                overwrite.target().afterCommit(spark, result);
+            }
+
+            assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
+            assertThat(faults.hasStruck()).isTrue();
+        }
+    }
+
+    /** The overwrite fails and is rolled back when the reader has found one of the two old files. */
+    @Test
+    void aListingAcrossARolledBackOverwriteIsMadeAgain(@TempDir Path parent) {
+        Path folder = parent.resolve("out");
+        spark.range(0, 40, 1, 2).write().parquet(folder.toString());
+
+        Dataset<Row> read = spark.read()
+                .schema("id BIGINT")
+                .option("fs.file.impl", RollingBackFileSystem.class.getName())
+                .option("fs.file.impl.disable.cache", true)
+                .parquet(folder.toString());
+
+        assertThat(read.count()).isEqualTo(40);
     }
 
     @ParameterizedTest
@@ -212,6 +335,22 @@ class InterruptedOverwriteTest {
         setAside(partition);
 
         List.of(statements.formatted(table).split(";")).forEach(spark::sql);
+        spark.sql("INSERT INTO " + table + " " + JOIN);
+
+        assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void soDoThoseOfAnExternalTableWhoseUserHasDeletedItsFolder() throws IOException {
+        Path folder = warehouse.resolve(table);
+        String create = "CREATE TABLE %s (a BIGINT, day INT) USING parquet LOCATION '%s'".formatted(table, folder);
+        spark.sql(create);
+        spark.sql("INSERT INTO " + table + " " + OLD);
+        setAside("");
+
+        spark.sql("DROP TABLE " + table);
+        FileUtils.deleteDirectory(folder.toFile());
+        spark.sql(create);
         spark.sql("INSERT INTO " + table + " " + JOIN);
 
         assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
@@ -301,6 +440,28 @@ class InterruptedOverwriteTest {
                 folder.resolveSibling("." + folder.getFileName() + ".evenjoin-v2-0123456789abcdef.staging/_job/_files");
         Files.createDirectories(dead.resolve("result"));
         Files.move(folder, Files.createDirectory(dead.resolve("aside")).resolve("previous"));
+    }
+
+    /** Overwrites a folder in the table, and then gives the table the files that it had between the two renames. */
+    private void dieBetweenTheRenames(Path folder, Path scratch) throws IOException {
+        File whole = warehouse.resolve(table).toFile();
+        File copy = scratch.resolve("copy").toFile();
+        InputDescription input = new InputDescription("table", 1, 1, "digest");
+        RowCounts counts = RowCounts.ofJoin(1, 1, 0, 0, 0, 0, PackedRowCounts.NONE);
+        List<WorkerLoad> workers = List.of(new WorkerLoad("0", "host", true, 2, 0, 16, 32));
+        JoinReport noRows = new JoinReport(counts, workers, List.of(), List.of(), 1, 0, 0, 1, 1);
+        BeginResult begun = FolderOutput.of(new Configuration(), folder.toString())
+                .asInSpark()
+                .begin(new JobDescription(input, input, Map.of()), IfExists.OVERWRITE);
+        try (PendingCommit commit = (PendingCommit) begun) {
+            commit.publish(List.of(), noRows, step -> {
+                if (step == CommitStep.SET_ASIDE) {
+                    Failable.run(() -> FileUtils.copyDirectory(whole, copy));
+                }
+            });
+        }
+        FileUtils.deleteDirectory(whole);
+        FileUtils.moveDirectory(copy, whole);
     }
 
     private List<String> rows() {

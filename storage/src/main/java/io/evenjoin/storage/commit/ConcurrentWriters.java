@@ -4,7 +4,6 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
-import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -43,7 +42,7 @@ record ConcurrentWriters(JobFolder own) {
 
     /** Fails every other job's pending rename of OUT, so that it must check OUT again first. */
     void fenceOverwrites() throws IOException {
-        filter(all(), writer -> {
+        filter(filter(all(), JobFolder::isTrusted), writer -> {
             writer.fenceSetAside();
             return true;
         });
@@ -51,7 +50,7 @@ record ConcurrentWriters(JobFolder own) {
 
     /** Removes the staging directories of jobs that have lost, so that they can rename nothing. */
     void remove(List<JobFolder> losers) throws IOException {
-        filter(losers, loser -> {
+        filter(filter(losers, JobFolder::isTrusted), loser -> {
             loser.remove();
             return true;
         });
@@ -78,12 +77,18 @@ record ConcurrentWriters(JobFolder own) {
                 .isEmpty();
     }
 
+    /** Waits for the jobs that are replacing partitions, except those that no clean-up of ours would ever end. */
+    void awaitReplacements() throws IOException {
+        await(other -> other.isTrusted()
+                && other.runningMoves().filter(Moves::replacesPartitions).isPresent());
+    }
+
     /**
-     * Waits for the jobs whose running moves pass the test, and returns those that take longer than a lease. One of
-     * them may be dead, though its lease has not expired yet.
+     * Waits for the jobs whose running moves pass the test, and removes those that take longer than a lease. One of them
+     * may be dead, though its lease has not expired yet. Returns those that are another user's, and cannot be fenced.
      */
-    List<JobFolder> awaitMoves(Predicate<Moves> such) throws IOException {
-        return await(other -> other.runningMoves().filter(such).isPresent());
+    List<JobFolder> outlastMoves(Predicate<Moves> such) throws IOException {
+        return outlast(other -> other.runningMoves().filter(such).isPresent());
     }
 
     /** The jobs that are replacing a partition which these moves change, or are changing one which they replace. */
@@ -96,10 +101,7 @@ record ConcurrentWriters(JobFolder own) {
      * another user's, and cannot be fenced.
      */
     void outlastOverlapping(Moves moves, List<DataFile> files) throws IOException {
-        JobPredicate isInTheWay = other -> overlaps(other, moves, files);
-        List<JobFolder> slow = await(isInTheWay);
-        remove(slow);
-        List<JobFolder> stuck = filter(slow, isInTheWay);
+        List<JobFolder> stuck = outlast(other -> overlaps(other, moves, files));
         if (!stuck.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.JOB_FAILED,
@@ -122,9 +124,15 @@ record ConcurrentWriters(JobFolder own) {
                                 other.manifest().map(Manifest::files).orElse(List.of())));
     }
 
+    private List<JobFolder> outlast(JobPredicate isMoving) throws IOException {
+        List<JobFolder> slow = await(isMoving);
+        remove(slow);
+        return filter(slow, isMoving);
+    }
+
     private List<JobFolder> await(JobPredicate isMoving) throws IOException {
         List<JobFolder> moving = filter(all(), isMoving);
-        Polling polling = new Polling(Store.LEASE_TIMEOUT);
+        Polling polling = new Polling(own.store().patience());
         while (!moving.isEmpty() && polling.pause()) {
             new DeadJobCleaner(own.store()).cleanUp();
             moving = filter(moving, isMoving);

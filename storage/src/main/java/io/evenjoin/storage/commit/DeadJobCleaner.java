@@ -22,7 +22,7 @@ final class DeadJobCleaner {
 
     /** Cleans up, and waits while the output folder is missing only because another job is between its two renames. */
     void recover(String out) throws IOException {
-        Polling polling = new Polling(Store.LEASE_TIMEOUT);
+        Polling polling = new Polling(store.patience());
         while (isSetAside(out, cleanUp())) {
             if (!polling.pause()) {
                 throw new EvenJoinException(
@@ -44,11 +44,19 @@ final class DeadJobCleaner {
         return remaining;
     }
 
+    /** Leaves out the folders of users who cannot have moved their output, if that is there. */
     List<JobFolder> folders() throws IOException {
-        return store.names().stream()
+        List<JobFolder> named = store.names().stream()
                 .flatMap(name -> JobFolder.owning(store, name).stream())
                 .distinct()
                 .toList();
+        List<JobFolder> credible = new ArrayList<>();
+        for (JobFolder folder : named) {
+            if (folder.isTrusted() || !store.exists(folder.out())) {
+                credible.add(folder);
+            }
+        }
+        return credible;
     }
 
     private boolean removeIfAbandoned(JobFolder folder) {

@@ -74,8 +74,8 @@ public final class FolderCommit implements PendingCommit {
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
             Manifest manifest = staged.complete(files, report, steps);
-            if (output.hasCatalog()) {
-                PendingCatalog.record(folder);
+            if (output.table().isPresent()) {
+                PendingCatalog.record(staged, output.table().get());
             }
             steps.accept(CommitStep.CHECKED);
             if (vacateOutput(steps) && commitByRename()) {
@@ -101,6 +101,9 @@ public final class FolderCommit implements PendingCommit {
      */
     private boolean vacateOutput(Consumer<CommitStep> steps) throws IOException {
         ConcurrentWriters writers = new ConcurrentWriters(folder);
+        if (toReplace.isPresent()) {
+            new AncestorMarkers(folder).create();
+        }
         while (true) {
             if (toReplace.isPresent()) {
                 folder.prepareToSetAside();

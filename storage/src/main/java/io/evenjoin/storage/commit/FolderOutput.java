@@ -24,14 +24,15 @@ public final class FolderOutput implements Output {
     private final Location location;
     private final Store store;
     private final boolean asInSpark;
-    private final boolean hasCatalog;
+    private final Optional<String> table;
 
-    private FolderOutput(Configuration hadoop, Location location, Store store, boolean asInSpark, boolean hasCatalog) {
+    private FolderOutput(
+            Configuration hadoop, Location location, Store store, boolean asInSpark, Optional<String> table) {
         this.hadoop = hadoop;
         this.location = location;
         this.store = store;
         this.asInSpark = asInSpark;
-        this.hasCatalog = hasCatalog;
+        this.table = table;
     }
 
     /** Validates the path, and throws if no result can be committed to it. Writes nothing. */
@@ -40,7 +41,8 @@ public final class FolderOutput implements Output {
             Location location = Location.of(new Path(out), hadoop);
             location.requireAtomicRename();
             requireNotReserved(location);
-            return new FolderOutput(hadoop, location, Store.at(location.parent(), () -> hadoop), false, false);
+            return new FolderOutput(
+                    hadoop, location, Store.at(location.parent(), () -> hadoop), false, Optional.empty());
         } catch (IllegalArgumentException e) {
             throw unusable(out, e);
         } catch (IOException e) {
@@ -72,12 +74,16 @@ public final class FolderOutput implements Output {
 
     /** The same folder under Spark's rules: an overwrite replaces whatever it holds, even an input of the join. */
     public FolderOutput asInSpark() {
-        return new FolderOutput(hadoop, location, store, true, hasCatalog);
+        return new FolderOutput(hadoop, location, store, true, table);
     }
 
-    /** The same folder as that of a table whose partitions a catalog lists. Its commit records a {@link PendingCatalog}. */
-    public FolderOutput withCatalog() {
-        return new FolderOutput(hadoop, location, store, asInSpark, true);
+    /**
+     * The same folder as that of a table whose partitions a catalog lists. Its commit records a {@link PendingCatalog}.
+     *
+     * @param table tells it from other tables in the same folder
+     */
+    public FolderOutput withCatalog(String table) {
+        return new FolderOutput(hadoop, location, store, asInSpark, Optional.of(table));
     }
 
     /** Throws if the output contains an input or lies inside one. */
@@ -192,8 +198,8 @@ public final class FolderOutput implements Output {
         return location.path();
     }
 
-    boolean hasCatalog() {
-        return hasCatalog;
+    Optional<String> table() {
+        return table;
     }
 
     Store store() {
@@ -211,7 +217,7 @@ public final class FolderOutput implements Output {
 
     /** The same folder through a wrapped store, so that tests can inject faults. */
     FolderOutput withStore(UnaryOperator<Store> faults) {
-        return new FolderOutput(hadoop, location, faults.apply(store), asInSpark, hasCatalog);
+        return new FolderOutput(hadoop, location, faults.apply(store), asInSpark, table);
     }
 
     Optional<ExistingOutput> existingOutput() throws IOException {

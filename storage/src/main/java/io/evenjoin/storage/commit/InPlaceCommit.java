@@ -120,7 +120,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private Moves prepare(List<DataFile> files) throws IOException {
         List<String> replaced = statement.replaced().apply(files);
         Optional<Digest> digest = statement.digest().apply(replaced);
-        Moves moves = Moves.of(digest, replaced);
+        Moves moves = Moves.of(digest, replaced, output.stagingOutput().table().orElse(""));
         new ConcurrentWriters(staged.folder()).outlastOverlapping(moves, files);
         if (!moves.replacesPartitions()) {
             return moves;
@@ -177,6 +177,9 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     }
 
     private void moveIntoPlace(Moves moves, List<DataFile> files) throws IOException {
+        if (moves.replacesPartitions()) {
+            new AncestorMarkers(staged.folder()).create();
+        }
         staged.outcomeUnknown();
         try {
             withRetries(() -> move(moves, files));

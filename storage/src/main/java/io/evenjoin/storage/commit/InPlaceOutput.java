@@ -50,6 +50,11 @@ public final class InPlaceOutput implements Output {
                 failure);
     }
 
+    /** See {@link FolderOutput#withCatalog}. */
+    public InPlaceOutput withCatalog(String table) {
+        return new InPlaceOutput(folder, stagingOutput.withCatalog(table), statement);
+    }
+
     FolderOutput stagingOutput() {
         return stagingOutput;
     }
@@ -98,7 +103,7 @@ public final class InPlaceOutput implements Output {
             ConcurrentWriters writers = stagingOutput.writers();
             boolean found = !writers.replacingPartitions().isEmpty();
             new DeadJobCleaner(stagingOutput.store()).cleanUp();
-            writers.awaitMoves(Moves::replacesPartitions);
+            writers.awaitReplacements();
             return wasMissing || found;
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);

@@ -279,6 +279,7 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         fence();
         // A folder that is fenced after this check has not been rolled back, and is left to the job that fenced it.
         if (store.exists(named("fenced")) && rollBack()) {
+            new AncestorMarkers(this).delete();
             store.rename(named("fenced"), named("trash"));
         }
         store.delete(named("trash"));

@@ -18,19 +18,27 @@ import java.util.Optional;
  * @param statement the text of the statement's {@link Digest}. It is empty if there is none, as are the next three.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
+ * @param table the table whose catalog must be told of them; see {@link PendingCatalog}. Empty if there is none.
  */
 record Moves(
-        String statement, String shape, String form, String inputs, List<String> replaced, String replacedContent) {
+        String statement,
+        String shape,
+        String form,
+        String inputs,
+        List<String> replaced,
+        String replacedContent,
+        String table) {
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-    static Moves of(Optional<Digest> digest, List<String> replaced) {
-        return digest.map(known -> new Moves(known.text(), known.shape(), known.form(), known.inputs(), replaced, ""))
-                .orElse(new Moves("", "", "", "", replaced, ""));
+    static Moves of(Optional<Digest> digest, List<String> replaced, String table) {
+        return digest.map(known ->
+                        new Moves(known.text(), known.shape(), known.form(), known.inputs(), replaced, "", table))
+                .orElse(new Moves("", "", "", "", replaced, "", table));
     }
 
     Moves replacing(String content) {
-        return new Moves(statement, shape, form, inputs, replaced, content);
+        return new Moves(statement, shape, form, inputs, replaced, content, table);
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.FileNotFoundException;
@@ -10,16 +12,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.conf.Configuration;
 import org.slf4j.LoggerFactory;
 
 /**
  * The record that a catalog has yet to learn a new result's partitions. It lies inside the result, so that the commit's
- * one rename publishes both, and so that it goes when the result does. Whoever finds it may tell the catalog.
+ * one rename publishes both, and so that it goes when the result does. It names the table, since several may share a folder, and any
+ * statement on that table may tell the catalog.
  *
  * <pre>
- *   make result/_catalog_pending/JOB/ --> rename result/ to OUT --> tell the catalog --> delete the record
+ *   write result/_catalog_pending/_JOB --> rename result/ to OUT --> tell the catalog --> delete the record
  * </pre>
  *
  * <p>The record has the job's id, so that a slow job cannot delete that of a later result. An overwrite of some
@@ -33,18 +37,23 @@ public final class PendingCatalog {
     private final FolderOutput inside;
     private final Store store;
     private final String records;
+    private final Predicate<String> isOwn;
 
-    public PendingCatalog(Configuration hadoop, String out) {
+    /** @param isOwn gets the table that a record names, as {@link FolderOutput#withCatalog} has. Other records stay. */
+    public PendingCatalog(Configuration hadoop, String out, Predicate<String> isOwn) {
         this.output = FolderOutput.of(hadoop, out);
         this.inside = InPlaceOutput.withoutStatement(hadoop, out).stagingOutput();
         this.store = output.store();
         this.records = output.name() + "/" + FOLDER;
+        this.isOwn = isOwn;
     }
 
-    static void record(JobFolder job) throws IOException {
+    static void record(StagedResult staged, String table) throws IOException {
+        JobFolder job = staged.folder();
         String records = job.result() + "/" + FOLDER;
         job.store().makeFolder(records);
-        job.store().makeFolder(records + "/" + job.jobId());
+        staged.write(fileIn(records, job.jobId()), table.getBytes(UTF_8));
+        job.store().force(fileIn(records, job.jobId()));
         job.store().force(records);
         job.store().force(job.result());
     }
@@ -78,8 +87,8 @@ public final class PendingCatalog {
 
     /** Call it once the catalog knows the result. */
     public void delete(Manifest result) throws IOException {
-        if (store.exists(records + "/" + result.jobId())) {
-            store.delete(records + "/" + result.jobId());
+        if (store.exists(fileIn(records, result.jobId()))) {
+            store.delete(fileIn(records, result.jobId()));
             store.deleteIfEmpty(records);
             store.force(output.name());
         }
@@ -96,15 +105,28 @@ public final class PendingCatalog {
     }
 
     private boolean isRecorded() throws IOException {
-        return !store.list(records).orElse(List.of()).isEmpty();
+        for (Store.Entry record : store.list(records).orElse(List.of())) {
+            Optional<byte[]> table = record.folder() ? Optional.empty() : store.read(records + "/" + record.name());
+            if (table.isPresent() && isOwn.test(new String(table.get(), UTF_8))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The name is one that readers skip even if a glob has matched it. */
+    private static String fileIn(String records, String jobId) {
+        return records + "/_" + jobId;
     }
 
     /** The jobs that have replaced all their partitions, and may not have told the catalog. */
     private List<JobFolder> interruptedInPlace() throws IOException {
         List<JobFolder> found = new ArrayList<>();
         for (JobFolder job : inside.writers().replacingPartitions()) {
-            List<String> replaced = job.moves().map(Moves::replaced).orElse(List.of());
-            if (job.isTrusted()
+            Optional<Moves> moves = job.moves();
+            List<String> replaced = moves.map(Moves::replaced).orElse(List.of());
+            if (moves.map(Moves::table).filter(isOwn).isPresent()
+                    && job.isTrusted()
                     && new ReplacedPartitions(job.store(), job.staging(), replaced).areAllReplaced()
                     && new ReplacedPartitions(job.store(), job.fenced(), replaced).areAllReplaced()
                     && !job.store().exists(job.fenced() + TOLD)) {

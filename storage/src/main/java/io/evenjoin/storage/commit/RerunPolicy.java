@@ -114,7 +114,9 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
                                 + "lists. This run may give other rows, so it could be its rerun or a new load. It has written nothing.")
                         .formatted(run.at(), run.list(), out),
                 "Run it once with " + SETTING + " set to "
-                        + (run.canComplete() ? "complete, to finish that run in place of this one (a new load must then run again); or to " : "")
+                        + (run.canComplete()
+                                ? "complete, to finish that run in place of this one (a new load must then run again); or to "
+                                : "")
                         + (run.canReplace() ? "replace, to delete that run's rows and add this one's; or to " : "")
                         + "keep, to leave that run's rows as they are and go on.");
     }

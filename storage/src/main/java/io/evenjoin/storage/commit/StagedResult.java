@@ -65,6 +65,7 @@ final class StagedResult implements AutoCloseable {
                 throw new IOException("another job is finishing the same interrupted write");
             }
             staged.store.force("");
+            new AncestorMarkers(dead).delete();
             return staged;
         } catch (IOException e) {
             staged.close();
@@ -155,7 +156,7 @@ final class StagedResult implements AutoCloseable {
     }
 
     /** Writes a file with one retry, so that a data node that fails just now does not fail the whole job. */
-    private void write(String file, byte[] content) throws IOException {
+    void write(String file, byte[] content) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try (OutputStream stream = store.create(file)) {
                 stream.write(content);

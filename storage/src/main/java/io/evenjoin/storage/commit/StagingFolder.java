@@ -28,7 +28,9 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     }
 
     private static Map<String, String> umaskOf(Configuration hadoop) {
-        return LocalUmask.of(hadoop).map(umask -> Map.of(FsPermission.UMASK_LABEL, umask)).orElse(Map.of());
+        return LocalUmask.of(hadoop)
+                .map(umask -> Map.of(FsPermission.UMASK_LABEL, umask))
+                .orElse(Map.of());
     }
 
     static Map<String, String> settingsOf(Configuration hadoop) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -29,12 +30,14 @@ final class HdfsStore implements Store {
     private final Path root;
     private final ReplicaCheck replicas;
     private final long openFiles;
+    private final Duration patience;
 
-    private HdfsStore(DistributedFileSystem hdfs, Path root, ReplicaCheck replicas, long openFiles) {
-        this.openFiles = openFiles;
+    private HdfsStore(DistributedFileSystem hdfs, Path root, Configuration hadoop) {
+        this.openFiles = hadoop.getLong(OPEN_FILES, 0);
+        this.patience = Store.patienceIn(hadoop);
         this.hdfs = hdfs;
         this.root = root;
-        this.replicas = replicas;
+        this.replicas = new ReplicaCheck(hdfs, hadoop);
     }
 
     static Store at(URI root, Configuration hadoop) throws IOException {
@@ -45,12 +48,17 @@ final class HdfsStore implements Store {
                     "Cannot commit in " + path + ": its file system is not HDFS's own client.",
                     "Name the folder by its name node, or write to an Iceberg table with --out-table.");
         }
-        return new HdfsStore(hdfs, path, new ReplicaCheck(hdfs, hadoop), hadoop.getLong(OPEN_FILES, 0));
+        return new HdfsStore(hdfs, path, hadoop);
     }
 
     @Override
     public URI root() {
         return root.toUri();
+    }
+
+    @Override
+    public Duration patience() {
+        return patience;
     }
 
     @Override

@@ -8,11 +8,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * A job's lease on a local disk: a locked file. The kernel keeps the lock during a pause, and releases it when the
@@ -48,19 +51,30 @@ final class LocalLease implements Closeable {
         }
     }
 
-    static synchronized boolean deleteIfExpired(Path file) throws IOException {
+    static synchronized boolean deleteIfExpired(Path file, Supplier<Duration> patience) throws IOException {
         if (HELD.contains(file)) {
             return false;
         }
-        // Opened for writing alone, a named pipe that someone has planted would wait for a reader.
-        try (FileChannel channel = FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS)) {
-            if (channel.tryLock() == null) {
+        try (FileChannel channel = openToProbe(file, patience)) {
+            if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
                 return false;
             }
             Files.deleteIfExists(file);
             return true;
         } catch (NoSuchFileException e) {
             return true;
+        }
+    }
+
+    /** Opened for both reading and writing, a named pipe does not block. But a colleague's lease may be read-only. */
+    private static FileChannel openToProbe(Path file, Supplier<Duration> patience) throws IOException {
+        try {
+            return FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS);
+        } catch (AccessDeniedException denied) {
+            if (!Files.isRegularFile(file) || !Files.isWritable(file.getParent())) {
+                throw denied;
+            }
+            return LocalFiles.open(file, patience.get(), READ, NOFOLLOW_LINKS);
         }
     }
 

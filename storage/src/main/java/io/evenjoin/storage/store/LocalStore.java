@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -19,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +35,8 @@ final class LocalStore implements Store {
     private static final String OWNER = "unix:uid";
     private static final String MODE = "unix:mode";
     private static final int SET_GROUP_ID = 02000;
+    private static final int STICKY = 01000;
+    private static final int WRITABLE_BY_OTHERS = 0022;
 
     private final Path root;
     private final Supplier<Configuration> hadoop;
@@ -55,6 +57,11 @@ final class LocalStore implements Store {
     @Override
     public URI root() {
         return root.toUri();
+    }
+
+    @Override
+    public Duration patience() {
+        return Store.patienceIn(hadoop.get());
     }
 
     @Override
@@ -90,7 +97,7 @@ final class LocalStore implements Store {
     public boolean isTrusted(String name) throws IOException {
         try {
             Object owner = Files.getAttribute(root.resolve(name), OWNER, NOFOLLOW_LINKS);
-            return owner.equals(Files.getAttribute(root, OWNER)) || owner.equals(user());
+            return owner.equals(Files.getAttribute(root, OWNER)) || owner.equals(user()) || isShared();
         } catch (NoSuchFileException e) {
             return true;
         }
@@ -111,7 +118,9 @@ final class LocalStore implements Store {
     public Optional<byte[]> read(String file) throws IOException {
         try {
             Path path = root.resolve(file);
-            return isSpecial(path) ? Optional.empty() : Optional.of(Files.readAllBytes(path));
+            return Files.notExists(path) || isSpecial(path)
+                    ? Optional.empty()
+                    : Optional.of(LocalFiles.read(path, patience()));
         } catch (NoSuchFileException e) {
             return Optional.empty();
         }
@@ -137,7 +146,11 @@ final class LocalStore implements Store {
     @Override
     public boolean rename(String from, String to) throws IOException {
         try {
-            Files.move(root.resolve(from), root.resolve(to), ATOMIC_MOVE);
+            if (isShared()) {
+                LocalTree.rename(root, from, to);
+            } else {
+                Files.move(root.resolve(from), root.resolve(to), ATOMIC_MOVE);
+            }
             return true;
         } catch (FileSystemException e) {
             if (e instanceof NoSuchFileException || exists(to)) {
@@ -189,11 +202,7 @@ final class LocalStore implements Store {
 
     @Override
     public void deleteIfEmpty(String folder) throws IOException {
-        try {
-            Files.deleteIfExists(root.resolve(folder));
-        } catch (DirectoryNotEmptyException notEmpty) {
-            // A folder that is not empty stays.
-        }
+        LocalTree.deleteIfEmpty(root, folder);
     }
 
     @Override
@@ -208,7 +217,13 @@ final class LocalStore implements Store {
 
     @Override
     public boolean deleteIfExpired(String lease) throws IOException {
-        return LocalLease.deleteIfExpired(root.resolve(lease));
+        return LocalLease.deleteIfExpired(root.resolve(lease), this::patience);
+    }
+
+    /** Whether other users may rename all that is in the root, and so may swap any folder in it for a link. */
+    private boolean isShared() throws IOException {
+        int mode = (int) Files.getAttribute(root, MODE);
+        return (mode & WRITABLE_BY_OTHERS) != 0 && (mode & STICKY) == 0;
     }
 
     private void applyUmask(Path created, FsPermission widest) throws IOException {
@@ -235,8 +250,8 @@ final class LocalStore implements Store {
         }
     }
 
-    private static void force(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
+    private void force(Path path) throws IOException {
+        try (FileChannel channel = LocalFiles.open(path, patience(), READ)) {
             channel.force(true);
         }
     }
@@ -258,10 +273,7 @@ final class LocalStore implements Store {
 
     /** As paths, because a name that the locale cannot spell does not survive being made a string. */
     private static Optional<List<Path>> childrenOf(Path folder) throws IOException {
-        if (isSpecial(folder)) {
-            return Optional.empty();
-        }
-        try (DirectoryStream<Path> children = Files.newDirectoryStream(folder)) {
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(LocalFiles.onlyAsFolder(folder))) {
             List<Path> found = new ArrayList<>();
             children.forEach(found::add);
             return Optional.of(found);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 
@@ -22,6 +23,9 @@ public interface Store {
 
     /** How long to wait for another job. It is longer than an HDFS lease outlives its holder. */
     Duration LEASE_TIMEOUT = Duration.ofSeconds(75);
+
+    /** A Hadoop setting for tests: a time in place of {@link #LEASE_TIMEOUT}. */
+    String PATIENCE = "evenjoin.patience";
 
     record Entry(String name, boolean folder, long bytes) {
         public Entry in(String parent) {
@@ -38,7 +42,14 @@ public interface Store {
         return root.getScheme().equals(Location.LOCAL);
     }
 
+    static Duration patienceIn(Configuration hadoop) {
+        return Duration.ofMillis(hadoop.getTimeDuration(PATIENCE, LEASE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
     URI root();
+
+    /** How long to wait for another job. */
+    Duration patience();
 
     /** Makes the root and its ancestors, durably. */
     void makeRoot() throws IOException;
@@ -56,8 +67,9 @@ public interface Store {
     boolean exists(String path) throws IOException;
 
     /**
-     * Whether a file or folder in the root, if it exists, is this user's or that of the root's owner. In a shared folder
-     * such as /tmp, anything else may have been planted to mislead a job, and must not be acted on.
+     * Whether a file or folder in the root, if it exists, is from a user who could as well rename the output: this one, the
+     * root's owner, or anyone if others may write in the root and it lacks the sticky bit. In a folder such as /tmp,
+     * anything else may have been planted to mislead a job, and must not be acted on.
      */
     default boolean isTrusted(String name) throws IOException {
         return true;

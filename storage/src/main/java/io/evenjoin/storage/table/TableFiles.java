@@ -3,6 +3,7 @@ package io.evenjoin.storage.table;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
+import io.evenjoin.storage.commit.MissingFiles;
 import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.File;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -44,6 +46,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         Path root = qualified(hadoop, location);
         FileSystem fileSystem = root.getFileSystem(hadoop);
         List<FileStatus> files = new ArrayList<>();
+        MissingFiles.restoreIfAny(hadoop, root);
         try {
             collect(fileSystem, fileSystem.getFileStatus(root), files);
         } catch (FileNotFoundException missing) {
@@ -146,11 +149,26 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
             if (isLocal(entry.getPath())) {
                 SymbolicLinks.requireValidIn(entry.getPath().toUri().getPath(), TableFiles::isVisible);
             }
-            for (FileStatus child : fileSystem.listStatus(entry.getPath(), path -> isVisible(path.getName()))) {
+            for (FileStatus child : childrenOf(fileSystem, entry.getPath())) {
                 collect(fileSystem, child, files);
             }
         } else if (entry.getLen() > 0) {
             files.add(entry);
+        }
+    }
+
+    /** On a local disk, lists until Hadoop has found every name that was there just before. See {@link LocalListing}. */
+    private static List<FileStatus> childrenOf(FileSystem fileSystem, Path folder) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            String[] before = isLocal(folder) ? new File(folder.toUri().getPath()).list() : null;
+            List<FileStatus> children = List.of(fileSystem.listStatus(folder, path -> isVisible(path.getName())));
+            Set<String> found =
+                    children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
+            if (before == null
+                    || attempt == LocalListing.ATTEMPTS
+                    || Arrays.stream(before).filter(TableFiles::isVisible).allMatch(found::contains)) {
+                return children;
+            }
         }
     }
 

@@ -92,7 +92,7 @@ final class FaultInjector {
 
     Store around(Store store) {
         InvocationHandler handler = (proxy, method, arguments) ->
-                method.getDeclaringClass() == Object.class || method.getName().matches("root|isTrusted")
+                method.getDeclaringClass() == Object.class || method.getName().matches("root|isTrusted|patience")
                         ? method.invoke(store, arguments)
                         : call(store, method, arguments);
         return (Store) Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);

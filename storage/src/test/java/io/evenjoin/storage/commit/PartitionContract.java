@@ -32,6 +32,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitioned results and appends, with a fault at each call that a job makes to its file system. */
@@ -478,6 +479,47 @@ abstract class PartitionContract extends CommitFaultContract {
         }
     }
 
+    /** The overwrite names the partition, its parent or the table, and the reader one of the others. */
+    @ParameterizedTest
+    @CsvSource({"/y=1/day=1, '', ''", "/y=1, day=1, ''", "'', y=1/day=1, /y=1"})
+    void aReaderAtAnotherLevelPutsBackAPartitionThatWasSetAside(String written, String partition, String read)
+            throws IOException {
+        boolean isReplaced = false;
+        for (int call = 0; !isReplaced; call++) {
+            CommitFixture fixture = newFixture();
+            fixture.put("out/y=1/day=1/old.parquet", "old");
+            String path = fixture.out() + written;
+            FolderOutput folder = FolderOutput.of(fixture.hadoop(), path).asInSpark();
+            FaultInjector injector = FaultInjector.failing(call, Fault.CRASH);
+            Output output = partition.isEmpty()
+                    ? folder.withStore(injector::around)
+                    : new InPlaceOutput(
+                            folder,
+                            FolderOutput.of(fixture.hadoop(), path + "/" + InPlaceOutput.NAME)
+                                    .withStore(injector::around),
+                            replacingWritten(Optional.empty(), Optional.empty()));
+            assertThatThrownBy(() -> commit(output, OVERWRITE, List.of(partition + " new")))
+                    .isInstanceOf(FaultInjector.Crash.class);
+            injector.dropLeases();
+
+            MissingFiles.restoreIfAny(fixture.hadoop(), new Path(fixture.out() + read));
+
+            List<String> rows = visible(fixture, "out");
+            assertThat(rows).as("after %s", injector.calls()).isIn(List.of("y=1/day=1 old"), List.of("y=1/day=1 new"));
+            isReplaced = rows.get(0).endsWith("new");
+        }
+    }
+
+    @Test
+    void anOverwriteOfADeepPartitionLeavesNothingAboveIt() throws IOException {
+        CommitFixture fixture = newFixture();
+        fixture.put("out/y=1/day=1/old.parquet", "old");
+
+        commit(FolderOutput.of(fixture.hadoop(), fixture.out() + "/y=1/day=1"), OVERWRITE, List.of(" new"));
+
+        assertThat(hidden(fixture)).isEmpty();
+    }
+
     @Test
     void anOverwriteAlsoRemovesADeadAppend() throws IOException {
         CommitFixture fixture = fixtureWithOld();
@@ -605,7 +647,8 @@ abstract class PartitionContract extends CommitFaultContract {
                 try (OutputStream stream = file.stream()) {
                     stream.write(folderAndText[1].getBytes(StandardCharsets.UTF_8));
                 }
-                files.add(new DataFile(file.name(), 1, folderAndText[1].length()).in(folderAndText[0]));
+                DataFile written = new DataFile(file.name(), 1, folderAndText[1].length());
+                files.add(folderAndText[0].isEmpty() ? written : written.in(folderAndText[0]));
             }
             commit.publish(files, CommitFixture.report(files.size()), step -> {});
         } catch (IOException e) {

@@ -48,6 +48,7 @@ class WriteProtectionTest {
     static void startHdfs(@TempDir File scratch) throws IOException {
         hadoop = new Configuration();
         hadoop.setInt(ReplicaCheck.SETTING, 1);
+        hadoop.set(Store.PATIENCE, "1s");
         cluster = new MiniDFSCluster.Builder(hadoop, scratch).build();
         cluster.waitActive();
     }
@@ -94,12 +95,12 @@ class WriteProtectionTest {
             assertThatThrownBy(() -> commit(output)).hasMessageContaining("[COMMIT_UNKNOWN]");
             InPlaceOutput.recover(hadoop, fixture.out().toString());
         } else {
-            commit(fixture.output().asInSpark().withCatalog());
+            commit(fixture.output().asInSpark().withCatalog("t"));
         }
         List<DataFile> told = new ArrayList<>();
 
         boolean stays = asAnalyst(() -> {
-            PendingCatalog pending = new PendingCatalog(hadoop, fixture.out().toString());
+            PendingCatalog pending = new PendingCatalog(hadoop, fixture.out().toString(), "t"::equals);
             pending.finish((files, replaced) -> told.addAll(files));
             return pending.exists();
         });
@@ -108,7 +109,7 @@ class WriteProtectionTest {
         assertThat(stays).isTrue();
     }
 
-    /** Under the sticky bit, only its owner can fence the other job. This waits for as long as a lease lasts. */
+    /** Under the sticky bit, only its owner can fence the other job. */
     @Test
     @Timeout(value = 140, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void anOverwriteGivesUpIfAnotherUsersJobIsStuckInItsPartition() throws IOException {
@@ -139,10 +140,10 @@ class WriteProtectionTest {
 
     private static Output replacingADay(CommitFixture fixture, Optional<Consumer<List<DataFile>>> catalog) {
         Statement statement = new Statement(files -> List.of("day=1"), folders -> Optional.empty(), catalog);
-        return InPlaceOutput.of(hadoop, fixture.out().toString(), statement);
+        return InPlaceOutput.of(hadoop, fixture.out().toString(), statement).withCatalog("t");
     }
 
-    private static Committed commit(Output output) throws IOException {
+    static Committed commit(Output output) throws IOException {
         try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job("new"), OVERWRITE)) {
             NewFile file = commit.staging().filesOf(FileKind.PLAIN, "task").create();
             try (OutputStream stream = file.stream()) {

@@ -25,7 +25,9 @@ class UmaskTest {
         Process process = writer.redirectErrorStream(true).start();
         byte[] output = process.getInputStream().readAllBytes();
 
-        assertThat(process.waitFor()).as(new String(output, StandardCharsets.UTF_8)).isZero();
+        assertThat(process.waitFor())
+                .as(new String(output, StandardCharsets.UTF_8))
+                .isZero();
         assertThat(Files.getPosixFilePermissions(folder.resolve("unset")))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(Files.getPosixFilePermissions(folder.resolve("set")))
@@ -39,7 +41,8 @@ class UmaskTest {
         public static void main(String[] arguments) throws IOException {
             URI root = Path.of(arguments[0]).toUri();
             Configuration hadoop = new Configuration();
-            StagingFolder.of(root, ".", "job", new Configuration(hadoop)).create("unset").stream().close();
+            StagingFolder.of(root, ".", "job", new Configuration(hadoop)).create("unset").stream()
+                    .close();
             hadoop.set(FsPermission.UMASK_LABEL, "022");
             StagingFolder.of(root, ".", "job", hadoop).create("set").stream().close();
         }
