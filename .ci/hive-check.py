@@ -1,7 +1,9 @@
 """Writes tables of a Hive metastore with evenjoin and without, and reads both through Spark's reader and Hive's."""
+import fcntl
 import glob
 import os
 import shutil
+import tempfile
 
 from pyspark.sql import SparkSession
 
@@ -85,6 +87,41 @@ for query in JOIN.format(1), JOIN.replace("k FROM", "max(k) AS k FROM").format("
     try:
         run(query).write.parquet("of-two-versions")
         raise AssertionError(f"the change went unnoticed: {query}")
+    except Exception as failure:
+        assert "[INPUT_CHANGED]" in str(failure), failure
+
+# A table's folder is a link, which is pointed elsewhere and then back. It has more files than there are cores.
+run("CREATE TABLE unswapped (a BIGINT, k BIGINT) STORED AS TEXTFILE")
+run("INSERT INTO unswapped SELECT id, id FROM range(0, 10, 1, 10)")
+original = os.path.abspath("spark-warehouse/unswapped")
+
+
+def swap(a, link, other, calls_until_back):
+    calls = link + ".calls"
+    with open(calls, "a") as counter:
+        fcntl.flock(counter, fcntl.LOCK_EX)
+        os.write(counter.fileno(), b".")
+        target = {1: other, calls_until_back: original}.get(os.path.getsize(calls))
+        if target:
+            os.symlink(target, link + ".new")
+            os.replace(link + ".new", link)
+    return a
+
+
+spark.udf.register("swap", swap, "bigint")
+copy, empty = shutil.copytree(original, os.path.abspath("copy")), tempfile.mkdtemp(dir=os.getcwd())
+# While the tasks open their files, and while Hive lists the folder. Each has its own link, since tasks outlive a failed job.
+for table, side in (
+    ("opened", "SELECT swap(a, '{link}', '{copy}', 10) AS a, k FROM opened"),
+    ("listed", "SELECT swap(count(*), '{link}', '{empty}', 2) AS a, max(k) AS k FROM listed WHERE a >= (SELECT swap(0, '{link}', '{empty}', 2) FROM range(1))"),
+):
+    link = os.path.abspath(table)
+    os.symlink(original, link)
+    run(f"CREATE EXTERNAL TABLE {table} (a BIGINT, k BIGINT) STORED AS TEXTFILE LOCATION '{link}'")
+    side = side.format(link=link, copy=copy, empty=empty)
+    try:
+        run(f"SELECT a, b FROM ({side}) LEFT JOIN r USING (k)").write.mode("overwrite").parquet("of-a-swap")
+        raise AssertionError(f"the swap went unnoticed: {side}")
     except Exception as failure:
         assert "[INPUT_CHANGED]" in str(failure), failure
 print("Hive's tables have the same rows and partitions as with Spark's own write")

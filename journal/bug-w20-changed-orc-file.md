@@ -5,7 +5,7 @@
 **Cause.** Adaptive execution reads an aggregated side before our write runs, so an error there never passes our code. Java replaces a file by
 deleting it and then renaming, and a task opened it in between. Only Parquet's reader compared versions.
 
-**Fix.** `VersionedFormat` gives Spark's readers of ORC, CSV and JSON the check that Parquet's has: after a file is opened, or has failed to open, its
+**Fix.** `VersionedFormat` gives the readers of ORC and the other formats the check that Parquet's has: after a file is opened, or has failed to open, its
 version is compared. Other readers still fail with Spark's own error there, and commit nothing.
 
 **Test.** `ChangedInputWriteTest.aFileThatGoesDuringAStageOfSparksIsNamedAsChanged` needs no race.

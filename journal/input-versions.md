@@ -60,7 +60,7 @@ affected by `chmod`, since their versions have no change time.
 
 A check before the commit misses a folder that was swapped and swapped back. So a reader also compares the version after it has opened a
 file, which costs one call to the file system. Spark's own scans get there through a subclass of its Parquet format that
-carries the versions. Scans of other formats, and Hive's own readers, have only the check before the commit.
+carries the versions. Other formats and Hive's own readers are [wrapped once they are planned](bug-t15-unnoticed-changes.md).
 They used to take their versions when our write began, and so missed a change during an earlier stage. Now they too take them when the statement is planned (`PinnedScans`).
 Of a Hive table's partitions that a subquery selects, none were compared. Now all are, but a missing file passes: its reader would have failed if it had needed it.
 

@@ -8,6 +8,7 @@ import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWrit
 import io.evenjoin.spark.operator.{
   ColumnarOutput, CopySubquery, OrderPartialResults, TagInputFileReads, TagLimitedPlans, TagMultipleWrites, TagNumberedRows,
   TagRandomSplits, TagReusedPartitioning, TagSharedSides}
+import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
@@ -87,6 +88,7 @@ private object EvenJoinRules {
     extensions.injectPlannerStrategy(_ => PartialAggregationStrategy)
     extensions.injectPlannerStrategy(_ => AsOfJoins)
     SparksAsOfJoin.inject(extensions)
+    extensions.injectColumnar(_ => VersionedScans)
     extensions.injectColumnar(_ => OrderPartialResults)
     extensions.injectColumnar(_ => ColumnarOutput)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)

@@ -1,7 +1,9 @@
 package io.evenjoin.spark.scan
 
+import io.evenjoin.storage.version.FileVersions
 import java.util.{Collections, UUID, WeakHashMap}
 import scala.collection.concurrent.TrieMap
+import scala.jdk.CollectionConverters._
 
 /**
  * The file versions that one statement pinned when it was planned, for the scans that have no [[VersionedParquet]] to
@@ -26,6 +28,9 @@ private final class PinnedScans {
 private[spark] object PinnedScans {
   val Key = "evenjoin.pinned"
 
+  /** Stands for all tables but Hive's, since the optimizer may change a relation's listing and its columns. */
+  private[scan] case object FileSources
+
   /**
    * The pinned files of each statement, by id. The keys are weak, so an entry lasts as long as some plan holds its id.
    */
@@ -33,4 +38,7 @@ private[spark] object PinnedScans {
 
   private[scan] def of(options: Map[String, String], table: Any): Option[Seq[ScannedFiles]] =
     options.get(Key).flatMap(id => Option(Live.get(id))).flatMap(_.get(table))
+
+  private[scan] def versions(options: Map[String, String]): Option[FileVersions] =
+    of(options, FileSources).map(scans => new FileVersions(new java.util.HashMap(scans.flatMap(_.versions.byPath.asScala).toMap.asJava)))
 }

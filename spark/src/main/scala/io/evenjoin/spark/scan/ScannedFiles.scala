@@ -26,7 +26,7 @@ import scala.jdk.CollectionConverters._
  */
 final class ScannedFiles private (
     files: Seq[FileStatus],
-    private val versions: FileVersions,
+    private[scan] val versions: FileVersions,
     mayBeMissing: Boolean,
     leftToReaders: Boolean,
     hadoop: Configuration) {
@@ -35,7 +35,14 @@ final class ScannedFiles private (
   def describe(ignored: Path => Boolean): Seq[String] = files.filterNot(file => ignored(file.getPath)).map(versions.describe).sorted
 
   /** For a reader that lists the files itself, and so fails on a missing one if it needs it. */
-  private def allowingMissing = new ScannedFiles(files, versions, mayBeMissing = true, leftToReaders, hadoop)
+  private[scan] def allowingMissing = new ScannedFiles(files, versions, mayBeMissing = true, leftToReaders, hadoop)
+
+  /** For a reader that has just listed the files by itself. As in tasks, a change of times alone is left to [[requireUnchanged]]. */
+  private[scan] def requireSameFiles(): Unit = FileVersions.of(files.map(_.getPath).asJava, hadoop).byPath.forEach { (file, found) =>
+    versions.find(file).filter(version => !(mayBeMissing && found.isMissing) && !version.isSameFileAs(found)).ifPresent(_.require(file, found))
+  }
+
+  private[scan] def checkInTasks(spark: SparkSession): VersionCheck = VersionCheck(spark, versions, hadoop, mayBeMissing)
 
   def requireUnchanged(): Unit = {
     val now = FileVersions.of(files.map(_.getPath).asJava, hadoop)
@@ -64,7 +71,7 @@ object ScannedFiles extends PredicateHelper {
   /** The same plan, bound to the versions that its files have now. */
   def withVersions(plan: LogicalPlan): LogicalPlan = {
     val pinned = new PinnedScans
-    plan.transformDownWithSubqueries {
+    FirstVersionSources(plan).transformDownWithSubqueries {
       case filter @ Filter(condition, table: LeafNode) => filter.copy(child = withVersions(table, Some(condition), pinned))
       case table: LeafNode => withVersions(table, None, pinned)
     }
@@ -81,7 +88,6 @@ object ScannedFiles extends PredicateHelper {
     case source: HadoopFsRelation =>
       val format = source.fileFormat match {
         case _: VersionedParquet => new ParquetFileFormat
-        case versioned: VersionedFormat => versioned.plain
         case other => other
       }
       val options = source.options - Versioned._1 - PinnedScans.Key
@@ -123,7 +129,7 @@ object ScannedFiles extends PredicateHelper {
         val files = scanned(source.sparkSession, list(source.location, partitionFilters(table, source, condition)), None, source.options)
         val (format, option) =
           if (source.fileFormat.getClass == classOf[ParquetFileFormat]) (new VersionedParquet(files.versions, FooterCache.NONE), Versioned)
-          else (VersionedFormat.of(source.fileFormat, files.versions), pinned.add(source.schema, files))
+          else (source.fileFormat, pinned.add(PinnedScans.FileSources, files))
         table.copy(relation = source.copy(fileFormat = format, options = source.options + option)(source.sparkSession))
       case _ => table
     }
@@ -147,8 +153,7 @@ object ScannedFiles extends PredicateHelper {
       val filters = partitionFilters(table, source, condition)
       val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
       val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
-      val pinned = PinnedScans.of(source.options, source.schema)
-        .map(scans => new FileVersions(scans.flatMap(_.versions.byPath.asScala).toMap.asJava))
+      val pinned = PinnedScans.versions(source.options)
       Some(scanned(source.sparkSession, list(source.location, filters), versions.orElse(pinned), source.options, leftToReaders))
     case _ => None
   }
@@ -158,10 +163,12 @@ object ScannedFiles extends PredicateHelper {
    * may go missing.
    */
   private def ofHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): Seq[ScannedFiles] = {
-    val scans = PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier)
-      .getOrElse(Seq(listHiveTable(spark, table, condition)))
+    val scans = pinnedOf(table).getOrElse(Seq(listHiveTable(spark, table, condition)))
     if (hivePartitionFilters(table, condition).exists(SubqueryExpression.hasSubquery)) scans.map(_.allowingMissing) else scans
   }
+
+  private[scan] def pinnedOf(table: HiveTableRelation): Option[Seq[ScannedFiles]] =
+    PinnedScans.of(table.tableMeta.ignoredProperties, table.tableMeta.identifier)
 
   /** Hive's readers list the table's folder, or those of the partitions that the scan selects, by themselves. */
   private def listHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {

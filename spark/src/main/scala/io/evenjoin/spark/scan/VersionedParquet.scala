@@ -25,6 +25,6 @@ final class VersionedParquet(@transient val versions: FileVersions, @transient v
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     val open = super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
-    VersionedReader(open, versions, spark, options, hadoop)
+    VersionCheck.around(open, versions, spark, options, hadoop)
   }
 }

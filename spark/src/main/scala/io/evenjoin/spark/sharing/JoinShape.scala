@@ -5,7 +5,7 @@ import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.{EvenJoinExec, FileSide, OnClause, PlannedJoin}
 import io.evenjoin.spark.rows.Expressions
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{ScannedFiles, VersionedFormat}
 import io.evenjoin.spark.write.VersionedRelation
 import org.apache.spark.sql.catalyst.expressions.{Left => _, Right => _, _}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
@@ -123,7 +123,7 @@ object JoinShape extends PredicateHelper {
       case index if ScannedFiles.mayChange(index) =>
         (index.rootPaths, Expressions.seq(ScannedFiles.of(relation.sparkSession, partitions)).flatMap(_.describe(_ => false)))
     }
-    files.map((_, relation.schema, relation.options.toMap.filter(decidesRows), relation.fileFormat.getClass))
+    files.map((_, relation.schema, relation.options.toMap.filter(decidesRows), VersionedFormat.plainOf(relation.fileFormat).getClass))
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, OnClause, PlannedJoin, TagSharedSides}
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{FirstVersionSources, ScannedFiles}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.Statement.Reads
@@ -76,7 +76,7 @@ object JoinStatement {
    * @param settings those that may change its rows
    */
   def toDirectory(spark: SparkSession, write: InsertIntoHadoopFsRelationCommand, settings: String): Either[String, JoinStatement] = {
-    val execution = spark.sessionState.executePlan(write.query, CommandExecutionMode.SKIP)
+    val execution = spark.sessionState.executePlan(FirstVersionSources(write.query), CommandExecutionMode.SKIP)
     val names = write.outputColumnNames
     val types = write.query.output.map(_.dataType)
     if (write.fileFormat.getClass != classOf[ParquetFileFormat] || write.options.keys.exists(!_.equalsIgnoreCase("path")))

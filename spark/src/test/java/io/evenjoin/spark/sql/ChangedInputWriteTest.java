@@ -5,7 +5,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangedInputWriteTest {
     private static final AtomicReference<Callable<?>> CHANGE = new AtomicReference<>();
     private static final AtomicReference<Callable<Boolean>> SWAP = new AtomicReference<>();
+    private static final String OWN_FORMAT = "io.evenjoin.spark.sql.ChangedInputWriteTest$OwnFormat";
     private static final String JOIN = "SELECT a, b FROM t JOIN r ON t.k = r.k AND change(a, b)";
 
     @AutoClose
@@ -45,6 +46,11 @@ class ChangedInputWriteTest {
 
     @TempDir
     private Path folder;
+
+    /** A format that is not Spark's. */
+    public static final class OwnFormat extends ParquetFileFormat {
+        private static final long serialVersionUID = 1;
+    }
 
     @BeforeAll
     static void start(@TempDir Path tables) {
@@ -97,12 +103,54 @@ class ChangedInputWriteTest {
         assertSwapIsNoticed(format);
     }
 
-    @Test
-    @KnownBug("T15")
-    void soDoesOneUnderAnyOtherReader() throws IOException {
-        spark.conf().set("spark.sql.sources.useV1SourceList", "csv,json,parquet");
+    /** Only the formats in the list are read by the first version of Spark's file sources. */
+    @ParameterizedTest
+    @CsvSource({"orc, csv", "parquet, csv", "text, csv", "text, text", OWN_FORMAT + ", csv"})
+    void soDoesOneUnderAnyOtherReader(String format, String list) throws IOException {
+        spark.conf().set("spark.sql.sources.useV1SourceList", list);
 
-        assertSwapIsNoticed("orc");
+        assertSwapIsNoticed(format);
+    }
+
+    @Test
+    void aTableOfTheSecondVersionKeepsItsOptionsAndPartitions() {
+        spark.conf().set("spark.sql.sources.useV1SourceList", "");
+        String path = folder.resolve("t").toString();
+        spark.table("l")
+                .write()
+                .option("header", true)
+                .option("sep", "|")
+                .partitionBy("day")
+                .csv(path);
+        spark.read()
+                .option("header", true)
+                .option("sep", "|")
+                .schema("day INT, a BIGINT, k BIGINT, text STRING")
+                .csv(path)
+                .createOrReplaceTempView("t");
+        String query = "SELECT day, text, b FROM %s LEFT JOIN r USING (k) WHERE day > 0";
+
+        write(query.formatted("t"));
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(TestSessions.sorted(
+                        spark.read().parquet(folder.resolve("out").toString())))
+                .isEqualTo(sessions.sparksRows(query.formatted("l")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"parquet, csv", "text, text", OWN_FORMAT + ", csv"})
+    void aTouchUnderSuchAReaderMakesTheWriteStartOver(String format, String list) {
+        spark.conf().set("spark.sql.sources.useV1SourceList", list);
+        createFlatTable(format);
+        CHANGE.set(() -> Stream.of(folder.resolve("t").toFile().listFiles()).allMatch(file -> file.setLastModified(1)));
+
+        write("SELECT a, b FROM (SELECT * FROM t WHERE change(a, a)) t LEFT JOIN r USING (k)");
+
+        assertThat(folder.resolve("out/_manifest.json")).exists();
+        assertThat(TestSessions.sorted(
+                        spark.read().parquet(folder.resolve("out").toString())))
+                .isEqualTo(sessions.sparksRows("SELECT a, b FROM l LEFT JOIN r USING (k)"));
     }
 
     @Test
@@ -216,13 +264,8 @@ class ChangedInputWriteTest {
     /** One task reads all the files. The table's folder is a copy from its first row to its last. */
     private void assertSwapIsNoticed(String format) throws IOException {
         Path table = folder.resolve("t");
-        spark.table("l").select("a", "k").write().format(format).save(table.toString());
+        createFlatTable(format);
         FileUtils.copyDirectory(table.toFile(), folder.resolve("other").toFile());
-        spark.read()
-                .format(format)
-                .schema("a BIGINT, k BIGINT")
-                .load(table.toString())
-                .createOrReplaceTempView("t");
         spark.conf().set("spark.sql.files.minPartitionNum", 1);
         AtomicInteger rows = new AtomicInteger();
         SWAP.set(() -> {
@@ -239,6 +282,23 @@ class ChangedInputWriteTest {
 
         assertThatThrownBy(() -> write("SELECT a, b FROM (SELECT * FROM t WHERE change(a, a)) t LEFT JOIN r USING (k)"))
                 .hasStackTraceContaining("[INPUT_CHANGED]");
+    }
+
+    private void createFlatTable(String format) {
+        String path = folder.resolve("t").toString();
+        boolean isText = format.equals("text");
+        spark.table("l")
+                .select("a", "k")
+                .write()
+                .format(isText ? "csv" : format)
+                .save(path);
+        Dataset<Row> rows = isText
+                ? spark.read()
+                        .text(path)
+                        .selectExpr("from_csv(value, 'a BIGINT, k BIGINT') AS row")
+                        .select("row.*")
+                : spark.read().format(format).schema("a BIGINT, k BIGINT").load(path);
+        rows.createOrReplaceTempView("t");
     }
 
     private void createTable(String format) {
