@@ -11,18 +11,19 @@ compaction after a write, are forced before their commit. If forcing fails after
 
 On HDFS the metadata relies on its copies on other machines.
 
-**Still open.** The format writes and publishes its metadata file in one call of its own. A power cut between that call and our forcing can still
-leave the newest version damaged, and an Iceberg table unreadable until that file is removed. The statement has then not returned, and the format
-alone has the same gap for 30 s. We looked for a place to force first. Iceberg's table operations write through their own `FileIO`, and Delta's
-log through its own store, both of which are made from the user's settings before we see the table. Only replacing Hadoop's local file system for
-the whole application would reach them, which was not tried. `IcebergPowerCutSuite.aPowerCutDuringACommitLeavesNoDamagedMetadata` shows the gap.
+That left a gap. The format writes its metadata file and renames it into place in one call of its own, and a power cut just after that call left the
+newest version empty, and an Iceberg table unreadable. The only place between the two steps is Hadoop's local file system. Both formats look it up for
+each file, Delta in the session's configuration and Iceberg in its `FileIO`'s, or for the version hint in its catalog's. So while the format commits, `ForcedWrites` names `ForcingFileSystem`
+there, which forces a file and its checksums when it is closed. That covers manifests, version hints and Delta's checkpoints too. We cannot stand in
+for a local file system of the site's own, which may keep its files anywhere; that one has only the forcing after the commit.
 
-**Test.** `DeltaPowerCutTest` and `IcebergPowerCutSuite` write to an ext4 image, and after each statement compare every file with a copy of the image,
-which has only what reached the disk. They need root, and are skipped without it.
+**Test.** `DeltaPowerCutTest` and `IcebergPowerCutSuite` write to an ext4 image, and compare every file with a copy of the image, which has only what
+reached the disk. They do so after each statement, and inside the format's commit, just after its rename. They need root, and are skipped without it.
 
 One run of the first reproduction, which shuts ext4 down and mounts it again, still failed after the fix: a metadata file existed and could not be
 opened. That is what happens while another mount namespace holds the old mount, as a fault run beside it may have. We reproduced that effect
 without evenjoin, and in a mount namespace of its own the reproduction passes.
 
-**Cost.** One `fsync` for each file of the metadata folder, 64 at a time, for each write to a local table. A plan of `CREATE TABLE AS` in Iceberg has
+**Cost.** One `fsync` for each file of the metadata folder, 64 at a time, for each write to a local table, and a few more in turn for each file that the commit writes.
+Other threads that use the same session or catalog during a commit have their local files forced too. A plan of `CREATE TABLE AS` in Iceberg has
 one more node.

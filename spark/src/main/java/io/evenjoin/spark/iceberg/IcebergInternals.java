@@ -1,20 +1,26 @@
 package io.evenjoin.spark.iceberg;
 
 import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.ScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.common.DynFields;
 import org.apache.iceberg.common.DynMethods;
+import org.apache.iceberg.hadoop.HadoopTableOperations;
 import org.apache.iceberg.spark.SparkWriteConf;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.write.Write;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 
-/** All that we use of the classes that Iceberg's Spark connector keeps private. They may change in any release. */
+/** All that we use of the classes that Iceberg and its Spark connector keep private. They may change in any release. */
 final class IcebergInternals {
     private static final String SOURCE = "org.apache.iceberg.spark.source.";
 
@@ -53,6 +59,22 @@ final class IcebergInternals {
                 call(scan, "SparkPartitioningAwareScan", "tasks"));
     }
 
+    /** The settings with which a table of a Hadoop catalog writes its version hint. Its FileIO has only a copy of them. */
+    static Optional<Configuration> versionHintSettings(Table table) {
+        return operationsOf(table)
+                .filter(HadoopTableOperations.class::isInstance)
+                .map(operations -> field(operations, HadoopTableOperations.class, "conf"));
+    }
+
+    /** For a staged table, those that will commit its transaction. */
+    private static Optional<TableOperations> operationsOf(Table table) {
+        if (table instanceof BaseTransaction.TransactionTable) {
+            BaseTransaction transaction = field(table, BaseTransaction.TransactionTable.class, "this$0");
+            return Optional.of(transaction.underlyingOps());
+        }
+        return table instanceof HasTableOperations stored ? Optional.of(stored.operations()) : Optional.empty();
+    }
+
     /** What one of Iceberg's own tasks would report, had it written these files. */
     static WriterCommitMessage taskCommit(DataFile[] files) {
         return DynConstructors.builder()
@@ -63,10 +85,12 @@ final class IcebergInternals {
 
     @SuppressWarnings("TypeParameterUnusedInFormals")
     private static <T> T field(Write write, String name) {
-        return DynFields.builder()
-                .hiddenImpl(write.getClass().getSuperclass(), name)
-                .<T>build(write)
-                .get();
+        return field(write, write.getClass().getSuperclass(), name);
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals")
+    private static <T> T field(Object owner, Class<?> type, String name) {
+        return DynFields.builder().hiddenImpl(type, name).<T>build(owner).get();
     }
 
     /** @param names those that the method has in the connectors for different lines of Spark */

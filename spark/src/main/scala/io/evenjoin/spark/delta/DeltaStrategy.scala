@@ -3,7 +3,8 @@ package io.evenjoin.spark.delta
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.StockPlan
-import io.evenjoin.storage.tableformat.UnforcedFiles
+import io.evenjoin.storage.tableformat.{ForcedWrites, UnforcedFiles}
+import java.util.Optional
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -27,7 +28,7 @@ import scala.jdk.CollectionConverters._
  *     Delta's command: INSERT, save(), CREATE or REPLACE TABLE AS
  *        |-- starts a transaction              a JoinTransaction
  *        |-- transaction.writeFiles(query)     our write, as a query of its own; or else Delta's writer
- *        `-- transaction.commit(actions)       then the log is forced to disk
+ *        `-- transaction.commit(actions)       forces each file before it renames it; then the log is forced to disk
  * }}}
  */
 final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
@@ -79,10 +80,10 @@ final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with 
 
   override protected def run(): Seq[InternalRow] = {
     val substitution = new Substitution
-    val rows = TransactionExecutionObserver.withObserver(substitution)(child.executeCollect().toSeq)
-    substitution.logs.foreach { log =>
-      new UnforcedFiles(Seq(log.logPath).asJava, log.newDeltaHadoopConf()).forceCommitted(s"the Delta table ${log.dataPath}")
-    }
+    val rows =
+      try TransactionExecutionObserver.withObserver(substitution)(child.executeCollect().toSeq)
+      finally substitution.forced.foreach(_.close())
+    substitution.logs.foreach(log => Substitution.filesOf(log).forceCommitted(s"the Delta table ${log.dataPath}"))
     rows
   }
 
@@ -92,6 +93,9 @@ final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with 
 /** Delta asks the thread's observer to start each transaction, and lets it return another. */
 private final class Substitution extends TransactionExecutionObserver {
   @volatile var logs: Set[DeltaLog] = Set.empty
+
+  /** Open from the first commit to a local disk on, since checksums and checkpoints follow it. */
+  @volatile var forced: List[ForcedWrites] = Nil
 
   override def startingTransaction(start: => OptimisticTransaction): OptimisticTransaction = {
     val transaction = new JoinTransaction(start)
@@ -104,7 +108,14 @@ private final class Substitution extends TransactionExecutionObserver {
 
   override def preparingCommit[T](prepare: => T): T = prepare
 
-  override def beginDoCommit(): Unit = ()
+  override def beginDoCommit(): Unit = for (files <- logs.map(Substitution.filesOf).find(_.areLocal)) {
+    val conf = SparkSession.active.sessionState.conf
+    val settings = new ForcedWrites.Settings(
+      conf,
+      key => Optional.ofNullable(conf.getConfString(key, null)),
+      (key, value) => if (value.isPresent) conf.setConfString(key, value.get) else conf.unsetConf(key))
+    forced ::= ForcedWrites.in(settings, files.hadoop)
+  }
 
   override def beginBackfill(): Unit = ()
 
@@ -113,4 +124,8 @@ private final class Substitution extends TransactionExecutionObserver {
   override def transactionCommitted(): Unit = ()
 
   override def transactionAborted(): Unit = ()
+}
+
+private object Substitution {
+  def filesOf(log: DeltaLog): UnforcedFiles = new UnforcedFiles(Seq(log.logPath).asJava, log.newDeltaHadoopConf())
 }

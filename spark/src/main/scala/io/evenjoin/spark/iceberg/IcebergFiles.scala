@@ -2,12 +2,13 @@ package io.evenjoin.spark.iceberg
 
 import io.evenjoin.spark.iceberg.IcebergInternals.PlannedWrite
 import io.evenjoin.spark.tableformat.TableFiles
-import io.evenjoin.storage.tableformat.{DataFolder, FieldId, NewDataFiles}
+import io.evenjoin.storage.tableformat.{DataFolder, FieldId, ForcedWrites, NewDataFiles}
 import java.util.OptionalInt
-import org.apache.hadoop.conf.{Configurable, Configuration}
+import org.apache.hadoop.conf.Configuration
 import org.apache.iceberg.{DataFile, DataFiles, FileFormat, MetricsConfig, PartitionData, SerializableTable, SortOrder}
 import org.apache.iceberg.TableProperties._
 import org.apache.iceberg.encryption.PlaintextEncryptionManager
+import org.apache.iceberg.hadoop.HadoopConfigurable
 import org.apache.iceberg.spark.{SparkSchemaUtil, SparkSQLProperties, SparkWriteOptions}
 import org.apache.iceberg.types.{Type, TypeUtil}
 import org.apache.iceberg.types.Type.TypeID._
@@ -20,6 +21,7 @@ import org.apache.spark.sql.connector.write.Write
 import org.apache.spark.sql.types.{DataType, StringType, StructType}
 import scala.collection.compat._
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 /** The data files of one write to an Iceberg table: what they must hold, and their entries for the manifests. */
 final class IcebergFiles private (write: PlannedWrite) extends TableFiles {
@@ -54,6 +56,11 @@ final class IcebergFiles private (write: PlannedWrite) extends TableFiles {
         .build()
     }
   }
+
+  /** For the time of Iceberg's commit. Empty unless its metadata lies on a local disk. */
+  def forceWrites(): List[ForcedWrites] =
+    (IcebergFiles.hadoopOf(table) :: IcebergInternals.versionHintSettings(table).toScala.toList)
+      .filter(MetadataFolder.filesOf(table, _).areLocal).map(ForcedWrites.in(_))
 
   /** Once Iceberg has committed: forces its metadata to disk. */
   def forceCommit(): Unit = MetadataFolder.filesOf(table, IcebergFiles.hadoopOf(table)).forceCommitted(output)
@@ -101,7 +108,7 @@ object IcebergFiles extends SQLConfHelper {
     TypeUtil.indexById(schema.asStruct).values.asScala.map(_.`type`).find(found => !PlainTypes(found.typeId))
 
   private[iceberg] def hadoopOf(table: org.apache.iceberg.Table): Configuration =
-    Some(table.io).collect { case io: Configurable => io.getConf }.flatMap(Option(_))
+    Some(table.io).collect { case io: HadoopConfigurable => io.getConf }.flatMap(Option(_))
       .getOrElse(SparkSession.active.sessionState.newHadoopConf())
 
   private def unsupportedFiles(write: PlannedWrite, options: Map[String, String]): Option[String] = {

@@ -90,6 +90,7 @@ final case class EvenJoinIcebergExec(
     val commit = write.toBatch
     child.executeCollect()
     val messages = Array(IcebergInternals.taskCommit(files.entries.toArray))
+    val forced = files.forceWrites()
     try commit.commit(messages)
     catch {
       case NonFatal(failure) =>
@@ -97,7 +98,7 @@ final case class EvenJoinIcebergExec(
         try commit.abort(messages)
         catch { case NonFatal(another) => failure.addSuppressed(another) }
         throw failure
-    }
+    } finally forced.foreach(_.close())
     files.forceCommit()
     ForceIcebergCommitExec.noteWrite(files)
     refreshCache()

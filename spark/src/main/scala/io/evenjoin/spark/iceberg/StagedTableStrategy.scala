@@ -2,6 +2,7 @@ package io.evenjoin.spark.iceberg
 
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.tableformat.StockPlan
+import io.evenjoin.storage.tableformat.ForcedWrites
 import org.apache.iceberg.spark.source.HasIcebergCatalog
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
@@ -35,12 +36,15 @@ final case class ForceIcebergCommitExec(child: SparkPlan) extends V2CommandExec 
   override def output: Seq[Attribute] = child.output
 
   override protected def run(): Seq[InternalRow] = {
-    val written = ListBuffer.empty[IcebergFiles]
+    val written = ListBuffer.empty[(IcebergFiles, List[ForcedWrites])]
     ForceIcebergCommitExec.staged.set(written)
     val rows =
       try child.executeCollect().toSeq
-      finally ForceIcebergCommitExec.staged.remove()
-    written.foreach(_.forceCommit())
+      finally {
+        ForceIcebergCommitExec.staged.remove()
+        written.flatMap(_._2).foreach(_.close())
+      }
+    written.foreach(_._1.forceCommit())
     rows
   }
 
@@ -50,7 +54,7 @@ final case class ForceIcebergCommitExec(child: SparkPlan) extends V2CommandExec 
 private object ForceIcebergCommitExec {
 
   /** The writes of the command that this thread runs. The catalog is not asked: that could fail after the commit. */
-  private val staged = new ThreadLocal[ListBuffer[IcebergFiles]]
+  private val staged = new ThreadLocal[ListBuffer[(IcebergFiles, List[ForcedWrites])]]
 
-  def noteWrite(files: IcebergFiles): Unit = Option(staged.get).foreach(_ += files)
+  def noteWrite(files: IcebergFiles): Unit = Option(staged.get).foreach(_ += files -> files.forceWrites())
 }

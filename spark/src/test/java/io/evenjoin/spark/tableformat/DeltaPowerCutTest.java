@@ -3,15 +3,62 @@ package io.evenjoin.spark.tableformat;
 import static io.evenjoin.spark.tableformat.CommitContract.ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.delta.storage.HDFSLogStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class DeltaPowerCutTest extends PowerCutContract {
+    /** Delta's default store, which tells when it has renamed a file into the log. */
+    public static final class CutAfterWrite extends HDFSLogStore {
+        private static volatile Runnable cut = () -> {};
+
+        public CutAfterWrite(Configuration hadoop) {
+            super(hadoop);
+        }
+
+        @Override
+        public void write(Path file, Iterator<String> lines, Boolean overwrite, Configuration hadoop)
+                throws IOException {
+            super.write(file, lines, overwrite, hadoop);
+            cut.run();
+        }
+    }
+
+    @Override
+    Map<String, Object> settings() {
+        return Map.of("spark.delta.logStore.class", CutAfterWrite.class.getName());
+    }
+
     @Override
     Format format() {
         return Format.DELTA;
+    }
+
+    /** Each statement commits, and the second also writes a checkpoint and then names it. */
+    @Test
+    void aPowerCutDuringACommitLeavesNoDamagedLog() {
+        Lake.Table table = lake.table("interrupted");
+        List<List<?>> lost = new ArrayList<>();
+        CutAfterWrite.cut = () -> lost.add(Failable.call(this::lostInAPowerCut));
+        try {
+            lake.ours.sql(table.text("CREATE TABLE $t $using TBLPROPERTIES (delta.checkpointInterval = 1) AS " + ROWS));
+            lake.ours.sql(table.text("INSERT INTO $t " + ROWS));
+        } finally {
+            CutAfterWrite.cut = () -> {};
+        }
+
+        assertThat(lost).containsExactly(List.of(), List.of(), List.of());
+        assertThat(lake.ours.sessionState().newHadoopConf().get("fs.file.impl")).isNull();
     }
 
     /** Delta's own writer makes the files that replace ours, before the statement returns. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,8 +20,12 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.CommitMetadata;
+import org.apache.iceberg.spark.SparkCatalog;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +49,29 @@ class IcebergWriteSuite extends WriteContract {
             table.assertSameAsTwin("SELECT partition, record_count FROM $t.partitions");
             table.keepForOtherReaders();
         }
+    }
+
+    /** Only the catalog knows the mount table. Hadoop's cache would tell the session of it. */
+    @Test
+    void aCatalogsOwnHadoopSettingsHoldForOurScan(@TempDir File folder) {
+        SparkSession session = lake.newSession();
+        Map.of(
+                        "", SparkCatalog.class.getName(),
+                        ".type", "hadoop",
+                        ".warehouse", "viewfs://own/lake",
+                        ".hadoop.fs.viewfs.impl.disable.cache", "true",
+                        ".hadoop.fs.viewfs.mounttable.own.link./lake",
+                                folder.toURI().toString())
+                .forEach((key, value) -> session.conf().set("spark.sql.catalog.own" + key, value));
+        session.sql("CREATE TABLE own.db.t USING iceberg AS SELECT * FROM l");
+        String query = "SELECT /*+ EVENJOIN(r) */ a, b FROM %s l JOIN r USING (k)";
+
+        Dataset<Row> rows = session.sql(query.formatted("own.db.t"));
+
+        assertThat(rows.collectAsList())
+                .containsExactlyInAnyOrderElementsOf(
+                        session.sql(query.formatted("l")).collectAsList());
+        assertThat(rows.queryExecution().executedPlan().toString()).contains("SnapshotFiles");
     }
 
     @Test

@@ -31,6 +31,14 @@ abstract class PowerCutContract {
 
     abstract Format format();
 
+    Map<String, Object> settings() {
+        return Map.of();
+    }
+
+    String lakeFolder() {
+        return scratch.resolve("disk/lake").toString();
+    }
+
     @BeforeAll
     void mount(@TempDir Path folder) throws Exception {
         scratch = folder;
@@ -38,7 +46,7 @@ abstract class PowerCutContract {
                 shell(
                         "mkdir disk after && truncate -s 64M disk.img && mkfs.ext4 -q disk.img && mount -o loop disk.img disk"),
                 "this user can mount an image");
-        lake = new Lake(format(), scratch.resolve("disk/lake").toString(), Map.of());
+        lake = new Lake(format(), lakeFolder(), settings());
     }
 
     @AfterAll

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 
 /**
  * Files that a table format's own library has written, and that it never forces to disk. Only a local disk needs this:
@@ -30,6 +31,12 @@ import org.apache.hadoop.conf.Configuration;
  */
 public record UnforcedFiles(List<org.apache.hadoop.fs.Path> roots, Configuration hadoop) {
     private static final String DEVICE = "unix:dev";
+
+    public boolean areLocal() {
+        return roots.stream()
+                .map(root -> root.toUri().getScheme() == null ? FileSystem.getDefaultUri(hadoop) : root.toUri())
+                .anyMatch(Store::isLocal);
+    }
 
     /** Makes the files, and the folders that lead to them, survive a power loss. */
     public void force() throws IOException {
