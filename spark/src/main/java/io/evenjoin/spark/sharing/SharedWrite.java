@@ -64,6 +64,7 @@ public final class SharedWrite {
     }
 
     private final Map<Job, StagedJoin.Begun> begun = new ConcurrentHashMap<>();
+    private volatile boolean hasEnded;
 
     private SharedWrite() {}
 
@@ -95,8 +96,14 @@ public final class SharedWrite {
             return staged;
         } finally {
             begun.keySet().removeAll(staged.keySet());
-            begun.values().forEach(unused -> unused.commit().close());
+            hasEnded = true;
+            jobs.forEach(this::closeUnused);
         }
+    }
+
+    private void closeUnused(Job job) {
+        Optional.ofNullable(begun.remove(job))
+                .ifPresent(unused -> unused.commit().close());
     }
 
     /**
@@ -106,6 +113,10 @@ public final class SharedWrite {
     private Optional<RuntimeException> begin(Job job) {
         try {
             job.write().begin(job.join()).ifPresent(commit -> begun.put(job, commit));
+            // An interrupt ends the attempt's wait for this call.
+            if (hasEnded) {
+                closeUnused(job);
+            }
         } catch (RuntimeException failure) {
             if (JobFailures.blamesOnlyMachines(failure)) {
                 return Optional.of(failure);
