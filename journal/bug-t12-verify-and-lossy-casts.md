@@ -8,7 +8,7 @@ with a time.
 
 **Fix.** `RowHash` marks each row in which that cast loses something, with one mark for the inputs and another for the result. `NanosecondCheck` asks
 DuckDB's plan whether an expression casts nanoseconds to a coarser time. If it does, and the column has any, `verify` says that it cannot repeat the
-expression, and asks for it in terms of `epoch_ns`. A computed column is still compared no more finely than DuckDB computes it.
+expression, and asks for it in terms of `epoch_ns`. It does the same [for floats and decimals](bug-new-verify-computes-otherwise.md). A computed column is still compared no more finely than DuckDB computes it.
 
 **Test.** `ExactValuesTest`, here and on workers, and in a packed result.
 

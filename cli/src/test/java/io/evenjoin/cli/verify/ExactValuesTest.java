@@ -63,6 +63,44 @@ class ExactValuesTest {
         work.verify().succeeded();
     }
 
+    /** Each row has an option of the join, and the same restated. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            --select=f + 1 AS x   | --select=f::DOUBLE + 1 AS x
+            --select=f / g AS x   | --select=f::DOUBLE / g AS x
+            --where=f > 0.1       | --where=f::DOUBLE > 0.1
+            --where=g > n         | --where=g::DOUBLE > n
+            """)
+    void whatDuckDbWouldComputeAsAFloatIsToBeRestated(String option, String restated) throws Exception {
+        work.tables(
+                "SELECT 0 k, 0.1::FLOAT f, 16777224::FLOAT g", "SELECT 0 k, 16777223 n UNION ALL SELECT 0, 16777222");
+        work.join("--on=k", option).succeeded();
+
+        work.verify().failed(2, "BAD_CONDITION", "FLOAT", "DOUBLE");
+        work.verify(restated).succeeded();
+    }
+
+    @Test
+    void soIsAColumnThatSparkDividesAsADecimal() throws Exception {
+        work.tables("SELECT 0 k, 1::DECIMAL(9, 2) cost", "SELECT 0 k");
+        work.join("--on=k", "--select=cost / 3 AS x").succeeded();
+
+        work.verify().failed(2, "BAD_CONDITION", "DECIMAL");
+        work.verify("--select=round(cost / 3, 6) AS x").succeeded();
+    }
+
+    @Test
+    void floatsAloneAndExactConstantsNeedNoRestating() throws Exception {
+        work.tables("SELECT 0 k, 0.1::FLOAT f", "SELECT 0 k, 3::FLOAT g");
+        work.join(
+                        "--on=k",
+                        "--select=f * g AS x, f + 1.0D AS y, CAST(left.k + 1 AS FLOAT) * f AS z",
+                        "--where=f > 0 AND f < 0.5 AND f < g")
+                .succeeded();
+
+        work.verify().succeeded();
+    }
+
     @Test
     void aConditionThatDuckDbWouldRoundIsToBeRestated() throws Exception {
         writeTimes(1);

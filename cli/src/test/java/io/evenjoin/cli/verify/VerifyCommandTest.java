@@ -57,6 +57,16 @@ class VerifyCommandTest {
         assertThat(run.err()).contains("Verified 1 of 3 results.");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a\\b[1].parquet", "a\\b?.parquet", "a[1]?.parquet"})
+    void readsAFileWhoseNameLooksLikeAPattern(String name, @TempDir Path folder) throws Exception {
+        Workspace odd = new Workspace(folder).tables("SELECT 1 k", "SELECT 1 k");
+        Files.copy(odd.path("left/1.parquet"), odd.path("left/" + name));
+        odd.join("--on=k").succeeded();
+
+        assertThat(odd.verify().succeeded().get("rows").asLong()).isEqualTo(2);
+    }
+
     @Test
     void acceptsTheSameRowsInAnyOrder() throws Exception {
         assertThat(work.verify().succeeded().get("rows").asLong()).isEqualTo(ROWS);

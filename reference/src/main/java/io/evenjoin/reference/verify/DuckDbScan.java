@@ -76,8 +76,13 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
         return paths.stream().map(path -> literal(pattern(path))).collect(Collectors.joining(", ", "[", "]"));
     }
 
+    /**
+     * DuckDB's patterns take a backslash for a slash, and cannot escape it. But one that matches nothing is tried as a
+     * plain name.
+     */
     private static String pattern(Path path) {
-        return path.toString().replaceAll("[*?\\[]", "[$0]");
+        String name = path.toString();
+        return name.contains("\\") ? name : name.replaceAll("[*?\\[]", "[$0]");
     }
 
     private static Path local(FileStatus file) {

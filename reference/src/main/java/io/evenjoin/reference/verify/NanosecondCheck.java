@@ -1,10 +1,8 @@
 package io.evenjoin.reference.verify;
 
 import static io.evenjoin.reference.duckdb.DuckDb.identifier;
-import static io.evenjoin.reference.duckdb.DuckDb.literal;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Refuses an expression in which DuckDB would round nanoseconds. It compares them exactly, but computes with
@@ -55,14 +52,7 @@ record NanosecondCheck(DuckDb duckDb, Map<Side, ReferenceSide> sides, Optional<D
     }
 
     private boolean castsToACoarserTime(Translation translation) throws IOException, SQLException {
-        String query = translation.sides().stream()
-                .map(side -> sides.get(side).padding())
-                .collect(Collectors.joining(
-                        ", ", "SELECT (" + translation.expression().sql() + "\n) FROM ", ""));
-        JsonNode plan = new ObjectMapper()
-                .readTree(duckDb.query("SELECT json_serialize_plan(" + literal(query) + ")")
-                        .get(0)
-                        .get(0));
+        JsonNode plan = translation.plan(duckDb, sides);
         return plan.path("error").asBoolean() || hasCoarserCast(plan);
     }
 

@@ -2,6 +2,8 @@ package io.evenjoin.reference.verify;
 
 import static io.evenjoin.reference.duckdb.DuckDb.identifier;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -11,6 +13,7 @@ import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -18,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,7 +43,21 @@ record ReferenceQuery(
      * @param sides those that the expression can read
      * @param option of {@code verify}, with which the user can restate it
      */
-    record Translation(DuckDbExpression expression, List<Side> sides, String option) {}
+    record Translation(DuckDbExpression expression, List<Side> sides, String option) {
+        String query(Map<Side, ReferenceSide> tables) {
+            return sides.stream()
+                    .map(side -> tables.get(side).padding())
+                    .collect(Collectors.joining(", ", "SELECT (" + expression.sql() + "\n) FROM ", ""));
+        }
+
+        /** DuckDB's plan of {@link #query}, which shows the casts that it adds. */
+        JsonNode plan(DuckDb duckDb, Map<Side, ReferenceSide> tables) throws IOException, SQLException {
+            return new ObjectMapper()
+                    .readTree(duckDb.query("SELECT json_serialize_plan(" + DuckDb.literal(query(tables)) + ")")
+                            .get(0)
+                            .get(0));
+        }
+    }
 
     static ReferenceQuery of(
             DuckDb duckDb,

@@ -84,6 +84,7 @@ public final class Verifier {
                         .flatMap(table -> table.files().stream())));
         ReferenceQuery query = ReferenceQuery.of(duckDb, definition, restated, sides, columns);
         new NanosecondCheck(duckDb, sides, workers).require(query.translations());
+        new FloatCheck(duckDb, sides).require(query.translations());
         Map<Side, RowHash> hashes = query.hashes();
         PairColumns pairs = new PairColumns(indicator, query.pairHash());
         CompletableFuture<Fingerprint> expected = expected(new ReferenceJoin(duckDb, definition, query, sides, pairs));
