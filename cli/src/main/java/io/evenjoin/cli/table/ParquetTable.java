@@ -41,7 +41,7 @@ import scala.collection.immutable.Map.Map2;
  * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
  * a truncated file halfway through the join, and silently drop a column that only newer files have.
  *
- * @param footers one for each schema that the files have
+ * @param footers one for each schema and writer that the files have
  */
 public record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Footer> footers)
         implements InputTable {
@@ -148,7 +148,8 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
             return cache.<Object>inspect(
                             input,
                             hadoop,
-                            footer -> Optional.of(List.of(footer.schema(), footer.property(SPARK_SCHEMA))))
+                            footer -> Optional.of(
+                                    List.of(footer.schema(), footer.property(SPARK_SCHEMA), footer.createdBy())))
                     .orElse(path);
         } catch (EvenJoinException refused) {
             return path;

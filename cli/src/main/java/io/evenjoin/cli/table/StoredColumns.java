@@ -9,6 +9,7 @@ import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.hadoop.Footer;
@@ -33,6 +34,8 @@ import org.apache.spark.sql.types.YearMonthIntervalType;
 
 /** Derives a table's Spark schema from its Parquet footers. */
 final class StoredColumns {
+    private static final Pattern KEEPS_NO_STALE_SCHEMA = Pattern.compile("parquet-mr |evenjoin ");
+
     private final ParquetToSparkSchemaConverter converter;
     private final boolean takesBytesForText;
 
@@ -43,11 +46,15 @@ final class StoredColumns {
 
     /** The merged schema: every column that any file has. */
     StructType of(List<Footer> footers) {
+        boolean isCurrent = footers.stream()
+                .map(footer -> footer.getParquetMetadata().getFileMetaData().getCreatedBy())
+                .allMatch(writer ->
+                        writer != null && KEEPS_NO_STALE_SCHEMA.matcher(writer).lookingAt());
         StructType merged = new StructType();
         for (Footer footer : footers) {
             requireDistinctNames(footer);
             try {
-                merged = Schemas.merge(merged, columnsOf(footer));
+                merged = Schemas.merge(merged, columnsOf(footer, isCurrent));
             } catch (Exception failure) {
                 throw unreadable(footer, failure);
             }
@@ -59,35 +66,41 @@ final class StoredColumns {
      * The file's own columns. Spark's schema in the footer can only refine their types, as from a number to an
      * interval: Arrow keeps it unchanged when it adds, renames or casts a column.
      */
-    private StructType columnsOf(Footer footer) {
+    private StructType columnsOf(Footer footer, boolean isCurrent) {
         StructType declared = ParquetFileFormat.readSchemaFromFooter(footer, converter);
         return new StructType(Stream.of(converter.convert(schemaOf(footer)).fields())
                 .map(stored -> Stream.of(declared.fields())
-                        .filter(field -> refines(field, stored))
+                        .filter(field -> refines(field, stored, isCurrent))
                         .findFirst()
                         .orElse(stored))
                 .toArray(StructField[]::new));
     }
 
-    private boolean refines(StructField declared, StructField stored) {
-        return declared.name().equals(stored.name()) && refines(declared.dataType(), stored.dataType());
+    private boolean refines(StructField declared, StructField stored, boolean isCurrent) {
+        return declared.name().equals(stored.name()) && refines(declared.dataType(), stored.dataType(), isCurrent);
     }
 
-    private boolean refines(DataType declared, DataType stored) {
+    /** @param isCurrent whether no file can have a stale schema, under which Spark would cut a time that has got more digits */
+    private boolean refines(DataType declared, DataType stored, boolean isCurrent) {
         if (declared instanceof UserDefinedType<?> defined) {
-            return refines(defined.sqlType(), stored);
+            return refines(defined.sqlType(), stored, isCurrent);
         }
         if (declared instanceof StructType ones && stored instanceof StructType others) {
             return ones.length() == others.length()
-                    && IntStream.range(0, ones.length()).allMatch(i -> refines(ones.fields()[i], others.fields()[i]));
+                    && IntStream.range(0, ones.length())
+                            .allMatch(i -> refines(ones.fields()[i], others.fields()[i], isCurrent));
         }
         if (declared instanceof ArrayType ones && stored instanceof ArrayType others) {
-            return refines(ones.elementType(), others.elementType());
+            return refines(ones.elementType(), others.elementType(), isCurrent);
         }
         if (declared instanceof MapType ones && stored instanceof MapType others) {
-            return refines(ones.keyType(), others.keyType()) && refines(ones.valueType(), others.valueType());
+            return refines(ones.keyType(), others.keyType(), isCurrent)
+                    && refines(ones.valueType(), others.valueType(), isCurrent);
         }
         return declared.equals(stored)
+                || (isCurrent
+                        && declared.getClass() == stored.getClass()
+                        && declared.typeName().startsWith("time"))
                 || (declared instanceof StringType && stored instanceof StringType)
                 || (declared instanceof BinaryType && stored instanceof StringType && takesBytesForText)
                 || (declared instanceof YearMonthIntervalType && stored instanceof IntegerType)

@@ -2,8 +2,10 @@ package io.evenjoin.cli.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,29 @@ class UnusualInputsTest {
         work.join("--on=k", "--select=left.*, typeof(span) AS type").succeeded();
 
         assertThat(work.rows()).containsExactly("1 10 14 7 {'a': 1, 'b': 2} interval month");
+    }
+
+    @Test
+    void aTimeKeepsThePrecisionThatSparkWroteUnlessAnotherProgramHasRewrittenIt() throws Exception {
+        Path batch = Files.writeString(work.path("write.sql"), """
+                INSERT OVERWRITE DIRECTORY '%s' USING parquet
+                SELECT 1 k, CAST('2027-01-01 00:00:00.1234567' AS TIMESTAMP_NTZ(7)) t;
+                """.formatted(work.path("left")));
+        Run.of("batch", batch, "--master=local[1]").succeeded();
+        work.join("--on=k", "--select=typeof(t) AS type").succeeded();
+        assertThat(work.rows()).containsExactly("timestamp_ntz(7)");
+
+        try (DuckDb duckDb = new DuckDb(work.folder())) {
+            String declared =
+                    duckDb.query("""
+                            SELECT decode(value) FROM parquet_kv_metadata('%s/*.parquet')
+                            WHERE decode(key) LIKE '%%row.metadata'""".formatted(work.path("left"))).get(0).get(0);
+            duckDb.execute("""
+                    COPY (SELECT 1 k, make_timestamp_ns(123456789) t) TO '%s'
+                    (KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '%s'})""".formatted(work.path("left/edited.parquet"), declared));
+        }
+        work.join("--on=k", "--select=string(t) AS text", "--overwrite").succeeded();
+        assertThat(work.rows()).contains("1970-01-01 00:00:00.123456789");
     }
 
     @Test

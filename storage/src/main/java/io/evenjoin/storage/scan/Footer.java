@@ -128,9 +128,14 @@ public final class Footer {
                 .map(KeyValue::getValue);
     }
 
+    /** The program that wrote the file, and its version. */
+    public String createdBy() {
+        return String.valueOf(metadata.getCreated_by());
+    }
+
     /** Whether fastparquet compressed it with LZ4, in a way that parquet-java cannot read. */
     boolean hasRawLz4() {
-        return String.valueOf(metadata.getCreated_by()).startsWith("fastparquet")
+        return createdBy().startsWith("fastparquet")
                 && rowGroups().stream()
                         .flatMap(group -> group.getColumns().stream())
                         .anyMatch(chunk -> chunk.getMeta_data().getCodec() == CompressionCodec.LZ4);
