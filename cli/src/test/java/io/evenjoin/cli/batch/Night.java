@@ -1,11 +1,14 @@
 package io.evenjoin.cli.batch;
 
+import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,27 +22,46 @@ record Night(Workspace work) {
             CREATE TABLE r USING parquet LOCATION 'DIR/right';
             """;
 
+    private static final String CHECKPOINT = "--checkpoint=file:DIR/checkpoint";
+
     static Night in(Path folder) throws Exception {
         return new Night(new Workspace(folder)
                 .tables("SELECT i % 10 k, i v FROM range(100) t(i)", "SELECT i k, i * 2 w FROM range(10) t(i)"));
     }
 
     Run run(String lines, String... options) throws IOException {
-        List<String> withCheckpoint = Stream.concat(Stream.of("--checkpoint=file:DIR/checkpoint"), Stream.of(options))
-                .toList();
+        List<String> withCheckpoint =
+                Stream.concat(Stream.of(CHECKPOINT), Stream.of(options)).toList();
         return runWithoutCheckpoint(lines, withCheckpoint.toArray(String[]::new));
     }
 
+    /** Starts the same as {@link #run} in a process of its own, whose output goes to the file {@code log}. */
+    Process start(String lines) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+        command.addAll(arguments(lines, CHECKPOINT));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(work.path("log").toFile())
+                .start();
+    }
+
     Run runWithoutCheckpoint(String lines, String... options) throws IOException {
+        return Run.of(arguments(lines, options));
+    }
+
+    private List<String> arguments(String lines, String... options) throws IOException {
         Path file = Files.writeString(work.path("night.sql"), located(lines));
         boolean hasOwnWarehouse = Stream.of(options).anyMatch(option -> option.matches(".*(warehouse|defaultFS).*"));
-        return Run.of(
-                "batch",
-                file,
-                "--master=local[4]",
-                "--conf=spark.sql.shuffle.partitions=3",
-                hasOwnWarehouse ? List.of() : List.of(located("--conf=spark.sql.warehouse.dir=DIR/warehouse")),
-                Stream.of(options).map(this::located).toList());
+        List<String> arguments = new ArrayList<>(
+                List.of("batch", file.toString(), "--master=local[4]", "--conf=spark.sql.shuffle.partitions=3"));
+        if (!hasOwnWarehouse) {
+            arguments.add(located("--conf=spark.sql.warehouse.dir=DIR/warehouse"));
+        }
+        Stream.of(options).map(this::located).forEach(arguments::add);
+        return arguments;
     }
 
     /** The sorted rows of a query of DuckDB's, as "1 a, 2 b". */

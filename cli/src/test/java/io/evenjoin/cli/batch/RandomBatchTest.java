@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.function.FailableBiConsumer;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerJobEnd;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A random batch that is disturbed and run again leaves the rows that its lines give one by one in stock Spark.
- * {@code -Dcases=N -DfirstSeed=N} runs other cases.
+ * {@code -Dcases=N -DfirstSeed=N} runs other cases, and {@code -Dlines=N} makes those with processes longer.
  */
 @Tag("slow")
 class RandomBatchTest {
@@ -48,7 +49,43 @@ class RandomBatchTest {
     @MethodSource("seeds")
     void leavesWhatSparkWould(long seed, @TempDir Path folder) throws Exception {
         Random random = new Random(seed * 7919);
-        RandomBatch batch = new RandomBatch(random, LINES);
+        assertAsInSpark(new RandomBatch(random, LINES), folder, (ours, lines) -> {
+            for (int run = 0; run < DISTURBED_RUNS; run++) {
+                String checkpoint = ours.work().path("checkpoint").toString();
+                fault = random.nextBoolean()
+                        ? RandomBatchTest::dropApplication
+                        : () -> Failable.call(() -> StatementsTest.Rival.takeOver(checkpoint, 0));
+                JOBS_UNTIL_FAULT.set(3 + random.nextInt(12));
+                ours.run(lines, "--conf=spark.extraListeners=" + Faults.class.getName());
+            }
+        });
+    }
+
+    static LongStream processSeeds() {
+        return LongStream.range(0, Integer.getInteger("cases", 1)).map(i -> Long.getLong("firstSeed", 0) + i);
+    }
+
+    /** One driver is killed. The next is paused until a third has run the whole batch, and then goes on. */
+    @ParameterizedTest
+    @MethodSource("processSeeds")
+    void soDoesOneWhoseDriversAreKilledAndPaused(long seed, @TempDir Path folder) throws Exception {
+        Random random = new Random(seed * 7919 + 1);
+        assertAsInSpark(new RandomBatch(random, Integer.getInteger("lines", 9)), folder, (ours, lines) -> {
+            try (DriverProcess killed = new DriverProcess(ours, lines)) {
+                killed.awaitACommit(random);
+            }
+            try (DriverProcess paused = new DriverProcess(ours, lines)) {
+                paused.awaitACommit(random);
+                paused.pauseUntilItsLeasesExpire();
+                assertThat(ours.run(lines)).as(lines).satisfies(second -> second.succeeded());
+                paused.resumeAndAwaitItsEnd();
+            }
+        });
+    }
+
+    private static void assertAsInSpark(
+            RandomBatch batch, Path folder, FailableBiConsumer<Night, String, Exception> disturbedRuns)
+            throws Exception {
         String lines = batch.lines().stream().map(line -> line.text() + "\n").collect(joining());
         String report = batch.results().stream()
                 .map(result -> "SELECT '%s' name, v, day FROM %s".formatted(result.replace("DIR/", ""), result))
@@ -57,14 +94,7 @@ class RandomBatchTest {
         runInSpark(stock.work().folder(), batch, report);
 
         Night ours = Night.in(Files.createDirectory(folder.resolve("ours")));
-        for (int run = 0; run < DISTURBED_RUNS; run++) {
-            String checkpoint = ours.work().path("checkpoint").toString();
-            fault = random.nextBoolean()
-                    ? RandomBatchTest::dropApplication
-                    : () -> Failable.call(() -> StatementsTest.Rival.takeOver(checkpoint, 0));
-            JOBS_UNTIL_FAULT.set(3 + random.nextInt(12));
-            ours.run(lines, "--conf=spark.extraListeners=" + Faults.class.getName());
-        }
+        disturbedRuns.accept(ours, lines);
         assertThat(ours.run(lines + report)).as(lines).satisfies(last -> last.succeeded());
 
         String all = "FROM 'DIR/report/*.parquet'";
