@@ -61,7 +61,7 @@ final class BatchValidator {
                         .filter(line -> line.statement().isEmpty() && !jobs.containsKey(line.number()))
                         .toList(),
                 line -> noteMistakes(line.number(), () -> add(line, joinOf(line))));
-        addStatements(lines);
+        Optional<Script> script = addStatements(lines);
         List<BatchJob> all = List.copyOf(jobs.values());
         BatchOrder order = new BatchOrder(all);
         order.revise();
@@ -74,6 +74,7 @@ final class BatchValidator {
                     "No job was started, because %d of %d cannot run.".formatted(mistakes.size(), lines.size()),
                     String.join("\n", mistakes.values()));
         }
+        script.ifPresent(Script::recordDeclarations);
         return all;
     }
 
@@ -87,9 +88,9 @@ final class BatchValidator {
         return new JoinLineWork(line, join, session, this::table, options.checkpoint());
     }
 
-    private void addStatements(List<Line> lines) throws IOException {
+    private Optional<Script> addStatements(List<Line> lines) throws IOException {
         if (lines.stream().allMatch(line -> line.statement().isEmpty())) {
-            return;
+            return Optional.empty();
         }
         Script script = new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf);
         for (Line line : lines) {
@@ -100,6 +101,7 @@ final class BatchValidator {
             }
         }
         script.restoreTables();
+        return Optional.of(script);
     }
 
     private void addStatement(Line line, Script script) throws IOException {

@@ -110,7 +110,7 @@ final class JoinQuery {
                     "--select \"" + expression + "\" has the type " + type.sql() + ", which Parquet lacks.",
                     "Cast it to another type.");
         }
-        return expr(expression).as(column.name());
+        return FixedQuery.parsed(expression, left).as(column.name());
     }
 
     private Column keyCondition() {
@@ -202,7 +202,8 @@ final class JoinQuery {
             String option, String text, Map<Side, Dataset<Row>> tables, Function<Column, Dataset<Row>> with) {
         Dataset<Row> query;
         try {
-            query = with.apply(expr(text));
+            query = with.apply(
+                    FixedQuery.parsed(text, tables.values().iterator().next()));
         } catch (StackOverflowError tooDeep) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION, option + " is nested too deeply.", "Simplify it.", tooDeep);

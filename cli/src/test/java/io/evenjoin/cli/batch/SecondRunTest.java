@@ -125,14 +125,36 @@ class SecondRunTest {
     }
 
     @Test
+    void failsAgainToDropATableThatIsMissing() throws Exception {
+        for (int run = 0; run < 2; run++) {
+            assertThat(all(night.run("DROP TABLE missing;"), "error")).isEqualTo("BAD_QUERY");
+        }
+    }
+
+    @Test
+    void givesATableTheColumnsThatItsFolderHadBeforeALineReplacedIt() throws Exception {
+        String lines = TABLES + """
+                INSERT OVERWRITE DIRECTORY 'DIR/left' USING parquet SELECT 7L k, 8L other;
+                """;
+        night.run(lines).succeeded();
+        night.run(lines + "CREATE TABLE copy USING parquet LOCATION 'DIR/copy' AS SELECT * FROM l;")
+                .succeeded();
+
+        assertThat(night.rows("SELECT column_name FROM (DESCRIBE FROM 'DIR/copy/*.parquet')"))
+                .isEqualTo("k, v");
+    }
+
+    @Test
     void givesAllLinesOfAllRunsOneTime() throws Exception {
         String times = "string(now()) t, string(TIMESTAMP 'now') literal, string(localtimestamp()) local";
-        String lines = TABLES + """
+        String lines = TABLES
+                + """
                 DIR/left DIR/right --on k --select "TIMES" --out DIR/times/1
                 CREATE TEMPORARY VIEW stamped AS SELECT TIMES FROM l;
                 INSERT OVERWRITE DIRECTORY 'DIR/times/2' USING parquet SELECT * FROM stamped;
                 INSERT OVERWRITE DIRECTORY 'DIR/times/3' USING parquet SELECT TIMES FROM l JOIN r USING (k);
-                """.replaceFirst("TIMES", "string(now()) AS t").replace("TIMES", times);
+                """.replaceFirst("TIMES", "string(now()) AS t, string(timestamp 'now') AS literal")
+                        .replace("TIMES", times);
         night.run(lines).succeeded();
         night.run(lines + "CREATE TABLE late USING parquet LOCATION 'DIR/times/4' AS SELECT " + times)
                 .succeeded();
@@ -140,6 +162,6 @@ class SecondRunTest {
         assertThat(night.rows("""
                 SELECT count(DISTINCT time), count(time) FROM (
                     SELECT unnest([t, literal, local]) AS time FROM read_parquet('DIR/times/*/*.parquet', union_by_name = true))
-                """)).isEqualTo("1 703");
+                """)).isEqualTo("1 803");
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -14,7 +13,6 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
-import org.apache.commons.lang3.Validate;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,16 +100,27 @@ class WritesOfSparkTest {
     }
 
     @Test
-    @KnownBug("B2")
     void dropsNoTableOnceTheBatchHasLostItsCheckpoint() throws Exception {
         night.run("""
                 CREATE TABLE made AS SELECT 1 v;
                 DROP TABLE made;
                 """, "--conf=spark.sql.extensions=" + TakeOverBeforeDrop.class.getName());
 
-        // Not an assertion, which would count as the known failure.
-        Validate.validState(TakeOverBeforeDrop.hasStruck, "No successor has made the table");
+        assertThat(TakeOverBeforeDrop.hasStruck).isTrue();
         assertThat(work.path("warehouse/made/precious")).exists();
+    }
+
+    @Test
+    void aDropLeavesNothingOfAManagedTableAndAllOfAnExternalOne() throws Exception {
+        night.run(TABLES + """
+                CREATE TABLE made PARTITIONED BY (k) AS SELECT v, k FROM l;
+                DROP TABLE made;
+                DROP TABLE l;
+                DROP TABLE IF EXISTS missing;
+                """).succeeded();
+
+        assertThat(work.path("warehouse")).isEmptyDirectory();
+        assertThat(work.path("left")).isNotEmptyDirectory();
     }
 
     @Test

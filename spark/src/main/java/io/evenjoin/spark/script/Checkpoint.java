@@ -29,6 +29,7 @@ import org.apache.hadoop.conf.Configuration;
  *   first-run/MILLIS-ID/           when the first run began, and a random id that all runs share
  *   KEY.begun/STATE-CONTEXT/       the line may have changed its target, which had that state before
  *   KEY.done/[table]               it is committed. The file describes the table that it made, for an in-memory catalog.
+ *   KEY-columns.done/table         the columns that a table without a list of them first had
  *   .ID.lock                       held by the one batch that may run lines
  * </pre>
  */
@@ -70,6 +71,11 @@ public final class Checkpoint implements AutoCloseable {
         }
         noteOnce(FIRST_RUN, firstRun);
         firstRun = noted(FIRST_RUN).orElseThrow();
+    }
+
+    /** Whether {@link #lock} has returned. A batch that only explains itself takes no lock, and writes nothing. */
+    boolean isTaken() {
+        return lock.isPresent();
     }
 
     /** When the first run with this checkpoint began. It is the current time of all lines, in all runs. */

@@ -37,6 +37,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   
   private val statements = mutable.Buffer.empty[Statement]
   private val otherJobs = mutable.Buffer.empty[Footprint]
+  private val declarations = new Declarations(spark, checkpoint)
 
   /** Notes that the batch's next line is a job that is no statement. */
   def addOtherJob(footprint: Footprint): Unit = otherJobs += footprint
@@ -54,7 +55,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       case other => Some(statement(text, other, other))
     }
     val job = found.filterNot(isDeclaration)
-    found.filter(isDeclaration).foreach(_ => spark.sql(text))
+    found.filter(isDeclaration).foreach(declarations.add(_, text))
     statements ++= job
     job.toJava
   })
@@ -75,6 +76,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       }
     }
   }
+
+  /** Call it once the batch is found to be valid, and before any line runs. */
+  def recordDeclarations(): Unit = declarations.record((statements.map(_.footprint) ++ otherJobs).toSeq)
 
   /** How many statements so far have the text of the one with this key. */
   private[script] def copiesOf(key: String): Int = statements.count(_.key.startsWith(key.takeWhile(_ != '-')))

@@ -21,7 +21,7 @@ final class Statement private[script] (
     private[script] val script: Script,
     private[script] val text: String,
     private[script] val key: String,
-    meaning: Seq[String],
+    private[script] val meaning: Seq[String],
     private[script] val preamble: Seq[String],
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],

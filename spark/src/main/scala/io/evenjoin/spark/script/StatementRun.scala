@@ -22,7 +22,7 @@ import scala.jdk.OptionConverters._
  * {{{
  *   an append, or an overwrite of partitions   is marked as done inside its commit, so before that it can be completed or run again
  *   a write of a whole folder                  is done if the folder's manifest names it, and is otherwise run again
- *   a CREATE TABLE or a DROP TABLE             is done if the catalog shows that, and is otherwise run again
+ *   a CREATE TABLE or a DROP TABLE             is done if the catalog shows that, and is otherwise run again: see DroppedTable
  * }}}
  */
 final class StatementRun private[script] (statement: Statement) {
@@ -106,7 +106,10 @@ final class StatementRun private[script] (statement: Statement) {
   /** Has Spark compute the statement's rows, or change the catalog. */
   def runInSpark(monitor: JobMonitor, progress: JoinProgress): Unit = inSession { () =>
     if (inSpark.nonEmpty) finish(inSpark.get.run(baseline, monitor, progress, () => beforeCommit()))
-    else {
+    else if (kind == Drop) {
+      new DroppedTable(spark, statement).drop(monitor)
+      afterCommit(markDone())
+    } else {
       val keepsTable = kind.createsTable && tableExists
       if (kind == CreateAs && !analysed.get.ifNotExists) throw Script.mistake(s"The table ${statement.target} already exists.")
       beforeCommit()
@@ -123,7 +126,9 @@ final class StatementRun private[script] (statement: Statement) {
     found.catalogTable.exists(table => spark.sessionState.catalog.listPartitions(table.identifier, Some(found.staticPartitions)).nonEmpty)
 
   private def hasHappened: Boolean = record.begun.toScala.exists { state =>
-    if (kind == Drop) !tableExists else if (kind == Create) state == Absent && tableExists else earlierResult.nonEmpty
+    if (kind == Drop) new DroppedTable(spark, statement).wasDropped(state)
+    else if (kind == Create) state == Absent && tableExists
+    else earlierResult.nonEmpty
   }
 
   private lazy val earlierResult: Option[Manifest] = analysed.flatMap { found =>

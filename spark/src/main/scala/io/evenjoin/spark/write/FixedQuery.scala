@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.band.{AsOf, Inequality, Sides}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, inlined, withPlan}
 import org.apache.spark.sql.types.StringType
-import org.apache.spark.sql.{Dataset, Row}
+import org.apache.spark.sql.{functions, Column, Dataset, Row}
 import org.apache.spark.sql.catalyst.expressions.{And, Descending, Expression, SortOrder, SubqueryExpression}
 import org.apache.spark.sql.catalyst.optimizer._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, OneRowRelation, Project}
@@ -60,6 +60,10 @@ object FixedQuery {
    * 'today'` and `TIMESTAMP '12:00'`.
    */
   private val VaryingText = """(?i)['"]\s*(now|today|tomorrow|yesterday|T?\d\d?:\d)|\bversion\s*\(""".r
+
+  /** Parses an expression over a table, with the time of its session in literals such as `DATE 'today'`. */
+  def parsed(text: String, table: Dataset[Row]): Column =
+    functions.expr(table.queryExecution.sparkSession.withActive(FixedTime.inLiterals(text)))
 
   /** Whether the condition of this join is a comparison by which an as-of join can order its rows. */
   def canBeAsOf(joined: Dataset[Row]): Boolean = joined.queryExecution.analyzed match {
