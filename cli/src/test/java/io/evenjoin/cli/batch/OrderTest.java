@@ -91,6 +91,31 @@ class OrderTest {
     }
 
     @Test
+    void aTableHasThePartitionsThatARepairPassesOver() throws Exception {
+        for (String folder : new String[] {"day=1/hour=7", "day=1/hour=8", "day=2/hour=7"}) {
+            night.work().write("nested/v1/" + folder + "/1.parquet", "SELECT 1::BIGINT id");
+        }
+        night.run("""
+                CREATE TABLE a (id BIGINT, hour INT, day INT) USING parquet PARTITIONED BY (hour, day) LOCATION 'DIR/nested/v1';
+                CREATE TABLE b USING parquet OPTIONS (basePath 'DIR/nested/v1') LOCATION 'DIR/nested/v1/day=1';
+                CREATE TABLE c USING parquet LOCATION 'DIR/nested';
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet
+                SELECT 'a' t, day, hour FROM a UNION ALL SELECT 'b', day, hour FROM b UNION ALL SELECT 'c', day, hour FROM c WHERE day = 2;
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("a 1 7, a 1 8, a 2 7, b 1 7, b 1 8, c 2 7");
+    }
+
+    @Test
+    void aTableWithTwoFoldersForOnePartitionIsNotRead() throws Exception {
+        night.work().write("daily/day=a b/1.parquet", "SELECT 1::BIGINT id");
+        night.work().write("daily/day=a%20b/1.parquet", "SELECT 2::BIGINT id");
+
+        night.run(DAILY + "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT id FROM daily;")
+                .failed(2, "BAD_OPTION", "would lack some of its files", "day=a%20b");
+    }
+
+    @Test
     void joinsOfAPartitionedTableAreSharedAndNotRepeated() throws Exception {
         night.work().write("daily/day=1/1.parquet", "SELECT i id FROM range(5) t(i)");
         String lines = TABLES + DAILY + """

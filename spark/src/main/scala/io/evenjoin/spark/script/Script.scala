@@ -91,10 +91,12 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    */
   private[script] def sessionFor(statement: Statement): ClassicSession = {
     if (hasInMemoryCatalog && statement.kind.hasQuery) synchronized {
-      val used = (statement.footprint.reads.asScala ++ statement.footprint.writes.asScala).toSet
+      val read = statement.footprint.reads.asScala.toSet
+      val used = read ++ statement.footprint.writes.asScala
       val fresh = newSession(Nil)
       for (table <- fresh.sessionState.catalog.listTables("default") if used(Footprint.ANYTHING) || used(Names.placeOf(table))) {
         NewTable.findPartitions(fresh, table)
+        if (read(Footprint.ANYTHING) || read(Names.placeOf(table))) MissedPartitions.add(fresh, table)
       }
     }
     newSession(statement.preamble)

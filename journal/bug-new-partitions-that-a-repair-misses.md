@@ -1,0 +1,13 @@
+# A batch's declared table lacked some of its partitions
+
+**How it showed.** A join of a table from `CREATE TABLE ... LOCATION` committed 0 rows for 400. Its columns were declared in another order than its folders, or it had a
+`basePath`, or its partitions lay in a subfolder. Of two spellings of one value it read one. A tester of the command line found it. No release had this.
+
+**Cause.** Since the fix of [B7](bug-b07-if-not-exists-overwrites.md), the in-memory catalog gets a table's partitions from Spark's repair, which passes over such folders in silence.
+
+**Fix.** Before a statement reads the table, `MissedPartitions` looks for files outside the listed partitions. It adds the folders that Spark's discovery of partitions finds,
+with their values by name. A catalog cannot have two folders for one partition, so that is an error, which says to read the folder by its path.
+
+**Test.** `OrderTest.aTableHasThePartitionsThatARepairPassesOver` and `aTableWithTwoFoldersForOnePartitionIsNotRead`.
+
+**Cost.** One more listing of each partitioned table that a statement reads. 0.2 read a table with two spellings.

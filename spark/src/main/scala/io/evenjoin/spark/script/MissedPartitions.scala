@@ -1,0 +1,60 @@
+package io.evenjoin.spark.script
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.TableIdentifier
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition}
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
+import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
+import scala.collection.mutable
+
+/**
+ * Spark's repair of a table finds only the folders that lie just under its root, in the order of its columns, and only one
+ * for each value. It passes over the others in silence. This adds those that a reader of the table's folder would read.
+ */
+private final class MissedPartitions private (spark: ClassicSession, table: CatalogTable, root: Path) {
+  private val catalog = spark.sessionState.catalog
+  private val files = root.getFileSystem(spark.sessionState.newHadoopConf())
+
+  private def add(): Unit = if (files.exists(root)) {
+    val listed = mutable.Map(catalog.listPartitions(table.identifier).map(found => found.spec -> files.makeQualified(new Path(found.location))): _*)
+    for (folder <- foldersBesides(listed.values.toSet)) {
+      val values = valuesOf(folder)
+      for (other <- listed.put(values, folder)) throw refusal(s"both $other and $folder would hold one partition")
+      val partition = CatalogTablePartition(values, table.storage.copy(locationUri = Some(folder.toUri)))
+      catalog.createPartitions(table.identifier, Seq(partition), ignoreIfExists = true)
+    }
+  }
+
+  /** Spark's discovery of partitions is asked only if some file lies elsewhere, since it has errors of its own. */
+  private def foldersBesides(listed: Set[Path]): Seq[Path] = {
+    def index(options: Map[String, String]) = new InMemoryFileIndex(spark, Seq(files.makeQualified(root)), options, None)
+    val others = index(Map("recursiveFileLookup" -> "true")).allFiles().filter(_.getLen > 0).map(_.getPath.getParent).toSet -- listed
+    if (others.isEmpty) Nil else index(table.storage.properties).partitionSpec().partitions.map(_.path).filter(others)
+  }
+
+  private def valuesOf(folder: Path): Map[String, String] = {
+    val named = folder.toUri.getPath.split("/").toSeq.map(_.split("=", 2)).filter(_.length == 2).map(_.map(unescapePathName))
+    table.partitionColumnNames.map { column =>
+      val found = named.filter(parts => spark.sessionState.conf.resolver(parts(0), column)).lastOption
+      column -> found.fold(throw refusal(s"$folder names no value of '$column'"))(_(1))
+    }.toMap
+  }
+
+  private def refusal(reason: String) = new EvenJoinException(
+    ErrorCode.BAD_QUERY,
+    s"The table ${table.identifier.table} would lack some of its files: $reason.",
+    s"Declare all the columns by which its folders are named, or read it as ${table.provider.mkString}.`$root`.")
+}
+
+private object MissedPartitions {
+
+  /** Call it after [[NewTable.findPartitions]], for a table of an in-memory catalog that a statement reads. */
+  def add(spark: ClassicSession, name: TableIdentifier): Unit = spark.withActive {
+    val table = spark.sessionState.catalog.getTableRawMetadata(name)
+    for (root <- table.storage.locationUri if table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
+      new MissedPartitions(spark, table, new Path(root)).add()
+    }
+  }
+}
