@@ -12,6 +12,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.script.Checkpoint;
 import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.script.LineRecord;
 import io.evenjoin.spark.script.Script;
 import io.evenjoin.spark.script.Statement;
 import io.evenjoin.spark.write.FixedTime;
@@ -63,6 +64,7 @@ final class BatchValidator {
                 line -> noteMistakes(line.number(), () -> add(line, joinOf(line))));
         Optional<Script> script = addStatements(lines);
         List<BatchJob> all = List.copyOf(jobs.values());
+        checkRecords(all);
         BatchOrder order = new BatchOrder(all);
         order.revise();
         all.forEach(this::checkOrder);
@@ -113,6 +115,16 @@ final class BatchValidator {
 
     private void add(Line line, Work work) {
         jobs.putIfAbsent(line.number(), new BatchJob(line.number(), work, options.shares()));
+    }
+
+    private void checkRecords(List<BatchJob> all) throws IOException {
+        List<LineRecord> records = all.stream().map(job -> job.work().record()).toList();
+        options.checkpoint().noteLines(records);
+        for (int i = 0; i < all.size(); i++) {
+            LineRecord record = records.get(i);
+            List<LineRecord> later = records.subList(i + 1, records.size());
+            noteMistakes(all.get(i).line(), () -> record.requireNotOvertaken(later));
+        }
     }
 
     /** Only a statement may wait: a line of join arguments opens its tables when the batch begins. */

@@ -46,7 +46,8 @@ final class JoinLineWork implements Work {
         record = new LineRecord(
                 checkpoint,
                 LineRecord.hash(line.words()),
-                () -> List.of(left, right, out, BatchValidator.settingsOf(session.spark())));
+                () -> List.of(left, right, out, BatchValidator.settingsOf(session.spark())),
+                this::footprint);
         record.requireSameAsBegun();
         job = record.isDone() ? Optional.empty() : Optional.of(options.prepare(session, tables, this::beforeCommit));
 
@@ -65,6 +66,11 @@ final class JoinLineWork implements Work {
     @Override
     public Footprint footprint() {
         return footprint;
+    }
+
+    @Override
+    public LineRecord record() {
+        return record;
     }
 
     @Override

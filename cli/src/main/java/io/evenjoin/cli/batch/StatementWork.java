@@ -4,6 +4,7 @@ import io.evenjoin.cli.join.JoinJob;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.script.LineRecord;
 import io.evenjoin.spark.script.Statement;
 import io.evenjoin.spark.script.StatementRun;
 import io.evenjoin.spark.sql.JoinStatement;
@@ -57,6 +58,11 @@ final class StatementWork implements Work {
             // If the failure lasts until the statement's turn, it is reported then.
             return false;
         }
+    }
+
+    @Override
+    public LineRecord record() {
+        return statement.record();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.evenjoin.cli.batch;
 import io.evenjoin.cli.join.JoinSummary;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.script.LineRecord;
 import io.evenjoin.spark.write.StagedJoin;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,6 +29,8 @@ interface Work {
     default boolean analyse() {
         return true;
     }
+
+    LineRecord record();
 
     /** Whether the checkpoint says that an earlier run did the work. */
     default boolean isRecorded() {

@@ -6,6 +6,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.script.Footprint;
+import io.evenjoin.spark.script.LineRecord;
 import io.evenjoin.spark.write.StagedJoin;
 import java.time.Clock;
 import java.time.Instant;
@@ -51,6 +52,11 @@ class BatchJobTest {
 
         @Override
         public Footprint footprint() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public LineRecord record() {
             throw new UnsupportedOperationException();
         }
 

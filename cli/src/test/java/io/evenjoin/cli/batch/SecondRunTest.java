@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A second run of a batch leaves what one undisturbed run would have left, or fails. */
 class SecondRunTest {
@@ -35,6 +37,32 @@ class SecondRunTest {
         Run edited = night.run(JOIN_AND_APPEND.replace("--on k", "--on k --how left"));
         assertThat(edited.err()).contains("line 1: FAILED. It must come before line 2");
         assertThat(night.rows("SELECT count(*) FROM 'DIR/joined/*.parquet'")).isEqualTo("101");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DIR/left DIR/right --on k --how inner --out DIR/out --overwrite",
+                "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT 'inner' kind;"
+            })
+    void refusesToSkipALineWhoseResultAnEditOfItHasReplaced(String line) throws Exception {
+        String edited = line.replace("inner", "semi");
+        night.run(line).succeeded();
+        night.run(edited).succeeded();
+
+        night.run(line).failed(2, "BAD_OPTION", "Line 1: An earlier run", "has changed its tables since");
+        assertThat(all(night.run(edited), "already_committed")).isEqualTo("true");
+    }
+
+    @Test
+    void skipsLinesThatWereDoneInTheirOrderBySeparateRuns() throws Exception {
+        String first = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT 1 v;\n";
+        String second = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT 2 v;\n";
+        night.run(first).succeeded();
+        night.run(second).succeeded();
+
+        assertThat(all(night.run(first + second), "already_committed")).isEqualTo("true true");
+        night.run(second + first).failed(2, "BAD_OPTION", "Line 2: An earlier run");
     }
 
     @Test

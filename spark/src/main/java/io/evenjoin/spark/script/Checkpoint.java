@@ -2,6 +2,7 @@ package io.evenjoin.spark.script;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.Baseline;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 
 /**
@@ -27,14 +29,19 @@ import org.apache.hadoop.conf.Configuration;
  *
  * <pre>
  *   first-run/MILLIS-ID/           when the first run began, and a random id that all runs share
- *   KEY.begun/STATE-CONTEXT/       the line may have changed its target, which had that state before
+ *   KEY.begun/STATE-CONTEXT/       the line may have changed its target, which had that state before. A file in
+ *                                  it has the line's footprint.
  *   KEY.done/[table]               it is committed. The file describes the table that it made, for an in-memory catalog.
  *   KEY-columns.done/table         the columns that a table without a list of them first had
+ *   KEY.overtaken/OTHER-KEY/       the other line has changed its tables since, in a batch that lacked this one
  *   .ID.lock                       held by the one batch that may run lines
  * </pre>
  */
 public final class Checkpoint implements AutoCloseable {
     private static final String DEFINITION = "/table";
+    private static final String FOOTPRINT = "/footprint";
+    private static final String DONE = ".done";
+    private static final ObjectMapper JSON = new ObjectMapper();
     private static final String FIRST_RUN = "first-run";
     private static final int UNLOCK_MILLIS = 5000;
 
@@ -45,10 +52,12 @@ public final class Checkpoint implements AutoCloseable {
     private final Map<String, Baseline> baselines = new ConcurrentHashMap<>();
     private volatile String firstRun = System.currentTimeMillis() + "-" + UUID.randomUUID();
     private volatile Optional<FolderLock> lock = Optional.empty();
+    private volatile RemovedLines removed;
 
     /** The folder is local or in HDFS, and is made by {@link #lock}. */
     public Checkpoint(Configuration hadoop, String folder) throws IOException {
         store = Store.at(TableFiles.qualified(hadoop, folder).toUri(), () -> hadoop);
+        removed = new RemovedLines(store, Map.of());
     }
 
     /**
@@ -69,8 +78,18 @@ public final class Checkpoint implements AutoCloseable {
             }
             lock = FolderLock.tryTake(store);
         }
-        noteOnce(FIRST_RUN, firstRun);
+        noteOnce(FIRST_RUN, firstRun, Optional.empty());
         firstRun = noted(FIRST_RUN).orElseThrow();
+    }
+
+    /** Tells it all the lines that the batch has now. Call it before any of them runs. */
+    public void noteLines(List<LineRecord> lines) throws IOException {
+        removed =
+                RemovedLines.in(this, store, lines.stream().map(LineRecord::key).collect(Collectors.toSet()));
+    }
+
+    RemovedLines removed() {
+        return removed;
     }
 
     /** Whether {@link #lock} has returned. A batch that only explains itself takes no lock, and writes nothing. */
@@ -121,8 +140,23 @@ public final class Checkpoint implements AutoCloseable {
         return noted(key + ".begun").map(name -> name.split("-", -1)).map(parts -> new Beginning(parts[0], parts[1]));
     }
 
-    void begin(String key, Beginning beginning) throws IOException {
-        noteOnce(key + ".begun", beginning.state() + "-" + beginning.context());
+    void begin(String key, Beginning beginning, Footprint footprint) throws IOException {
+        noteOnce(key + ".begun", beginning.state() + "-" + beginning.context(), Optional.of(footprint));
+    }
+
+    /** Empty unless the line has begun. An older version recorded none. */
+    Optional<Footprint> footprint(String key) throws IOException {
+        Optional<String> state = noted(key + ".begun");
+        Optional<byte[]> json =
+                state.isEmpty() ? Optional.empty() : store.read(key + ".begun/" + state.get() + FOOTPRINT);
+        return json.isEmpty() ? Optional.empty() : Optional.of(JSON.readValue(json.get(), Footprint.class));
+    }
+
+    List<String> doneKeys() throws IOException {
+        return store.names().stream()
+                .filter(name -> name.endsWith(DONE))
+                .map(name -> name.substring(0, name.length() - DONE.length()))
+                .toList();
     }
 
     String pathOf(String key) {
@@ -130,11 +164,11 @@ public final class Checkpoint implements AutoCloseable {
     }
 
     boolean isDone(String key) throws IOException {
-        return store.exists(key + ".done");
+        return store.exists(key + DONE);
     }
 
     Optional<String> definition(String key) throws IOException {
-        return store.read(key + ".done" + DEFINITION).map(bytes -> new String(bytes, UTF_8));
+        return store.read(key + DONE + DEFINITION).map(bytes -> new String(bytes, UTF_8));
     }
 
     /** Marks the line as done, by one rename. A second call changes nothing. */
@@ -142,12 +176,9 @@ public final class Checkpoint implements AutoCloseable {
         String draft = "." + UUID.randomUUID();
         store.makeFolder(draft);
         if (definition.isPresent()) {
-            try (OutputStream file = store.create(draft + DEFINITION)) {
-                file.write(definition.get().getBytes(UTF_8));
-            }
-            store.listDurable(draft);
+            write(draft, DEFINITION, definition.get().getBytes(UTF_8));
         }
-        publish(draft, key + ".done");
+        publish(draft, key + DONE);
     }
 
     private Optional<String> noted(String folder) throws IOException {
@@ -158,14 +189,24 @@ public final class Checkpoint implements AutoCloseable {
     }
 
     /** Makes a folder whose only entry has the value as its name, unless that folder exists. */
-    private void noteOnce(String folder, String value) throws IOException {
+    private void noteOnce(String folder, String value, Optional<Footprint> footprint) throws IOException {
         if (noted(folder).isEmpty()) {
             String draft = "." + UUID.randomUUID();
             store.makeFolder(draft);
             store.makeFolder(draft + "/" + value);
+            if (footprint.isPresent()) {
+                write(draft + "/" + value, FOOTPRINT, JSON.writeValueAsBytes(footprint.get()));
+            }
             store.force(draft);
             publish(draft, folder);
         }
+    }
+
+    private void write(String folder, String name, byte[] content) throws IOException {
+        try (OutputStream file = store.create(folder + name)) {
+            file.write(content);
+        }
+        store.listDurable(folder);
     }
 
     private void publish(String draft, String folder) throws IOException {

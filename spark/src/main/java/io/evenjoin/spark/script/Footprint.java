@@ -55,9 +55,12 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
     }
 
     public boolean conflictsWith(Footprint other) {
-        return changesInputOf(other)
-                || other.changesInputOf(this)
-                || (overlap(writes, other.writes) && !commutesWith(other));
+        return changesRowsOf(other) || other.changesInputOf(this);
+    }
+
+    /** Whether it changes what the other reads, or what the other has written. */
+    boolean changesRowsOf(Footprint other) {
+        return changesInputOf(other) || (overlap(writes, other.writes) && !commutesWith(other));
     }
 
     public boolean changesInputOf(Footprint other) {

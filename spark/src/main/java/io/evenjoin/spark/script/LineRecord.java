@@ -16,15 +16,18 @@ public final class LineRecord {
     private final Checkpoint checkpoint;
     private final String key;
     private final Supplier<List<String>> meaning;
+    private final Supplier<Footprint> footprint;
 
     /**
      * @param key names the line in the checkpoint
      * @param meaning all that decides its rows besides its text and its inputs' rows, such as settings and views
      */
-    public LineRecord(Checkpoint checkpoint, String key, Supplier<List<String>> meaning) {
+    public LineRecord(
+            Checkpoint checkpoint, String key, Supplier<List<String>> meaning, Supplier<Footprint> footprint) {
         this.checkpoint = checkpoint;
         this.key = key;
         this.meaning = meaning;
+        this.footprint = footprint;
     }
 
     public static String hash(List<String> parts) {
@@ -59,12 +62,27 @@ public final class LineRecord {
     }
 
     /**
+     * Throws if the line is done, but was then taken out of the batch, and another line changed its tables. That other
+     * line may be among those that now come after it.
+     */
+    public void requireNotOvertaken(List<LineRecord> later) throws IOException {
+        List<String> laterKeys = later.stream().map(LineRecord::key).toList();
+        if (!laterKeys.containsAll(checkpoint.removed().overtakersOf(key))) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_QUERY,
+                    "An earlier run with this checkpoint did this line, but one without it has changed its tables since.",
+                    "Run what must be done again with a new checkpoint.");
+        }
+    }
+
+    /**
      * Records that the line is about to change its target, and throws if the batch has lost its lock. The last check
      * comes after the record, so that a later holder of the lock sees the record of each commit that goes on.
      */
     public void begin(String state) throws IOException {
         requireLocked();
-        checkpoint.begin(key, new Checkpoint.Beginning(state, hash(meaning.get())));
+        checkpoint.begin(key, new Checkpoint.Beginning(state, hash(meaning.get())), footprint.get());
+        checkpoint.removed().noteChange(key, footprint.get());
         requireLocked();
     }
 
@@ -96,6 +114,10 @@ public final class LineRecord {
     /** The path of the line's two folders, without ".begun" or ".done". */
     public String path() {
         return checkpoint.pathOf(key);
+    }
+
+    String key() {
+        return key;
     }
 
     /** An id that all runs of this line with this checkpoint share. */

@@ -1,0 +1,13 @@
+# A checkpoint reported a line as committed whose result a later run had replaced
+
+**How it showed.** With one checkpoint, a left join was run, edited to an inner join and run, and run once more with the edit undone. The third run reported the left join as
+committed, and its folder held the inner join: 500 rows for 1,000. A tester of the command line found it.
+
+**Cause.** A line is known by its text, and its record said only that it was done. Nothing compared a line with those that the batch no longer has.
+
+**Fix.** A line's record has what it reads and writes. Before a line changes that for one which is done and has left the batch, `RemovedLines` marks the latter. If that comes
+back, the batch is refused before any work, unless the line that overtook it now follows it. We do not run it again: it may be an append, and others may have read its result.
+
+**Test.** `SecondRunTest.refusesToSkipALineWhoseResultAnEditOfItHasReplaced` and `skipsLinesThatWereDoneInTheirOrderBySeparateRuns`.
+
+**Cost.** One more small file in the checkpoint for each line, forced before its commit. A record of 0.2 has none, and is never marked.
