@@ -7,7 +7,7 @@ held for a statement that had started over, and for an update of the table by it
 **Cause.** [B3](bug-b03-woken-overwrite.md) gave these outputs no baseline, so they replaced whatever their commit found. A batch's statement without a
 join listed its inputs when it was planned, and noted its baseline only at its turn.
 
-**Fix.** `SeenFiles` notes the names and lengths of the files that the statement may replace. Once its commit has shut out other writers, it fails with
+**Fix.** `SeenFiles` notes the names and [versions](bug-new-overwrite-deletes-rewritten-file.md) of the files that the statement may replace. Once its commit has shut out other writers, it fails with
 `OUTPUT_EXISTS` if a folder that it replaces has any other file. Other partitions may change freely. A batch notes every baseline when it plans the statement.
 
 **Test.** `LateRowsTest`, `WritesOfSparkTest.anOverwriteReplacesNoFileThatCameAfterItWasPlanned`.

@@ -6,18 +6,32 @@ ended with `COMMIT_UNKNOWN` left its files beside a later winner's.
 **Cause.** Each deleted only what it had listed at first, and knew nothing of the other.
 
 **Fix.** An overwrite writes a record, fences every commit whose record overlaps its own, and only then lists the old files (`CommitterOverwrite`).
-Fencing deletes the other's work folder, and its record if it is an overwrite. When the new files have arrived it lists again. It deletes what fenced
+Fencing deletes the other's work folder. A record stays for as long as its folders may hold a mix. When the new files have arrived it lists again. It deletes what fenced
 jobs have added. If it is fenced itself, or finds files of an unknown writer, it deletes its own and fails. The same keeps an overwrite from tearing
 an append.
 
 A lock by a conditional write was considered and not built. Without leases the lock of a dead job can only be broken by force, which is this fence
 again, and S3Proxy, like other stores, ignores `If-None-Match`. What no client can prevent is a request that the store has accepted and carries out
-late. The fenced job then deletes that file, if it lives. `_SUCCESS` and `_manifest.json` have fixed names, so a job that is paused in the very
-request that changes one may still mark a mix or unmark the winner. No data file is lost by that.
+late. The fenced job then deletes that file, if it lives.
+
+**The files with fixed names.** The author of the first fix found, by reading, that a job which is paused in the very request that changes `_SUCCESS` or
+`_manifest.json` could still mark a mix, replace the winner's manifest, or unmark the winner.
+
+- Both files are now staged in the job's work folder and renamed into place. A store copies from the source, so a late request fails once the job is fenced.
+- No job sets `_SUCCESS` while another overwrite of the whole folder has a record.
+- A job that has deleted `_SUCCESS` and then withdraws waits for the other overwrites, and sets it again if the folder is whole.
+- On the command line, a winner that has found another job's `_pending-` marker keeps its own. That stands in for a lost `_manifest.json`, and lets the same
+  command restore a lost `_SUCCESS`.
+
+**Still open.** A late *deletion* of either name cannot be fenced: Hadoop's clients have no conditional delete, and the request may be the last that any job sends.
+So `_SUCCESS` stays away from a whole result if the late job then dies, and `_manifest.json` does in any case. The rows are the winner's, and no mix is marked.
 
 **Test.** `ObjectStoreRaceTest`: `twoOverwritesNeverLeaveTheRowsOfBoth`, `anOverwriteThatDiesLeavesNoFileBesideTheWinners`,
 `anOverwriteDoesNotTearAnAppend` and `anOverwriteDoesNotSucceedBesideTheFilesOfAnUnknownWriter`.
-`aLateRequestLeavesTheWinnersMarker` is an expected failure.
+For the fixed names: `aLateRequestLeavesTheWinnersMarker`, `aLateRequestMarksNoMix`, `anAppendMarksNoMix`, `aLateManifestDoesNotReplaceTheWinners`,
+`aLateDeletionIsTakenBackOnceTheWinnerHasEnded`, `aJobThatFailsDoesNotMarkAFolderThatSparksOverwriteHasEmptied` and
+`theWinnersCommandWorksAfterALateDeletionByAJobThatDies`. `aLateDeletionByAJobThatDiesLeavesTheWinnersFile` is an expected failure.
 
-**Cost.** A second listing of the replaced folders, and about eight more requests. Two overwrites that begin to commit at the same moment may both
+**Cost.** A second listing of the replaced folders, and about twenty more requests. A job that was overtaken may wait a minute before it fails. A folder in which a
+command was once interrupted keeps one `_pending-JOB` file. An overwrite's record also names its new files. Two overwrites that begin to commit at the same moment may both
 fail.

@@ -348,9 +348,11 @@ public final class CommittedJoin {
         progress.update("commit: " + step.label(), step == CommitStep.PUBLISHED ? 1 : DONE_BEFORE_COMMIT);
         if (step == CommitStep.CHECKED) {
             precondition.run();
-            if (request.overwrite()) {
-                output.requireReplaceable(baseline, files);
-            }
+        }
+        if (request.overwrite() && output.isComparedAt(step)) {
+            output.requireReplaceable(baseline, files);
+        }
+        if (step == CommitStep.CHECKED) {
             latch.pass();
         }
     }

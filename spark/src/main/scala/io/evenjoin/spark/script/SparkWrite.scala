@@ -51,10 +51,7 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
             if (target.overwrites && !output.mayReplace(baseline)) throw changedMeanwhile
             monitor.awaitWorkers()
             val files = stage(commit.staging)
-            publish(commit, files, latch, () => {
-              precondition()
-              if (target.overwrites) output.requireReplaceable(baseline, files.asJava)
-            })
+            publish(commit, files, latch, baseline, precondition)
           } finally commit.close()
         case earlier => earlier.asInstanceOf[Committed]
       }
@@ -82,12 +79,14 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
     protocol.files
   }
 
-  private def publish(commit: PendingCommit, files: Seq[DataFile], latch: CommitLatch[Committed], precondition: () => Unit) = {
+  private def publish(
+      commit: PendingCommit, files: Seq[DataFile], latch: CommitLatch[Committed], baseline: Baseline, precondition: () => Unit) = {
     val counts = RowCounts.ofJoin(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE).withProjected(files.map(_.rows).sum)
     val report = new JoinReport(counts, java.util.List.of(), java.util.List.of(), java.util.List.of(), 0, 0, 0, 0, 0)
-    latch.guard(() => commit.publish(files.asJava, report, step => if (step == CommitStep.CHECKED) {
-      precondition()
-      latch.pass()
+    latch.guard(() => commit.publish(files.asJava, report, step => {
+      if (step == CommitStep.CHECKED) precondition()
+      if (target.overwrites && output.isComparedAt(step)) output.requireReplaceable(baseline, files.asJava)
+      if (step == CommitStep.CHECKED) latch.pass()
     }))
   }
 }

@@ -99,6 +99,19 @@ class LateRowsTest {
         assertThat(spark.sql("SELECT DISTINCT a FROM t WHERE day = 1").count()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"file://, dynamic", "file://, static", "viewfs://late, dynamic", "viewfs://late, static"})
+    void norOneThatWasRewrittenToTheSameLength(String scheme, String mode) throws Exception {
+        createTable(scheme, mode);
+        Path file = commitRow(1);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        MEANWHILE.set(() -> Files.write(file, Files.readAllBytes(file)));
+
+        assertThatThrownBy(() -> spark.sql("INSERT OVERWRITE t SELECT a, 1 FROM l" + FROM))
+                .hasStackTraceContaining("[OUTPUT_EXISTS]");
+        assertThat(rowsOnDisk()).isEqualTo(11);
+    }
+
     private void createTable(String scheme, String mode) {
         spark.conf().set("spark.sql.sources.partitionOverwriteMode", mode);
         spark.sql("DROP TABLE IF EXISTS t");

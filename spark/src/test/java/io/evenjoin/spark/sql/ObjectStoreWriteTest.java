@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.S3Server;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,7 +65,9 @@ class ObjectStoreWriteTest {
                 "INSERT OVERWRITE %s PARTITION (dt = 'mon', day = 1) SELECT b, a" + FROM,
                 "INSERT OVERWRITE %s SELECT a + 1, b, IF(day = 0, 'mon', 'a b:c'), 2" + FROM)) {
             assertThat(TestSessions.explain(spark, statement.formatted(name)))
-                    .contains("EvenJoinWrite", "through " + committer);
+                    .contains(
+                            "EvenJoinWrite",
+                            "through " + (SparkLine.isAtLeast("4.0") ? committer : "FileOutputCommitter"));
             spark.sql(statement.formatted(name));
             sparkAlone.sql(statement.formatted("sparks_" + name));
         }
@@ -112,6 +117,25 @@ class ObjectStoreWriteTest {
         assertThat(out.getFileSystem(spark.sessionState().newHadoopConf()).listStatus(out))
                 .extracting(entry -> entry.getPath().getName())
                 .containsExactly("_SUCCESS");
+    }
+
+    /** A file under another job's magic folder is an upload that is not complete yet. */
+    @Test
+    void aWriteSparesTheUploadsOfOneThatIsCommitting() throws IOException {
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/shared");
+        S3AFileSystem files =
+                (S3AFileSystem) out.getFileSystem(spark.sessionState().newHadoopConf());
+        files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
+        String magic = SparkLine.isAtLeast("4.0") ? "/__magic_job-other" : "/__magic/job-other";
+        try (OutputStream upload = files.create(out.suffix(magic + "/__base/other.parquet"))) {
+            upload.write(1);
+        }
+
+        spark.sql("SELECT a, b" + FROM).write().mode("append").parquet(out.toString());
+
+        assertThat(files.listMultipartUploads("shared")).hasSize(1);
+        assertThat(files.exists(out.suffix(magic))).isTrue();
     }
 
     /** A task keeps four files open there, and uploads the others from its disk. */

@@ -68,7 +68,9 @@ final class CommitterAppend implements CommitterWrite {
         Map<Path, Action> actions = new LinkedHashMap<>();
         for (FileStatus earlier : earlierRecords) {
             if (digest.isPresent() && isOf(digest.get(), earlier)) {
-                actions.put(earlier.getPath(), judge(earlier, digest.get()));
+                if (!endsByItself(earlier, digest.get())) {
+                    actions.put(earlier.getPath(), judge(earlier, digest.get()));
+                }
             } else if (folder.files().exists(earlier.getPath())) {
                 LOG.warn(
                         "An earlier append was interrupted, and only some of the files that {} lists are there. Running it "
@@ -90,6 +92,11 @@ final class CommitterAppend implements CommitterWrite {
     }
 
     @Override
+    public boolean hasFencedOthers() {
+        return !fenced.isEmpty();
+    }
+
+    @Override
     public void beforeFilesArrive() throws IOException {
         deleteReplacedFiles();
     }
@@ -100,14 +107,22 @@ final class CommitterAppend implements CommitterWrite {
         folder.delete(new ArrayList<>(fenced.keySet()));
     }
 
+    /** Uploads can arrive in spite of a fence, and the job that has set it will delete them. */
     @Override
-    public void beforeSuccess() {}
+    public void mark() throws IOException {
+        if (folder.isFenced(jobId)) {
+            throw replaced();
+        }
+        if (!folder.isBeingReplaced()) {
+            folder.mark(jobId);
+        }
+    }
 
     @Override
     public void end() throws IOException {
         folder.files().delete(record, false);
         if (isNamedByARerun() || (!names.isEmpty() && !folder.files().exists(folder.pathOf(names.get(0))))) {
-            throw new IOException("another write is replacing its files");
+            throw replaced();
         }
     }
 
@@ -117,6 +132,14 @@ final class CommitterAppend implements CommitterWrite {
         if (!folder.files().exists(record) && !folder.arrived(jobId, names).isEmpty()) {
             folder.write(record, names);
         }
+    }
+
+    /**
+     * Waits for a run with other constants. That is most often another load, such as another day's, which must neither be
+     * fenced nor be taken for interrupted. On HDFS an append waits for it too.
+     */
+    private boolean endsByItself(FileStatus earlier, Digest own) throws IOException {
+        return !earlier.getPath().getName().startsWith(RECORD + own.form() + "-") && folder.awaitEnd(earlier);
     }
 
     /**
@@ -134,6 +157,10 @@ final class CommitterAppend implements CommitterWrite {
         Interrupted run = new Interrupted(parts[parts.length - 2], "", "", at, path.getName(), false, true);
         RerunPolicy policy = output.statement().reruns();
         return policy.settle(policy.byPlan(own, run), run, output);
+    }
+
+    private static IOException replaced() {
+        return new IOException("another write is replacing its files");
     }
 
     private void deleteReplacedFiles() throws IOException {

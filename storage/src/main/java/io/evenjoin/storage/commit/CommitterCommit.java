@@ -70,10 +70,12 @@ final class CommitterCommit implements PendingCommit {
             write.beforeFilesArrive();
             commitWinners(written);
             requireExactly(written);
+            abortUnfinished(write.hasFencedOthers());
+            committed = true;
             write.afterFilesHaveArrived();
             output.statement().catalog().ifPresent(catalog -> catalog.accept(written));
-            write.beforeSuccess();
-            folder.files().create(folder.pathOf(StagedResult.SUCCESS_MARKER)).close();
+            write.mark();
+            folder.deleteWorkFolder(staging.jobId());
             write.end();
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             throw InPlaceOutput.unknown(output, failure);
@@ -89,7 +91,10 @@ final class CommitterCommit implements PendingCommit {
         Uninterrupted.run(() -> {
             try {
                 if (!committed) {
-                    driver.committer().abortJob(driver.context(), JobStatus.State.FAILED);
+                    abortUnfinished(false);
+                }
+                if (!committed || unfinished.isPresent()) {
+                    folder.deleteWorkFolder(staging.jobId());
                 }
                 if (unfinished.isPresent()) {
                     unfinished.get().abandon();
@@ -100,12 +105,27 @@ final class CommitterCommit implements PendingCommit {
         });
     }
 
+    /**
+     * Aborts the files that have not arrived. The magic committer can only abort every upload to the folder. That would fail
+     * another job that is committing, so this one's uploads are then left to that job.
+     */
+    private void abortUnfinished(boolean evenBesideOthers) throws IOException {
+        boolean all = evenBesideOthers
+                || folder.recordsOfOthers(staging.jobId(), CommitterAppend.RECORD, CommitterOverwrite.RECORD)
+                        .isEmpty();
+        Task task = all ? driver : staging.sparingUploads().task("");
+        task.committer().abortJob(task.context(), JobStatus.State.FAILED);
+    }
+
     private CommitterWrite begin(List<DataFile> written, Consumer<CommitStep> steps) {
         List<String> replaced = output.statement().replaced().apply(written);
         try {
+            // A job that the caller refuses here has fenced no other.
+            steps.accept(CommitStep.STAGED);
             CommitterWrite write = replaced.isEmpty()
                     ? new CommitterAppend(output, staging.jobId(), written, earlierAppends)
                     : new CommitterOverwrite(folder, staging.jobId(), written, replaced);
+            folder.stage(staging.jobId(), StagedResult.SUCCESS_MARKER, new byte[0]);
             unfinished = Optional.of(write);
             write.begin(() -> steps.accept(CommitStep.CHECKED));
             return write;
@@ -129,8 +149,8 @@ final class CommitterCommit implements PendingCommit {
             driver.committer().setupTask(driver.context());
             driver.committer().commitTask(driver.context());
         }
-        driver.committer().commitJob(driver.context());
-        committed = true;
+        Task job = staging.sparingUploads().task("");
+        job.committer().commitJob(job.context());
     }
 
     /**

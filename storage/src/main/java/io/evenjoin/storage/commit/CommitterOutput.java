@@ -64,7 +64,7 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
 
     @Override
     public Baseline baseline() {
-        return new SeenFiles(hadoop, root, statement).note();
+        return new SeenFiles(hadoop, root).note(statement);
     }
 
     @Override
@@ -74,7 +74,14 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
 
     @Override
     public void requireReplaceable(Baseline submitted, List<DataFile> written) {
-        new SeenFiles(hadoop, root, statement).requireAllSeen(submitted, written);
+        new SeenFiles(hadoop, root)
+                .requireAllSeen(submitted, statement.replaced().apply(written));
+    }
+
+    /** Also before the commit fences others, so that a job which has lost does not fail the winner. */
+    @Override
+    public boolean isComparedAt(CommitStep step) {
+        return step == CommitStep.STAGED || step == CommitStep.CHECKED;
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
@@ -22,15 +23,16 @@ import org.apache.hadoop.fs.Path;
  *
  * <pre>
  *   write the record --> fence the jobs whose records overlap --> list the old files --> the new files arrive
- *     --> list again --> check that the record is still there --> delete the old files, and those of the fenced jobs
+ *     --> list again --> check that it is not fenced --> delete the old files, and those of the fenced jobs --> _SUCCESS
  * </pre>
  *
- * <p>Each job writes its record before it looks for others, and fencing an overwrite deletes its record. So of two that
+ * <p>Each job writes its record before it looks for others, and fencing a job deletes its work folder. So of two that
  * commit at once, at most one gets as far as deleting the other's files. A job that finds itself fenced, or finds new files
- * of an unknown writer, deletes its own instead. A rerun takes all that it finds for old files.
+ * of an unknown writer, deletes its own instead. A rerun takes all that it finds for old files. A record stays for as long
+ * as its folders may hold a mix, and no other job sets {@code _SUCCESS} on that.
  */
 final class CommitterOverwrite implements CommitterWrite {
-    /** The record has a line for each replaced folder, such as "/day=1/", or "/" for the whole output. */
+    /** The record has a line for each replaced folder, such as "/day=1/", or "/" for the whole output, and one for each new file. */
     static final String RECORD = ".evenjoin-overwrite-";
 
     private final CommitterFolder folder;
@@ -39,8 +41,18 @@ final class CommitterOverwrite implements CommitterWrite {
     private final List<String> replaced;
     private final Path record;
     private final Set<String> fenced = new HashSet<>();
+    /** The records of the fenced overwrites whose folders this one replaces, all of them. */
+    private final List<Path> superseded = new ArrayList<>();
+
     private Set<Path> old = Set.of();
-    private boolean mayWithdraw;
+    private Progress progress = Progress.BEGUN;
+
+    private enum Progress {
+        BEGUN,
+        ADDING,
+        DELETING,
+        WHOLE
+    }
 
     CommitterOverwrite(CommitterFolder folder, String jobId, List<DataFile> written, List<String> replaced) {
         this.folder = folder;
@@ -52,22 +64,25 @@ final class CommitterOverwrite implements CommitterWrite {
 
     @Override
     public void begin(Runnable check) throws IOException {
-        folder.write(record, prefixes());
+        folder.write(
+                record, Stream.concat(prefixes().stream(), names().stream()).toList());
         fenceOthers();
-        old = listReplaced().stream()
-                .filter(FileStatus::isFile)
-                .map(FileStatus::getPath)
-                .collect(toSet());
+        old = listFiles();
         // An append that has begun during the listing must not succeed with the files that the listing has missed.
         fenceOthers();
         check.run();
         requireNotFenced();
     }
 
+    @Override
+    public boolean hasFencedOthers() {
+        return !fenced.isEmpty();
+    }
+
     /** Deletes only a marker that it has seen. One that has come since is that of a job that has overtaken this one. */
     @Override
     public void beforeFilesArrive() throws IOException {
-        mayWithdraw = true;
+        progress = Progress.ADDING;
         folder.delete(old.stream().filter(this::isSuccessMarker).toList());
     }
 
@@ -79,22 +94,26 @@ final class CommitterOverwrite implements CommitterWrite {
             Path path = entry.getPath();
             if (entry.isDirectory()) {
                 folders.add(path);
-            } else if (old.contains(path) || isOfAFencedJob(path)) {
+            } else if ((old.contains(path) && !isSuccessMarker(path)) || isOfAFencedJob(path)) {
                 files.add(path);
-            } else if (!CommitterFolder.isFileOf(jobId, path.getName())
-                    && !path.getName().matches("(?s)[._].*")) {
+            } else if (!CommitterFolder.isFileOf(jobId, path.getName()) && isVisible(path)) {
                 throw new IOException("another write has added " + path + " meanwhile");
             }
         }
         requireNotFenced();
-        mayWithdraw = false;
+        progress = Progress.DELETING;
         folder.delete(files);
         deleteEmptied(folders);
+        folder.delete(superseded);
+        progress = Progress.WHOLE;
     }
 
     @Override
-    public void beforeSuccess() throws IOException {
+    public void mark() throws IOException {
         requireNotFenced();
+        if ((replaced.contains("") || !folder.isBeingReplaced()) && !folder.mark(jobId)) {
+            throw overtaken();
+        }
     }
 
     @Override
@@ -104,45 +123,90 @@ final class CommitterOverwrite implements CommitterWrite {
 
     @Override
     public void abandon() throws IOException {
-        if (mayWithdraw) {
-            folder.delete(
-                    folder.arrived(jobId, written.stream().map(DataFile::name).toList()));
+        if (progress == Progress.ADDING) {
+            folder.delete(folder.arrived(jobId, names()));
         }
+        if (progress != Progress.DELETING) {
+            end();
+        }
+        if (progress == Progress.ADDING && old.stream().anyMatch(this::isSuccessMarker)) {
+            markAgain();
+        }
+    }
+
+    /**
+     * Takes back the deletion of {@code _SUCCESS}, which may even have arrived after a later job had set its own. It writes
+     * its record again, so that an overwrite which begins now fences it.
+     */
+    private void markAgain() throws IOException {
+        for (FileStatus other : folder.records(RECORD)) {
+            if (!folder.awaitEnd(other)) {
+                return;
+            }
+        }
+        folder.stage(jobId, StagedResult.SUCCESS_MARKER, new byte[0]);
+        folder.write(record, prefixes());
+        if (folder.records(RECORD).stream().map(FileStatus::getPath).toList().equals(List.of(record)) && isWhole()) {
+            folder.mark(jobId);
+        }
+        folder.deleteWorkFolder(jobId);
         end();
     }
 
-    /** An append keeps its record, for its rerun. Its lines are the names of its files. */
+    /** Whether it finds the old files, or those of later jobs of ours. Spark's own overwrite has no record that would tell. */
+    private boolean isWhole() throws IOException {
+        Set<Path> now =
+                listFiles().stream().filter(CommitterOverwrite::isVisible).collect(toSet());
+        List<Path> added = now.stream().filter(file -> !old.contains(file)).toList();
+        return added.isEmpty()
+                ? old.stream().filter(CommitterOverwrite::isVisible).allMatch(now::contains)
+                : added.stream().allMatch(file -> CommitterFolder.writerOf(file).isPresent());
+    }
+
+    /** An append's record has only the names of its files. A job that is fenced itself spares the winner. */
     private void fenceOthers() throws IOException {
-        for (FileStatus status : folder.records(RECORD, CommitterAppend.RECORD)) {
-            Path other = status.getPath();
+        List<String> own = prefixes();
+        for (Path other : folder.recordsOfOthers(jobId, RECORD, CommitterAppend.RECORD)) {
             String job = CommitterFolder.jobOf(other);
-            if (!job.equals(jobId) && !fenced.contains(job) && overlaps(other)) {
+            List<String> lines = folder.read(other).orElse(List.of()).stream()
+                    .map(line -> line.startsWith("/") ? line : "/" + line)
+                    .toList();
+            boolean overlaps = replaced.contains("")
+                    || lines.stream()
+                            .anyMatch(line ->
+                                    own.stream().anyMatch(path -> line.startsWith(path) || path.startsWith(line)));
+            if (overlaps && !fenced.contains(job)) {
+                requireNotFenced();
                 folder.fence(job);
                 fenced.add(job);
-                if (other.getName().startsWith(RECORD)) {
-                    folder.files().delete(other, false);
+                if (other.getName().startsWith(RECORD)
+                        && lines.stream().allMatch(line -> own.stream().anyMatch(line::startsWith))) {
+                    superseded.add(other);
                 }
             }
         }
     }
 
-    private boolean overlaps(Path other) throws IOException {
-        List<String> own = prefixes();
-        return replaced.contains("")
-                || folder.read(other).orElse(List.of()).stream()
-                        .map(line -> line.startsWith("/") ? line : "/" + line)
-                        .anyMatch(
-                                line -> own.stream().anyMatch(path -> line.startsWith(path) || path.startsWith(line)));
+    private void requireNotFenced() throws IOException {
+        if (folder.isFenced(jobId)) {
+            throw overtaken();
+        }
     }
 
-    private void requireNotFenced() throws IOException {
-        if (!folder.files().exists(record)) {
-            throw new IOException("another overwrite has overtaken it");
-        }
+    private static IOException overtaken() {
+        return new IOException("another overwrite has overtaken it");
+    }
+
+    private List<String> names() {
+        return written.stream().map(DataFile::name).toList();
     }
 
     private boolean isOfAFencedJob(Path file) {
         return fenced.stream().anyMatch(job -> CommitterFolder.isFileOf(job, file.getName()));
+    }
+
+    private static boolean isVisible(Path file) {
+        return !file.getName().matches("(?s)[._].*");
     }
 
     private boolean isSuccessMarker(Path file) {
@@ -154,6 +218,13 @@ final class CommitterOverwrite implements CommitterWrite {
         return replaced.stream()
                 .map(name -> name.isEmpty() ? "/" : "/" + name + "/")
                 .toList();
+    }
+
+    private Set<Path> listFiles() throws IOException {
+        return listReplaced().stream()
+                .filter(FileStatus::isFile)
+                .map(FileStatus::getPath)
+                .collect(toSet());
     }
 
     /** All the files and folders that are replaced, apart from the work folders and the records of overwrites. */

@@ -6,6 +6,7 @@ import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.store.Location;
 import java.io.IOException;
 import java.net.URI;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +35,7 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
     private static final Pattern LAST_NUMBER = Pattern.compile("\\d+$");
     private static final Pattern FILE = Pattern.compile("part-(.*)-\\d+-\\w+\\.parquet");
     private static final Set<String> SHARE_A_WORK_FOLDER = Set.of("FileOutputCommitter", "ManifestCommitter");
+    private static final String ABORTS_UPLOADS = "fs.s3a.committer.abort.pending.uploads";
 
     /** A committer, and the context that its methods take. */
     record Task(PathOutputCommitter committer, TaskAttemptContext context) {}
@@ -71,10 +73,24 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
         TaskAttemptContext context = new TaskAttemptContextImpl(hadoop, id);
         PathOutputCommitter chosen = PathOutputCommitterFactory.createCommitter(new Path(root), context);
         return new Task(
-                SHARE_A_WORK_FOLDER.contains(chosen.getClass().getSimpleName())
-                        ? new PrivateFolderCommitter(new Path(root), jobId, context)
-                        : chosen,
+                sharesItsWorkFolder(chosen) ? new PrivateFolderCommitter(new Path(root), jobId, context) : chosen,
                 context);
+    }
+
+    /** The same staging area for a committer that leaves the uploads of other jobs alone, and so its own too. */
+    CommitterStaging sparingUploads() {
+        Map<String, String> settings = new HashMap<>(hadoopSettings);
+        settings.put(ABORTS_UPLOADS, "false");
+        return new CommitterStaging(root, constantFolder, jobId, settings);
+    }
+
+    /**
+     * Whether the committer would delete other jobs' unfinished files with its own. Before Hadoop 3.4 the magic committer
+     * does, since all its jobs lie in one {@code __magic}.
+     */
+    private static boolean sharesItsWorkFolder(PathOutputCommitter committer) throws IOException {
+        return SHARE_A_WORK_FOLDER.contains(committer.getClass().getSimpleName())
+                || String.valueOf(committer.getWorkPath()).contains("/__magic/");
     }
 
     private record AttemptFiles(

@@ -11,11 +11,14 @@ sealed interface CommitterWrite permits CommitterAppend, CommitterOverwrite {
      */
     void begin(Runnable check) throws IOException;
 
+    boolean hasFencedOthers();
+
     void beforeFilesArrive() throws IOException;
 
     void afterFilesHaveArrived() throws IOException;
 
-    void beforeSuccess() throws IOException;
+    /** Sets {@code _SUCCESS}, unless the folder may hold a mix. */
+    void mark() throws IOException;
 
     /** Deletes the job's record. */
     void end() throws IOException;

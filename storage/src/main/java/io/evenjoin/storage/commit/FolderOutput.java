@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
@@ -127,6 +128,20 @@ public final class FolderOutput implements Output {
     /** A result that another overwrite has set aside still counts, since it comes back if that job fails. */
     @Override
     public Baseline baseline() {
+        return new SeenFiles(hadoop, path()).addTo(names());
+    }
+
+    @Override
+    public boolean mayReplace(Baseline submitted) {
+        return submitted.mayReplace(names());
+    }
+
+    @Override
+    public void requireReplaceable(Baseline submitted, List<DataFile> written) {
+        new SeenFiles(hadoop, path()).requireNoneRewritten(submitted);
+    }
+
+    private Baseline names() {
         try {
             Optional<ExistingOutput> aside = isMissingOrEmpty() ? writers().setAside() : Optional.empty();
             return (aside.isPresent() ? aside : existingOutput())

@@ -70,7 +70,7 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public Baseline baseline() {
-        return new SeenFiles(folder.hadoop(), folder.path(), statement).note();
+        return new SeenFiles(folder.hadoop(), folder.path()).note(statement);
     }
 
     @Override
@@ -80,7 +80,8 @@ public final class InPlaceOutput implements Output {
 
     @Override
     public void requireReplaceable(Baseline submitted, List<DataFile> written) {
-        new SeenFiles(folder.hadoop(), folder.path(), statement).requireAllSeen(submitted, written);
+        new SeenFiles(folder.hadoop(), folder.path())
+                .requireAllSeen(submitted, statement.replaced().apply(written));
     }
 
     @Override

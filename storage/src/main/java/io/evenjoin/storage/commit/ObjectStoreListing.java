@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -19,8 +20,8 @@ import org.apache.hadoop.fs.Path;
 /**
  * What the folder of an {@link ObjectStoreOutput} holds at one moment.
  *
- * @param committed the manifest, if the folder has {@code _SUCCESS} and exactly the manifest's files
- * @param pending the jobs that have begun to commit here, and have not finished
+ * @param committed the manifest or a marker's copy of it, if the folder has {@code _SUCCESS} and exactly its files
+ * @param pending the jobs that have begun to commit here, and have not finished, or have kept their markers
  */
 record ObjectStoreListing(
         Path root, ExistingOutput content, Optional<Manifest> committed, List<PendingMarker> pending) {
@@ -39,8 +40,11 @@ record ObjectStoreListing(
         }
         ExistingOutput content = ExistingOutput.of(entries);
         Optional<Manifest> committed = entries.contains(new Store.Entry(StagedResult.SUCCESS_MARKER, false, 0))
-                ? Manifest.ifValid(read(store, new Path(root, Manifest.FILE_NAME)))
+                ? Stream.concat(
+                                Manifest.ifValid(read(store, new Path(root, Manifest.FILE_NAME))).stream(),
+                                pending.stream().map(PendingMarker::manifest))
                         .filter(found -> content.isExactly(found.files()))
+                        .findFirst()
                 : Optional.empty();
         return new ObjectStoreListing(root, content, committed, pending);
     }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.function.FailableSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -50,7 +51,12 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
 
     @Override
     public Baseline baseline() {
-        return Baseline.of(list().content());
+        return new SeenFiles(hadoop, root).addTo(Baseline.of(list().content()));
+    }
+
+    @Override
+    public void requireReplaceable(Baseline submitted, List<DataFile> written) {
+        new SeenFiles(hadoop, root).requireNoneRewritten(submitted);
     }
 
     @Override
@@ -104,8 +110,7 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
         Commit(JobDescription job, IfExists ifExists) {
             this.job = job;
             atStart.check(job, ifExists);
-            files = (PendingCommit) committer(written -> write(Manifest.FILE_NAME, manifest::toJson))
-                    .begin(job, ifExists);
+            files = (PendingCommit) committer(written -> moveManifestIn()).begin(job, ifExists);
         }
 
         @Override
@@ -121,7 +126,9 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
                 // The first check spares a job that is committing. The second counts, since others are fenced by then.
                 requireUnchanged();
                 files.publish(written, report, step -> {
-                    if (step == CommitStep.CHECKED) {
+                    if (step == CommitStep.STAGED) {
+                        Failable.run(() -> folder().stage(manifest.jobId(), Manifest.FILE_NAME, manifest.toJson()));
+                    } else if (step == CommitStep.CHECKED) {
                         steps.accept(step);
                         requireUnchanged();
                         write(marker.name(), marker::toJson);
@@ -135,7 +142,7 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
             }
             try {
                 requireCommitted();
-                delete(marker.name());
+                retire(marker);
             } catch (IOException | RuntimeException failure) {
                 throw StorageFailure.unknown(root, failure);
             }
@@ -165,15 +172,32 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
             return now.equals(atStart) ? Optional.empty() : now.check(job, IfExists.KEEP);
         }
 
-        /** Takes {@code _SUCCESS} back if it marks more than a result, but not if another job has committed since. */
-        private void requireCommitted() throws IOException {
-            Optional<String> committed = list().committed().map(Manifest::jobId);
-            if (committed.isEmpty()) {
-                delete(StagedResult.SUCCESS_MARKER);
+        /**
+         * A job that was committing here may yet delete {@code _manifest.json} or {@code _SUCCESS}, by a request that no fence
+         * stops. So this one then keeps its marker, as a copy of its manifest.
+         */
+        private void retire(PendingMarker marker) throws IOException {
+            if (atStart.pending().isEmpty()) {
+                delete(marker.name());
+            } else {
+                write(marker.name(), new PendingMarker(manifest, List.of())::toJson);
             }
-            if (!committed.equals(Optional.of(manifest.jobId()))) {
+        }
+
+        private void moveManifestIn() {
+            if (!Failable.get(() -> folder().moveIn(manifest.jobId(), Manifest.FILE_NAME))) {
                 throw concurrentWriter();
             }
+        }
+
+        private void requireCommitted() {
+            if (!list().committed().map(Manifest::jobId).equals(Optional.of(manifest.jobId()))) {
+                throw concurrentWriter();
+            }
+        }
+
+        private CommitterFolder folder() throws IOException {
+            return new CommitterFolder(root.getFileSystem(hadoop), root);
         }
 
         private void write(String name, FailableSupplier<byte[], IOException> content) {

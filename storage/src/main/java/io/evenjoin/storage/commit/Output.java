@@ -34,8 +34,13 @@ public interface Output {
         return submitted.mayReplace(baseline());
     }
 
-    /** The check of a commit that does not guard what it has found. Call it at {@link CommitStep#CHECKED}. */
+    /** Throws if the commit would delete a file that the baseline lacks, or has in another version. */
     default void requireReplaceable(Baseline submitted, List<DataFile> written) {}
+
+    /** Whether the caller must call {@link #requireReplaceable} at this step of the commit. */
+    default boolean isComparedAt(CommitStep step) {
+        return step == CommitStep.CHECKED;
+    }
 
     /** Returns the job's existing result, or a commit for the job to write to. */
     BeginResult begin(JobDescription job, IfExists ifExists);

@@ -11,7 +11,7 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 /**
  * Hadoop's own committer, with a work folder for each job. By itself it has all jobs share {@code _temporary}, and the
  * first to end deletes the files of the others. It needs the second algorithm, in which committing a task moves its files
- * into the output.
+ * into the output. The folder outlasts the job's commit, since {@link CommitterCommit} keeps the markers there too.
  */
 final class PrivateFolderCommitter extends FileOutputCommitter {
     private final Path jobFolder;
@@ -45,14 +45,10 @@ final class PrivateFolderCommitter extends FileOutputCommitter {
     }
 
     @Override
-    public void commitJob(JobContext context) throws IOException {
-        files(context).delete(jobFolder, true);
-    }
+    public void commitJob(JobContext context) {}
 
     @Override
-    public void abortJob(JobContext context, JobStatus.State state) throws IOException {
-        files(context).delete(jobFolder, true);
-    }
+    public void abortJob(JobContext context, JobStatus.State state) {}
 
     private FileSystem files(JobContext context) throws IOException {
         return jobFolder.getFileSystem(context.getConfiguration());

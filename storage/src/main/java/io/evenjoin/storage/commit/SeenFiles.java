@@ -2,16 +2,16 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Location;
+import io.evenjoin.storage.version.FileVersion;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -19,32 +19,58 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
 
 /**
- * The {@link Baseline} of a statement whose commit takes many steps. Its rows may decide which partitions it replaces,
- * and the others may change freely. So it is compared only in the commit, once that has shut out other writers.
+ * The files that an overwrite may replace, with their versions. A statement's rows may decide which partitions it replaces,
+ * and the others may change freely. So they are compared only in the commit, once that has shut out other writers.
  */
-record SeenFiles(Configuration hadoop, Path root, Statement statement) {
-    private record Seen(String path, long bytes) {}
+record SeenFiles(Configuration hadoop, Path root) {
+    private static final List<String> ALL = List.of("");
+    private static final FileVersion FOLDER = new FileVersion(0, 0, "", "");
 
     /** Notes the folders that the statement names, or all if it names none. */
-    Baseline note() {
+    Baseline note(Statement statement) {
         List<String> named = statement.replaced().apply(List.of());
-        return new Baseline(in(named.isEmpty() ? List.of("") : named));
+        return new Baseline(Baseline.NOTHING.content(), in(named.isEmpty() ? ALL : named));
     }
 
-    /** Throws if a folder that these files replace has a file which came after the baseline. */
-    void requireAllSeen(Baseline submitted, List<DataFile> written) {
-        for (Seen file : in(statement.replaced().apply(written))) {
-            if (!(submitted.content() instanceof Set<?> seen && seen.contains(file))) {
-                throw new EvenJoinException(
-                        ErrorCode.OUTPUT_EXISTS,
-                        "Another writer has added " + file.path() + " since this job was submitted.",
-                        "Run this job again if it should replace what is there now.");
+    /** For a commit that compares the names and lengths of the folder's files by itself. */
+    Baseline addTo(Baseline names) {
+        return names.equals(Baseline.NOTHING) ? names : new Baseline(names.content(), in(ALL));
+    }
+
+    /** Throws if one of these folders has a file which came, or was rewritten, after the baseline. */
+    void requireAllSeen(Baseline submitted, List<String> replaced) {
+        in(replaced).forEach((path, version) -> {
+            if (!submitted.files().containsKey(path)) {
+                throw changed("added", path);
             }
+            requireSame(submitted, path, version);
+        });
+    }
+
+    /** The check that goes with {@link #addTo}. */
+    void requireNoneRewritten(Baseline submitted) {
+        if (!submitted.files().isEmpty()) {
+            in(ALL).forEach((path, version) -> requireSame(submitted, path, version));
         }
     }
 
-    private Set<Seen> in(List<String> folders) {
-        Set<Seen> found = new HashSet<>();
+    /** A change of permissions or of owner is no rewrite. */
+    private static void requireSame(Baseline submitted, String path, FileVersion now) {
+        FileVersion seen = submitted.files().getOrDefault(path, now);
+        if (!now.isMissing() && !(seen.isSameFileAs(now) && seen.modifiedMillis() == now.modifiedMillis())) {
+            throw changed("rewritten", path);
+        }
+    }
+
+    private static EvenJoinException changed(String how, String path) {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "Another writer has " + how + " " + path + " since this job was submitted.",
+                "Run this job again if it should replace what is there now.");
+    }
+
+    private Map<String, FileVersion> in(List<String> folders) {
+        Map<String, FileVersion> found = new HashMap<>();
         try {
             FileSystem files = root.getFileSystem(hadoop);
             List<Path> level =
@@ -57,7 +83,8 @@ record SeenFiles(Configuration hadoop, Path root, Statement statement) {
                         if (entry.isDirectory() && name.matches("(?s)[^.].*=.*")) {
                             partitions.add(entry.getPath());
                         } else if (!name.matches("(?s)[._].*")) {
-                            found.add(new Seen(entry.getPath().toString(), entry.isFile() ? entry.getLen() : 0));
+                            found.put(
+                                    entry.getPath().toString(), entry.isFile() ? FileVersion.ofListed(entry) : FOLDER);
                         }
                     }
                 }

@@ -56,6 +56,15 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
         }
     }
 
+    /** The version of a file that a plain listing has found. It costs no request, and compares only with its like. */
+    public static FileVersion ofListed(FileStatus file) throws IOException {
+        try {
+            return LocalVersions.isLocal(file.getPath()) ? LocalVersions.of(file.getPath()) : of(file);
+        } catch (NoSuchFileException gone) {
+            return MISSING;
+        }
+    }
+
     /** Lists a folder. On HDFS it asks for the files' blocks too. */
     static List<FileStatus> list(Path folder, FileSystem files) throws IOException {
         return files instanceof DistributedFileSystem

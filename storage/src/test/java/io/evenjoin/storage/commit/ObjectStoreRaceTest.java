@@ -27,9 +27,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.mapreduce.JobContext;
+import org.apache.hadoop.mapreduce.TaskAttemptContext;
+import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitter;
+import org.apache.hadoop.mapreduce.lib.output.PathOutputCommitterFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write to an object store is paused before each of its requests in turn, while another runs. */
 class ObjectStoreRaceTest {
@@ -37,6 +47,8 @@ class ObjectStoreRaceTest {
     private static final List<String> OLD = List.of("day=1 old");
     private static final List<String> SLOW = List.of("day=1 slow", "day=1 slower");
     private static final List<String> FAST = List.of("day=1 fast", "day=1 faster");
+    private static final Statement REPLACE_ALL =
+            new Statement(files -> List.of(""), folders -> Optional.empty(), Optional.empty());
 
     @TempDir
     private Path scratch;
@@ -233,8 +245,225 @@ class ObjectStoreRaceTest {
         assertThat(seen).isSubsetOf(List.of(OLD, FAST));
     }
 
+    /** The winner dies halfway, so any marker is that of the job which it has fenced. */
     @Test
+    void aLateRequestMarksNoMix() throws IOException {
+        for (int request = 0; ; request++) {
+            useANewFolder();
+            overwrite(CALM, "", OLD);
+            Pause pause = new Pause(request, held -> {
+                Throwable unused = catchThrowable(() -> overwrite(dyingAfterOneFile(), "", FAST));
+            });
+            Configuration impatient = client(pause);
+            impatient.set(CommitterFolder.PATIENCE, "1ms");
+            Output slow = new CommitterOutput(impatient, PausingBucket.path(out), REPLACE_ALL, "");
+            Throwable unused = catchThrowable(() -> commit(slow, "any", OVERWRITE, SLOW));
+            if (!pause.happened()) {
+                break;
+            }
+            if (Files.exists(out.resolve("_SUCCESS"))) {
+                assertThat(visible()).as("request %d", request).isIn(OLD, SLOW);
+            }
+        }
+    }
+
+    @Test
+    void anAppendMarksNoMix() throws IOException {
+        overwrite(CALM, "", OLD);
+        Throwable unused = catchThrowable(() -> overwrite(dyingAfterOneFile(), "", FAST));
+
+        append(CALM, SLOW);
+
+        assertThat(out.resolve("_SUCCESS")).doesNotExist();
+    }
+
+    @Test
+    void aLateManifestDoesNotReplaceTheWinners() throws IOException {
+        Hook late = request -> {
+            if (request.matches("(create|rename) _manifest.json") && !visible().isEmpty()) {
+                replace(CALM, "fast");
+            }
+        };
+
+        assertThatThrownBy(() -> join(late, "slow")).hasMessageContaining("[COMMIT_UNKNOWN]");
+        assertThat(join(CALM, "fast").alreadyThere()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_manifest.json, true", "_SUCCESS, false"})
+    void theWinnersCommandWorksAfterALateDeletionByAJobThatDies(String name, boolean isAlreadyThere)
+            throws IOException {
+        join(CALM, "old");
+
+        Throwable unused = catchThrowable(() -> replace(dyingAfterALateDeletionOf(name), "slow"));
+
+        assertThat(join(CALM, "fast").alreadyThere()).isEqualTo(isAlreadyThere);
+        assertThat(visible()).containsOnly(" fast");
+        assertThat(out.resolve("_SUCCESS")).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_manifest.json", "_SUCCESS"})
     @KnownBug("W8")
+    void aLateDeletionByAJobThatDiesLeavesTheWinnersFile(String name) throws IOException {
+        join(CALM, "old");
+
+        Throwable unused = catchThrowable(() -> replace(dyingAfterALateDeletionOf(name), "slow"));
+
+        assertThat(out.resolve(name)).exists();
+    }
+
+    /** The deletion arrives when the winner has set its marker, and still has its record. */
+    @Test
+    void aLateDeletionIsTakenBackOnceTheWinnerHasEnded() throws IOException {
+        overwrite(CALM, "", OLD);
+        CompletableFuture<Void> hasMarked = new CompletableFuture<>();
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        Hook second = request -> {
+            if (visible().equals(FAST) && Files.exists(out.resolve("_SUCCESS"))) {
+                hasMarked.complete(null);
+                mayEnd.join();
+            }
+        };
+        FutureTask<Throwable> winner = new FutureTask<>(() -> catchThrowable(() -> overwrite(second, "", FAST)));
+        Hook first = request -> {
+            if (request.equals("delete _SUCCESS")) {
+                new Thread(winner).start();
+                hasMarked.join();
+            }
+        };
+        FutureTask<Throwable> loser = new FutureTask<>(() -> catchThrowable(() -> overwrite(first, "", SLOW)));
+
+        PausingBucket.runUntilItWaits(new Thread(loser));
+        mayEnd.complete(null);
+
+        assertThat(winner).succeedsWithin(Duration.ofMinutes(2)).isNull();
+        assertThat(loser).succeedsWithin(Duration.ofMinutes(2)).isNotNull();
+        assertThat(out.resolve("_SUCCESS")).exists();
+    }
+
+    @Test
+    void aJobThatFailsDoesNotMarkAFolderThatSparksOverwriteHasEmptied() throws IOException {
+        overwrite(CALM, "", OLD);
+        Hook sparksOverwrite = request -> {
+            if (request.startsWith("rename part-")) {
+                FileUtil.fullyDeleteContents(out.toFile());
+            }
+        };
+
+        assertThatThrownBy(() -> overwrite(sparksOverwrite, "", SLOW)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        assertThat(out.resolve("_SUCCESS")).doesNotExist();
+    }
+
+    @Test
+    void anOverwriteThatIsRefusedFencesNobody() throws IOException {
+        Output loser = new CommitterOutput(client(CALM), PausingBucket.path(out), REPLACE_ALL, "");
+        Baseline submitted = loser.baseline();
+        List<Throwable> refusals = new ArrayList<>();
+        Hook winner = request -> {
+            if (refusals.isEmpty() && !visible().isEmpty()) {
+                refusals.add(catchThrowable(() -> commit(loser, "any", OVERWRITE, SLOW, step -> {
+                    if (loser.isComparedAt(step)) {
+                        loser.requireReplaceable(submitted, List.of());
+                    }
+                })));
+            }
+        };
+
+        overwrite(winner, "", FAST);
+
+        assertThat(refusals.get(0)).hasMessageContaining("[OUTPUT_EXISTS]");
+        assertThat(visible()).isEqualTo(FAST);
+    }
+
+    /** The first goes on once the second waits for it, or has ended. */
+    @Test
+    void anAppendWaitsForOneWithOtherConstants() throws IOException {
+        FutureTask<Throwable> second = new FutureTask<>(() -> catchThrowable(() -> appendDay(CALM, "tue", FAST)));
+        Thread thread = new Thread(second);
+        Hook first = request -> {
+            if (request.startsWith("rename") && thread.getState() == Thread.State.NEW) {
+                PausingBucket.runUntilItWaits(thread);
+            }
+        };
+
+        appendDay(first, "mon", SLOW);
+
+        assertThat(second).succeedsWithin(Duration.ofMinutes(2)).isNull();
+        assertThat(visible()).isEqualTo(both(FAST, SLOW));
+    }
+
+    /** It stands in for the magic committer: a fence does not reach its files. */
+    public static final class Magic extends PathOutputCommitterFactory {
+        static Configuration client(Hook hook, String workFolder) {
+            Configuration hadoop = PausingBucket.client(hook);
+            hadoop.set(COMMITTER_FACTORY_CLASS, Magic.class.getName());
+            hadoop.set("magic.folder", workFolder);
+            return hadoop;
+        }
+
+        @Override
+        public PathOutputCommitter createOutputCommitter(org.apache.hadoop.fs.Path root, TaskAttemptContext task)
+                throws IOException {
+            org.apache.hadoop.fs.Path magic =
+                    new org.apache.hadoop.fs.Path(root, task.getConfiguration().get("magic.folder"));
+            return new FileOutputCommitter(root, task) {
+                @Override
+                public org.apache.hadoop.fs.Path getWorkPath() {
+                    return new org.apache.hadoop.fs.Path(magic, "job-1/" + task.getTaskAttemptID());
+                }
+
+                @Override
+                public void commitTask(TaskAttemptContext context) throws IOException {
+                    commitTask(context, getWorkPath());
+                }
+
+                @Override
+                public void commitJob(JobContext job) throws IOException {
+                    magic.getFileSystem(job.getConfiguration()).delete(magic, true);
+                }
+            };
+        }
+    }
+
+    @Test
+    void aWriteLeavesTheUnfinishedFilesInASharedMagicFolder() throws IOException {
+        Path unfinished = put("__magic/job-2/task_1.pendingset");
+
+        append(Magic.client(CALM, "__magic"), FAST);
+
+        assertThat(visible()).isEqualTo(FAST);
+        assertThat(unfinished).exists();
+    }
+
+    /** The append's files arrive after the overwrite has fenced it and listed the folder. */
+    @Test
+    void anAppendDoesNotSucceedIfAnOverwriteIsAboutToDeleteItsFiles() throws IOException {
+        CompletableFuture<Void> hasListed = new CompletableFuture<>();
+        CompletableFuture<Void> appendHasEnded = new CompletableFuture<>();
+        Hook second = request -> {
+            if (request.startsWith("rename")) {
+                hasListed.complete(null);
+                appendHasEnded.join();
+            }
+        };
+        FutureTask<Throwable> winner = new FutureTask<>(() -> catchThrowable(() -> overwrite(second, "day=1", FAST)));
+        Hook first = request -> {
+            if (request.startsWith("rename") && !hasListed.isDone()) {
+                new Thread(winner).start();
+                hasListed.join();
+            }
+        };
+
+        Throwable failure = catchThrowable(() -> append(Magic.client(first, "__magic_uploads"), SLOW));
+        appendHasEnded.complete(null);
+
+        assertThat(winner).succeedsWithin(Duration.ofMinutes(2)).isNull();
+        assertThat(visible()).isEqualTo(FAST);
+        assertThat(failure).hasMessageContaining("[COMMIT_UNKNOWN]");
+    }
+
+    @Test
     void aLateRequestLeavesTheWinnersMarker() throws IOException {
         overwrite(CALM, "", OLD);
         Hook late = request -> {
@@ -257,6 +486,11 @@ class ObjectStoreRaceTest {
         write(hook, new Statement(files -> List.of(), folders -> Optional.of(digest), Optional.empty()), contents);
     }
 
+    private void append(Configuration hadoop, List<String> contents) throws IOException {
+        Statement append = new Statement(files -> List.of(), folders -> Optional.empty(), Optional.empty());
+        commit(new CommitterOutput(hadoop, PausingBucket.path(out), append, ""), "any", OVERWRITE, contents);
+    }
+
     private void write(Hook hook, Statement statement, List<String> contents) throws IOException {
         commit(new CommitterOutput(client(hook), PausingBucket.path(out), statement, ""), "any", OVERWRITE, contents);
     }
@@ -264,6 +498,28 @@ class ObjectStoreRaceTest {
     private Committed join(Hook hook, String job) throws IOException {
         return commit(
                 new ObjectStoreOutput(client(hook), PausingBucket.path(out)), job, KEEP, List.of(" " + job, " " + job));
+    }
+
+    private void replace(Hook hook, String job) throws IOException {
+        commit(new ObjectStoreOutput(client(hook), PausingBucket.path(out)), job, OVERWRITE, List.of(" " + job));
+    }
+
+    private void appendDay(Hook hook, String day, List<String> contents) throws IOException {
+        Statement.Digest digest = CommitFixture.digestWithConstant(day);
+        write(hook, new Statement(files -> List.of(), folders -> Optional.of(digest), Optional.empty()), contents);
+    }
+
+    private Hook dyingAfterALateDeletionOf(String name) {
+        return request -> {
+            failIf(visible().contains(" fast"));
+            if (request.equals("delete " + name)) {
+                replace(CALM, "fast");
+            }
+        };
+    }
+
+    private Hook dyingAfterOneFile() {
+        return request -> failIf(visible().stream().anyMatch(FAST::contains));
     }
 
     private Path put(String name) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -67,6 +70,12 @@ public final class PausingBucket extends RawLocalFileSystem {
 
     /** @param contents for each file, its folder if it has one, a space and its text */
     static Committed commit(Output output, String job, IfExists ifExists, List<String> contents) throws IOException {
+        return commit(output, job, ifExists, contents, step -> {});
+    }
+
+    static Committed commit(
+            Output output, String job, IfExists ifExists, List<String> contents, Consumer<CommitStep> steps)
+            throws IOException {
         BeginResult begun = output.begin(CommitFixture.job(job), ifExists);
         if (begun instanceof Committed earlier) {
             return earlier;
@@ -85,7 +94,17 @@ public final class PausingBucket extends RawLocalFileSystem {
                 DataFile written = new DataFile(file.name(), 1, folderAndText[1].length());
                 files.add(folderAndText[0].isEmpty() ? written : written.in(folderAndText[0]));
             }
-            return commit.publish(files, CommitFixture.report(files.size()), step -> {});
+            return commit.publish(files, CommitFixture.report(files.size()), steps);
+        }
+    }
+
+    /** Returns once the thread has ended, or waits for another job. */
+    static void runUntilItWaits(Thread thread) {
+        thread.start();
+        while (thread.isAlive()
+                && Stream.of(thread.getStackTrace())
+                        .noneMatch(frame -> frame.getClassName().equals(Polling.class.getName()))) {
+            LockSupport.parkNanos(1_000_000);
         }
     }
 
