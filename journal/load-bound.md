@@ -69,7 +69,7 @@ Each step was forced by a file that the one before had missed. The figures are r
 | the rows of such a chunk, if its dictionary has long values | | 1.09 | 1.14 |
 
 **Wrong guess.** We expected pages to settle it. But DuckDB had put the 40,000 distinct wide values in a dictionary, so its pages held
-only numbers, and the footer suggested 12.8 GB for 256 MB. The driver now decodes such a chunk, up to 512 MB a table. Pages still serve
+only numbers, and the footer suggested 12.8 GB for 256 MB. Such a chunk is now decoded, [by the workers if there are many](bug-r09-one-scan-task-has-most-of-a-side.md). Pages still serve
 the files of parquet-java, which a test holds.
 
 ## The search

@@ -19,6 +19,11 @@ public record Volume(double rows, double bytes) implements Serializable {
         return new Volume(rows * factor, bytes * factor);
     }
 
+    /** Returns what a filter has removed from these rows if it has kept so many, taking them to be equally wide. */
+    public Volume without(double keptRows) {
+        return keptRows >= rows ? NONE : new Volume(rows - keptRows, bytes * (rows - keptRows) / rows);
+    }
+
     /** Returns the greater of the two in each measure. */
     public Volume atLeast(Volume other) {
         return new Volume(Math.max(rows, other.rows), Math.max(bytes, other.bytes));

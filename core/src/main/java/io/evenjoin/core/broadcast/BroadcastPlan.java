@@ -44,14 +44,17 @@ public record BroadcastPlan(Side large, List<SplitLoad> splits, long sliceBytes)
     }
 
     private Task task(SplitLoad load, Fetch smallSide) {
-        Volume fetched = smallSide.volume();
+        // The rows that a filter removes are load too.
+        Volume read = smallSide
+                .volume()
+                .plus(load.split().size().without(load.scanned().rows()));
         return new Task(
                 List.of(new WorkUnit.Scan(smallSide, large, load.split(), sliceBytes)),
                 new TaskCost(
-                        (long) fetched.plus(load.scanned()).rows(),
+                        (long) read.plus(load.scanned()).rows(),
                         load.mostOutput().rows(),
-                        load.most(fetched).bytes(),
-                        load.least(fetched),
+                        load.most(read).bytes(),
+                        load.least(read),
                         load.split().locations()));
     }
 }

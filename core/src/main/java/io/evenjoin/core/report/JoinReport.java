@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  * @param hotKeys heaviest first
  * @param sentRatio the bytes sent, over those that a plain hash shuffle would send
  * @param seed that of the job's hash function, with which a run can be repeated
+ * @param largestScan the most rows, and the most bytes, that one task read of a side
  */
 public record JoinReport(
         RowCounts counts,
@@ -26,7 +27,8 @@ public record JoinReport(
         long spilledBytes,
         long shuffledBytes,
         double sentRatio,
-        long seed) {
+        long seed,
+        Volume largestScan) {
     private static final double PROMISED_RATIO = 2.0;
 
     /**
@@ -34,6 +36,25 @@ public record JoinReport(
      * worker's load.
      */
     private static final long MIN_PROMISED_ROWS = 100_000;
+
+    /** An older manifest has no {@code largestScan}. */
+    public JoinReport {
+        largestScan = largestScan == null ? Volume.NONE : largestScan;
+    }
+
+    /** A report that does not know the largest scan. */
+    public JoinReport(
+            RowCounts counts,
+            List<WorkerLoad> workers,
+            List<HotKey> hotKeys,
+            List<StageSpan> stages,
+            int rounds,
+            long spilledBytes,
+            long shuffledBytes,
+            double sentRatio,
+            long seed) {
+        this(counts, workers, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, Volume.NONE);
+    }
 
     /**
      * Returns the busiest worker's load, in rows, divided by the average of the workers that were up for the whole job.
@@ -54,7 +75,8 @@ public record JoinReport(
         return missed && average(WorkerLoad::load) >= MIN_PROMISED_ROWS
                 ? Optional.of(
                         "The load was uneven: the busiest worker had %s times the average in rows and %s in bytes, where the bound is 2. This affects the time only, not the result."
-                                .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio())))
+                                        .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio()))
+                                + undividedScan())
                 : Optional.empty();
     }
 
@@ -69,7 +91,8 @@ public record JoinReport(
                 spilledBytes,
                 shuffledBytes,
                 sentRatio,
-                seed);
+                seed,
+                largestScan);
     }
 
     /**
@@ -84,7 +107,8 @@ public record JoinReport(
                 .max(Comparator.comparing(
                         index -> name.startsWith(loads.get(index).id() + "@")))
                 .ifPresent(index -> loads.set(index, loads.get(index).plusOutput(output))));
-        return new JoinReport(counts, loads, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed);
+        return new JoinReport(
+                counts, loads, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, largestScan);
     }
 
     /** Returns this report without the values of its keys. */
@@ -92,11 +116,21 @@ public record JoinReport(
         List<HotKey> keys = IntStream.range(0, hotKeys.size())
                 .mapToObj(rank -> hotKeys.get(rank).redacted(rank))
                 .toList();
-        return new JoinReport(counts, workers, keys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed);
+        return new JoinReport(
+                counts, workers, keys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, largestScan);
     }
 
     public long keysOn(KeyPath path) {
         return hotKeys.stream().filter(key -> key.path() == path).count();
+    }
+
+    /** Names a scan task that breaks the bound wherever it runs, if there was one. */
+    private String undividedScan() {
+        double times = largestScan.over(new Volume(average(WorkerLoad::load), average(WorkerLoad::loadBytes)));
+        return times > PROMISED_RATIO
+                ? " One task read %s times the average by itself, from an input that cannot be divided, such as a gzip file or one partition that Spark computes. Split that input."
+                        .formatted(Units.ratio(times))
+                : "";
     }
 
     private double ratio(ToDoubleFunction<WorkerLoad> load) {

@@ -18,6 +18,8 @@ public final class WorkerLoads {
     private final List<ShuffleCounts> routings = new ArrayList<>();
     private final Map<String, Load> ofUnits = new HashMap<>();
 
+    private Volume largestScan = Volume.NONE;
+
     record Load(long rowsIn, long rowsOut, long bytesIn, double bytesOut) {
         static final Load NONE = new Load(0, 0, 0, 0);
 
@@ -36,10 +38,19 @@ public final class WorkerLoads {
     }
 
     synchronized void addRouting(ShuffleCounts counts) {
+        if (routings.isEmpty()) {
+            counts.mapperLoads()
+                    .forEach(read ->
+                            largestScan = largestScan.atLeast(new Volume((double) read.rows(), (double) read.bytes())));
+        }
         routings.add(counts);
     }
 
     void addUnit(String worker, WorkUnit unit, TileOutcome outcome) {
+        if (unit instanceof WorkUnit.Scan scan) {
+            addInput(worker, scan.split().size().without((double)
+                    outcome.rows().on(scan.side()).received()));
+        }
         add(
                 worker,
                 new Load(
@@ -47,6 +58,21 @@ public final class WorkerLoads {
                         outcome.rowsEmitted(),
                         unit.fetch().bytes() + outcome.bytesScanned(),
                         outcome.bytesEmitted()));
+    }
+
+    /** Counts a task that has read a part of a side before the routing, to copy it. */
+    public synchronized void addScan(String worker, Volume rows) {
+        largestScan = largestScan.atLeast(rows);
+        addInput(worker, rows);
+    }
+
+    /** The most rows, and the most bytes, that one task has read of a side. */
+    public synchronized Volume largestScan() {
+        return largestScan;
+    }
+
+    private void addInput(String worker, Volume input) {
+        add(worker, new Load((long) input.rows(), 0, (long) input.bytes(), 0));
     }
 
     /** Counts output that no unit reported. It is negative for rows that a filter has removed. */
@@ -77,7 +103,7 @@ public final class WorkerLoads {
 
     private synchronized Map<String, Load> all() {
         Map<String, Load> loads = new HashMap<>(ofUnits);
-        routings.forEach(counts -> counts.mapperInputs()
+        routings.forEach(counts -> counts.mapperLoads()
                 .forEach(read -> loads.merge(read.worker(), new Load(read.rows(), 0, read.bytes(), 0), Load::plus)));
         return loads;
     }

@@ -2,6 +2,7 @@ package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -34,6 +35,7 @@ public final class ShuffleCounts {
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
     private final long[] bytesRouted = new long[2];
+    private List<Volume> splits = List.of();
     private boolean rerunDiffered;
 
     /** What a mapper read, and the worker that last ran it, which has its shuffle blocks. */
@@ -98,6 +100,25 @@ public final class ShuffleCounts {
 
     public synchronized List<MapperInput> mapperInputs() {
         return List.of(mapperInputs);
+    }
+
+    /** Notes what each mapper's split holds before its filter, as far as that is known. */
+    public synchronized void scanned(List<Volume> byMapper) {
+        splits = byMapper;
+    }
+
+    /** Like {@link #mapperInputs}, with the rows that a mapper has scanned and its filter has removed. */
+    public synchronized List<MapperInput> mapperLoads() {
+        List<MapperInput> loads = new ArrayList<>(mapperInputs());
+        for (int mapper = 0; mapper < splits.size(); mapper++) {
+            MapperInput kept = loads.get(mapper);
+            Volume removed = splits.get(mapper).without((double) kept.rows());
+            loads.set(
+                    mapper,
+                    new MapperInput(
+                            kept.worker(), kept.rows() + (long) removed.rows(), kept.bytes() + (long) removed.bytes()));
+        }
+        return loads;
     }
 
     public boolean isOnOneWorker() {

@@ -1,5 +1,6 @@
 package io.evenjoin.core.spec;
 
+import io.evenjoin.core.batch.Volume;
 import java.io.Serializable;
 
 /**
@@ -32,6 +33,8 @@ public record Tuning(
         int workers,
         long maxTaskRows)
         implements Serializable {
+    private static final int WIDE_ROW_BYTES = 128;
+
     public Tuning {
         if (cores < 1
                 || taskMemoryBytes < 1
@@ -81,6 +84,11 @@ public record Tuning(
     /** The memory that a task leaves to the consumer of its output. */
     public long sinkMemoryBytes() {
         return taskMemoryBytes / 3;
+    }
+
+    /** The least work that is worth a task: so many rows, or fewer that are wide. */
+    public Volume minTask() {
+        return new Volume(1, WIDE_ROW_BYTES).times(minTaskRows);
     }
 
     /** Returns the same sizes for another number of cores. */

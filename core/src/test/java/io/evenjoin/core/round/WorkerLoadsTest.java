@@ -2,6 +2,7 @@ package io.evenjoin.core.round;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.JoinReport;
@@ -97,12 +98,22 @@ class WorkerLoadsTest {
         assertThat(report().loadWarning()).isPresent();
     }
 
+    @Test
+    void aScanThatBreaksTheBoundByItselfIsNamed() {
+        loads.addScan("0@a", new Volume(300_000, 0));
+        loads.addScan("0@a", new Volume(300_000, 0));
+        assertThat(report().loadWarning().orElseThrow()).doesNotContain("One task");
+
+        loads.addScan("0@a", new Volume(2_400_000, 0));
+        assertThat(report().loadWarning().orElseThrow()).contains("One task read 2.40 times the average by itself");
+    }
+
     private void read(String executor, long rows) {
         loads.add(executor, new WorkerLoads.Load(rows, 0, 0, 0));
     }
 
     private JoinReport report() {
-        return new JoinReport(null, loads.report(history), List.of(), List.of(), 1, 0, 0, 1, 1);
+        return new JoinReport(null, loads.report(history), List.of(), List.of(), 1, 0, 0, 1, 1, loads.largestScan());
     }
 
     private static List<Worker> executors(String... names) {

@@ -31,6 +31,8 @@ import org.apache.spark.rdd.UnionRDD;
  * {@link Rows}.
  */
 record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> knownSizes, Both<Boolean> filtered) {
+    static final Both<List<Long>> NOT_COUNTED = Both.of(side -> List.of());
+
     static InputScan of(
             SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
         Tuning tuning = spec.tuning();
@@ -73,13 +75,29 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         return knownSizes.get(partition).map(size -> (long) size.rows());
     }
 
-    /** @param rows how many each partition has, if they have been counted */
-    List<TaskCost> costs(List<Long> rows) {
+    /** Divides a list with an element for each partition into those of the two sides. */
+    <T> Both<List<T>> bySide(List<T> byTask) {
+        return new Both<>(byTask.subList(0, leftTasks), byTask.subList(leftTasks, byTask.size()));
+    }
+
+    /** What each partition holds before any filter, or nothing if that is unknown. */
+    List<Volume> scanned() {
+        return knownSizes.stream().map(size -> size.orElse(Volume.NONE)).toList();
+    }
+
+    List<TaskCost> costs() {
+        return costs(NOT_COUNTED);
+    }
+
+    /** @param counted the rows that the profile has found in each partition, for a side whose sizes are unknown */
+    List<TaskCost> costs(Both<List<Long>> counted) {
         List<TaskCost> costs = new ArrayList<>();
         int tasks = partitions.getNumPartitions();
         for (int task = 0; task < tasks; task++) {
+            List<Long> rows = counted.on(task < leftTasks ? Side.LEFT : Side.RIGHT);
+            int ofSide = task < leftTasks ? task : task - leftTasks;
             costs.add(new TaskCost(
-                    rows.size() == tasks ? rows.get(task) : knownRows(task).orElse(1L),
+                    knownRows(task).orElse(ofSide < rows.size() ? rows.get(ofSide) : 1L),
                     0,
                     knownSizes.get(task).orElse(Volume.NONE).bytes(),
                     ExecutorState.preferredHosts(partitions, task)));

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,17 @@ public interface JoinInput {
     default boolean isFiltered() {
         return false;
     }
+
+    /** Whether its partitions come from a shuffle, so that only a stage which depends on that can read them. */
+    default boolean readsShuffle() {
+        return false;
+    }
+
+    /** Finds out what it needs to make even partitions. Call it before anything asks for those. */
+    default void measure(Tuning tuning, StageRunner runner) {}
+
+    /** Tells it how many rows the profile has found in each partition. It may have more partitions afterwards. */
+    default void profiled(Tuning tuning, List<Long> rows) {}
 
     /** The input's size in files, or zero if that is unknown. */
     long storedBytes();

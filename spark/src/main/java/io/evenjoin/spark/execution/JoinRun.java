@@ -101,7 +101,7 @@ public final class JoinRun implements AutoCloseable {
     private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
     private Both<JoinInput> inputs;
     private Optional<ProfileShuffle> profileShuffle = Optional.empty();
-    private List<Long> rowsByScanTask = List.of();
+    private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
     private DoubleConsumer pairsListener = pairs -> {};
 
     private interface ScanPass<T> extends Serializable {
@@ -145,13 +145,23 @@ public final class JoinRun implements AutoCloseable {
 
     /** Samples the keys of both sides. A side that Spark computes is not computed again after this. */
     public Profile profile() {
-        if (!spec.isLazy() && !inputs.left().isComputed() && !inputs.right().isComputed()) {
-            return profileOfFiles();
+        inputs.left().measure(spec.tuning(), runner);
+        inputs.right().measure(spec.tuning(), runner);
+        boolean needsShuffle =
+                spec.isLazy() || inputs.left().isComputed() || inputs.right().isComputed();
+        Profile profile = needsShuffle ? profileInShuffle() : profileOfFiles();
+        for (Side side : Side.values()) {
+            inputs.on(side).profiled(spec.tuning(), rowsByScanTask.on(side));
         }
+        return profile;
+    }
+
+    private Profile profileInShuffle() {
         ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, operands.layouts(), inputs);
         profileShuffle = Optional.of(shuffle);
         inputs = shuffle.inputs();
         rowsByScanTask = shuffle.rowsByTask();
+        shuffle.copies().forEach(copy -> accounting.loads().addScan(copy.worker(), copy.volume()));
         return shuffle.profile();
     }
 
@@ -180,9 +190,9 @@ public final class JoinRun implements AutoCloseable {
                     sampled.getOrDefault(task, Profile.ofUnseen(task < scan.leftTasks() ? Side.LEFT : Side.RIGHT));
             parts.add(scan.sampledRows(task).map(part::scaledTo).orElse(part));
         }
-        rowsByScanTask = parts.stream()
+        rowsByScanTask = scan.bySide(parts.stream()
                 .map(part -> part.rows().left() + part.rows().right())
-                .toList();
+                .toList());
         return Profile.merge(parts);
     }
 
@@ -386,7 +396,8 @@ public final class JoinRun implements AutoCloseable {
                 accounting.spilledBytes(),
                 stages.shuffledBytes() + lazilyFetchedBytes,
                 accounting.sentRatio(stages.tables().refetchedBytes()),
-                spec.hash().equals(APPLICATION_HASH) ? 0 : spec.hash().seed());
+                spec.hash().equals(APPLICATION_HASH) ? 0 : spec.hash().seed(),
+                accounting.loads().largestScan());
     }
 
     private final class SparkSampleStages implements SampleStages {

@@ -1,15 +1,10 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.BatchDeserializer;
-import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.BytesColumn;
-import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.key.Key;
@@ -24,11 +19,12 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.SideCopy.Written;
 import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
-import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shuffle.ShuffleBlockReader;
 import io.evenjoin.spark.shuffle.Shuffles;
 import io.evenjoin.spark.stage.ListRdd;
@@ -42,7 +38,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.spark.ShuffleDependency;
@@ -50,7 +45,6 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
-import org.apache.spark.sql.catalyst.expressions.Attribute;
 import scala.Product2;
 
 /**
@@ -64,8 +58,8 @@ import scala.Product2;
  * </ul>
  *
  * <pre>
- *   profile: a map task for each partition of a side --+--> partition 0: the copy ------------------------> route 1, on the same worker
- *                                                      +--> partitions 1..n: its {@link KeySample} --> merge --> the profile
+ *   profile: a map task for each partition of a side --+--> 8 partitions: the {@link SideCopy} -----------> route 1
+ *                                                      +--> n partitions: its {@link KeySample} --> merge --> the profile
  * </pre>
  *
  * The copy must hold one computation of the side. While it is made, {@link StaleShuffles} shows whether a stage under it
@@ -73,8 +67,6 @@ import scala.Product2;
  * {@code NOT_REPEATABLE}, and the next attempt makes a new copy.
  */
 final class ProfileShuffle {
-    private static final int COPY = 0;
-
     /** Bounds what one task merges: half a million hashes, on average. */
     private static final int SAMPLES_PER_MERGE = 16;
 
@@ -82,6 +74,7 @@ final class ProfileShuffle {
     private final StageRunner runner;
     private final Both<JoinInput> inputs;
     private final Both<SideLayout> layouts;
+    private final Tuning tuning;
     private final InputScan scan;
     private final int mappers;
     private final int merges;
@@ -89,10 +82,10 @@ final class ProfileShuffle {
     private final List<Merged> merged;
 
     /** What a map task tells a merge. */
-    private record Sampled(KeySample keys, RowStats copy) implements Serializable {}
+    private record Sampled(KeySample keys, Written copy) implements Serializable {}
 
     /** The lists are empty in all parts but the first. */
-    private record Merged(Profile profile, List<Long> rowsByTask, List<RowStats> copyByTask) implements Serializable {}
+    private record Merged(Profile profile, List<Long> rowsByTask, List<Written> copyByTask) implements Serializable {}
 
     /** Runs both stages. */
     ProfileShuffle(
@@ -100,6 +93,7 @@ final class ProfileShuffle {
         this.spark = spark;
         this.runner = runner;
         this.inputs = inputs;
+        tuning = spec.tuning();
         Both<Boolean> copied = inputs.map(JoinInput::isComputed);
         layouts = Both.of(side -> copied.on(side) ? all.on(side) : all.on(side).keysAndBand());
         // A lazy join reads every row, because a reader that skips pages could skip all the rows of a key.
@@ -113,7 +107,7 @@ final class ProfileShuffle {
         shuffle = runner.shuffle(
                 "profile",
                 new MappedRdd<>(scan.partitions(), sampling).setName("profile"),
-                scan.costs(List.of()),
+                scan.costs(),
                 this::withoutStaleInput);
         merged = runner.collect(
                 "profile", merging().setName("profile"), Collections.nCopies(merges, new TaskCost(1, 0, List.of())));
@@ -130,66 +124,63 @@ final class ProfileShuffle {
         return Profile.merge(merged.stream().map(Merged::profile).toList());
     }
 
-    List<Long> rowsByTask() {
-        return merged.get(0).rowsByTask();
+    Both<List<Long>> rowsByTask() {
+        return scan.bySide(merged.get(0).rowsByTask());
+    }
+
+    /** What each map task has copied, which is nothing for a side that is not computed. */
+    List<Written> copies() {
+        return merged.get(0).copyByTask();
     }
 
     /** Returns the inputs, with its copy in place of each that Spark computes. */
     Both<JoinInput> inputs() {
-        return Both.of(side -> inputs.on(side).isComputed() ? new Copy(side) : inputs.on(side));
+        return Both.of(side -> inputs.on(side).isComputed() ? copyOf(side) : inputs.on(side));
     }
 
     void remove() {
         runner.removeShuffles(List.of(shuffle.shuffleId()));
     }
 
+    private SideCopy copyOf(Side side) {
+        return new SideCopy(
+                shuffle,
+                side,
+                layouts.on(side).scanned(),
+                inputs.on(side).storedBytes(),
+                scan.bySide(copies()).on(side),
+                tuning);
+    }
+
     /** Stale shuffles are left by a loss during Spark's own stages, or during an earlier attempt. */
     private ShuffleDependency<Integer, Frame, Frame> withoutStaleInput(RDD<Product2<Integer, Frame>> mapTasks) {
-        ShuffleDependency<Integer, Frame, Frame> made = Shuffles.of(mapTasks, 1 + merges);
+        ShuffleDependency<Integer, Frame, Frame> made = Shuffles.of(mapTasks, SideCopy.BLOCKS + merges);
         StaleShuffles.discard(made);
         return made;
     }
 
     private RDD<Merged> merging() {
         ShuffleHandle handle = shuffle.shuffleHandle();
-        List<List<Span>> spans = IntStream.rangeClosed(1, merges)
+        List<List<Span>> spans = IntStream.range(SideCopy.BLOCKS, SideCopy.BLOCKS + merges)
                 .mapToObj(partition -> List.of(new Span(partition, 0, mappers)))
                 .toList();
         return new MappedRdd<>(new ListRdd<>(spark, List.of(shuffle), spans), (span, context) -> {
             Span part = span.next();
             List<Sampled> tasks = new ArrayList<>();
-            read(handle, fetch(part, Both.of(side -> RowStats.NONE)), context)
+            Fetch fetch = new Fetch(1, List.of(part), part.toMapper(), Both.of(side -> RowStats.NONE));
+            new Shuffles(Map.of(fetch.round(), handle))
+                    .read(List.of(fetch), context)
+                    .next()
                     .forEachRemaining(frame -> tasks.add(
                             (Sampled) JavaSerialized.deserialize(frame.payload().bytes())));
             tasks.sort(Comparator.comparingInt(task -> task.keys().task()));
-            List<Sampled> listed = part.partition() == 1 ? tasks : List.of();
+            List<Sampled> listed = part.partition() == SideCopy.BLOCKS ? tasks : List.of();
             return List.of(new Merged(
                             KeySample.count(tasks.stream().map(Sampled::keys).toList()),
                             listed.stream().map(task -> task.keys().rows()).toList(),
                             listed.stream().map(Sampled::copy).toList()))
                     .iterator();
         });
-    }
-
-    private static Fetch fetch(Span span, Both<RowStats> expected) {
-        return new Fetch(1, List.of(span), span.toMapper() - span.fromMapper(), expected);
-    }
-
-    /** The frames of one block come in the order in which they were written. */
-    private static Iterator<Frame> read(ShuffleHandle shuffle, Fetch fetch, TaskContext context) {
-        return new Shuffles(Map.of(fetch.round(), shuffle))
-                .read(List.of(fetch), context)
-                .next();
-    }
-
-    /** Reads one task's copy. At its end it throws if a rerun of that task has written other rows. */
-    private static Iterator<Frame> readCopy(ShuffleHandle shuffle, Side side, Fetch copy, TaskContext context) {
-        RowStats[] received = {RowStats.NONE};
-        Iterator<Frame> frames = Iterators.map(read(shuffle, copy, context), frame -> {
-            received[0] = received[0].plus(frame.header().stats());
-            return frame;
-        });
-        return Iterators.thenRun(frames, () -> copy.require(side, received[0]));
     }
 
     /** The map task. */
@@ -205,7 +196,7 @@ final class ProfileShuffle {
             KeySampler sampler = new KeySampler(
                             side, key, spec.hash(), spec.tuning().sampleStride(), task)
                     .withBand(key.required(), spec.tuning().cores());
-            RowStats[] written = {RowStats.NONE};
+            SideCopy.Writer writer = new SideCopy.Writer(side, task, spec.tuning());
             Supplier<Iterator<Frame>> copy = () -> Iterators.flatMap(rows.batches(), batch -> {
                 sampler.add(batch);
                 if (!copied.on(side) || batch.rows() == 0) {
@@ -214,21 +205,19 @@ final class ProfileShuffle {
                 Batch scanned = new Batch(
                         batch.rows(),
                         batch.columns().subList(0, layouts.on(side).scanned().size()));
-                Frame frame = frame(side, COPY, task, batch.rows(), BatchSerializer.serialize(scanned));
-                written[0] = written[0].plus(frame.header().stats());
-                return List.of(frame).iterator();
+                return List.of(writer.frameOf(scanned)).iterator();
             });
             Supplier<Iterator<Frame>> samples = () -> {
                 KeySample sample = sampler.sample();
+                Written written = writer.written(ExecutorState.self().name());
                 List<KeySample> parts =
                         (knownRows.get(task) > 0 ? sample.scaledTo(knownRows.get(task)) : sample).split(merges);
                 return IntStream.range(0, merges)
                         .mapToObj(part -> frame(
                                 side,
-                                1 + part,
+                                SideCopy.BLOCKS + part,
                                 task,
-                                1,
-                                withSlack(new JavaSerialized<>(new Sampled(parts.get(part), written[0])).bytes())))
+                                withSlack(new JavaSerialized<>(new Sampled(parts.get(part), written)).bytes())))
                         .iterator();
             };
             Iterator<Frame> frames = Iterators.flatMap(List.of(copy, samples).iterator(), Supplier::get);
@@ -236,74 +225,12 @@ final class ProfileShuffle {
                     ShuffleBlockReader.withEndMarkers(frames, task), frame -> Shuffles.record(frame, context));
         }
 
-        /** A block is read whole and in order, so these frames need no position. */
-        private static Frame frame(Side side, int partition, int task, int rows, byte[] payload) {
-            return Frame.of(side, partition, task, 0, rows, payload.length, SerializedRows.of(payload));
+        private static Frame frame(Side side, int partition, int task, byte[] payload) {
+            return Frame.of(side, partition, task, 0, 1, payload.length, SerializedRows.of(payload));
         }
 
         private static byte[] withSlack(byte[] bytes) {
             return Arrays.copyOf(bytes, bytes.length + BytesColumn.SLACK_BYTES);
-        }
-    }
-
-    private final class Copy implements JoinInput {
-        private final Side side;
-
-        Copy(Side side) {
-            this.side = side;
-        }
-
-        @Override
-        public RDD<Batch> scan(
-                List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
-            List<Attribute> stored = layouts.on(side).scanned();
-            ShuffleHandle handle = shuffle.shuffleHandle();
-            List<Integer> tasks = IntStream.range(side.of(0, scan.leftTasks()), side.of(scan.leftTasks(), mappers))
-                    .boxed()
-                    .toList();
-            List<RowStats> expected = merged.get(0).copyByTask();
-            RDD<Fetch> copies = new ListRdd<>(
-                    spark,
-                    List.of(shuffle),
-                    tasks.stream()
-                            .map(task -> List.of(fetch(
-                                    new Span(COPY, task, task + 1),
-                                    Both.of(each -> each == side ? expected.get(task) : RowStats.NONE))))
-                            .toList(),
-                    partition -> MapStage.hosts(shuffle, tasks.get(partition)));
-            Side own = side;
-            return new MappedRdd<>(copies, (copy, context) -> {
-                BatchDeserializer deserializer = new BatchDeserializer(Map.of());
-                int[] wanted = columns.stream()
-                        .mapToInt(column -> SideLayout.indexOf(column, stored))
-                        .toArray();
-                return Iterators.map(readCopy(handle, own, copy.next(), context), frame -> {
-                    Batch batch = deserializer.deserialize(frame.payload());
-                    return new Batch(
-                            batch.rows(),
-                            IntStream.of(wanted).<Column>mapToObj(batch::column).toList());
-                });
-            });
-        }
-
-        @Override
-        public Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning) {
-            return Map.of();
-        }
-
-        @Override
-        public boolean isComputed() {
-            return false;
-        }
-
-        @Override
-        public Optional<List<Volume>> sizesByPartition(Tuning tuning) {
-            return Optional.empty();
-        }
-
-        @Override
-        public long storedBytes() {
-            return inputs.on(side).storedBytes();
         }
     }
 }

@@ -80,6 +80,7 @@ final class RoutedTables implements AutoCloseable {
             runner.removeShuffles(List.of(shuffles.remove(0).shuffleId()));
             counts = routeScan(routes);
         }
+        counts.scanned(scan.scanned());
         return counts;
     }
 

@@ -62,7 +62,7 @@ final class SparkScans implements Scans {
     public List<Split> splits(Side side, int atLeast) {
         JoinSpec finer = withSplits(atLeast);
         List<Volume> sizes = inputs.on(side).sizesByPartition(finer.tuning()).orElse(List.of());
-        if (sizes.isEmpty()) {
+        if (sizes.isEmpty() || inputs.on(side).readsShuffle()) {
             return List.of();
         }
         largeSide = scan(side, finer).partitions();
@@ -104,7 +104,7 @@ final class SparkScans implements Scans {
     /** Returns the tables of a broadcast join, of which only this side is routed. */
     RoutedTables smallSide(Side side) {
         InputScan scan = scan(side, spec);
-        return new RoutedTables(spark, runner, spec, operands, scan, scan.costs(List.of()), largeSide);
+        return new RoutedTables(spark, runner, spec, operands, scan, scan.costs(), largeSide);
     }
 
     private InputScan scan(Side side, JoinSpec sizes) {
@@ -123,6 +123,6 @@ final class SparkScans implements Scans {
         MappedRdd<Rows, T> tasks = new MappedRdd<>(
                 scan.partitions(),
                 (rows, context) -> List.of(pass.over(rows.next().batches())).iterator());
-        return runner.collect(stage, tasks, scan.costs(List.of()));
+        return runner.collect(stage, tasks, scan.costs());
     }
 }

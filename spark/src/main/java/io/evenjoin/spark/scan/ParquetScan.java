@@ -12,26 +12,22 @@ import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.shim.PreferredHosts;
-import io.evenjoin.storage.scan.DictionaryRows;
+import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
-import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PrunedFile;
 import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.ScanColumn;
-import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -57,21 +53,6 @@ public final class ParquetScan {
     /** Threads that read footers mostly wait for the file system. */
     private static final int FOOTER_THREADS = 64;
 
-    private static final int MIN_TASKS_PER_CORE = 2;
-    /**
-     * Every bucket fetches a shuffle block from every task, so with more cores a second task for
-     * each costs more than it saves.
-     */
-    private static final int FEW_CORES = 64;
-    /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
-    private static final long MAX_TASK_ROWS = 16_000_000;
-
-    /** A smaller column chunk has too few pages to be worth measuring. */
-    private static final long MIN_MEASURED_BYTES = 4 << 20;
-
-    /** The most bytes of pages to measure: about a second's work for the driver. */
-    private static final long MAX_MEASURED_BYTES = 512 << 20;
-
     /** A smaller table is joined in about the time that it takes to choose its dictionaries. */
     private static final int MIN_BATCHES_FOR_DICTIONARIES = 256;
 
@@ -86,11 +67,10 @@ public final class ParquetScan {
     private final Map<String, ScanColumn> flatByName = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
-    private final Map<InputFile, PrunedFile> pruned = new HashMap<>();
-    /** The cached results of {@link #measuredFiles}, by the number of cores. */
-    private final Map<Integer, List<FileRows>> measuredByCores = new ConcurrentHashMap<>();
-
+    private final List<Checked> checked;
+    private final ScanSplits splits;
     private final List<String> fields;
+    private boolean measured;
 
     private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, Function<Footer, BitSet> filter) {
         this.scan = scan;
@@ -103,12 +83,14 @@ public final class ParquetScan {
                 .newHadoopConfWithOptions(scan.relation().options());
         listing = new ScanListing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        List<Checked> checked = inParallel(listing.files(), file -> eligibility.check(file, filter, settings)).stream()
+        checked = inParallel(listing.files(), file -> eligibility.check(file, filter, settings)).stream()
                 .flatMap(Optional::stream)
                 .toList();
         readableFiles = checked.stream().map(Checked::rows).toList();
         fields = eligibility.fields();
+        Map<InputFile, PrunedFile> pruned = new HashMap<>();
         checked.forEach(file -> pruned.put(file.rows().file(), PrunedFile.of(file.rows(), file.pruned()::get)));
+        splits = new ScanSplits(readableFiles, pruned, listing);
         eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
         checked.forEach(file -> file.unsupported().forEach(flatByName::remove));
     }
@@ -135,6 +117,20 @@ public final class ParquetScan {
         return ScanEligibility.column(new StructField(column.name(), column.dataType(), true, column.metadata()));
     }
 
+    /** Finds the sizes that the footers do not give, before any task is planned. It may run a stage. */
+    public synchronized void measure(Tuning tuning, StageRunner runner) {
+        if (!measured) {
+            PageMeasurement pages = new PageMeasurement(checked, fields, tuning, hadoop);
+            splits.refine(pages.suitsDriver() ? pages.onDriver() : pages.onWorkers(context.sc(), runner, listing));
+            measured = true;
+        }
+    }
+
+    /** Cuts again those tasks in which a filter has left far more rows than in the others. */
+    public void divide(Tuning tuning, List<Long> keptRows) {
+        splits(tuning).divide(tuning, keptRows);
+    }
+
     /**
      * Reads some of the scan's columns. Which task reads which rows does not depend on the columns.
      */
@@ -143,20 +139,17 @@ public final class ParquetScan {
         TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
         readableFiles.forEach(file -> rowGroups.put(file.file(), file.rowGroupRows()));
-        List<List<RowRange>> splits = splits(tuning).stream()
-                .map(split -> split.stream()
-                        .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
-                        .toList())
+        List<List<RowRange>> ranges = splits(tuning).inFiles(tuning).stream()
                 .map(split -> coverage == Coverage.SAMPLE ? RowGroupSampler.of(split, rowGroups::get) : split)
                 .toList();
         return PreferredHosts.rdd(
                         context.sc(),
-                        splits,
+                        ranges,
                         split -> new JavaSerialized<>(
                                 split.stream().map(listing::fileRange).toList()),
                         listing::hosts)
                 .toJavaRDD()
-                .flatMap(ranges -> reader.read(ranges.deserialize()))
+                .flatMap(ofTask -> reader.read(ofTask.deserialize()))
                 .rdd();
     }
 
@@ -199,65 +192,28 @@ public final class ParquetScan {
         return dictionaries;
     }
 
-    /** What each task reads. The rows are exact, and the bytes are estimated from the footers. */
+    /** What each task reads. The rows are exact, and the bytes are estimated. */
     public List<Volume> sizesByTask(Tuning tuning) {
-        Map<InputFile, FileRows> byFile = new HashMap<>();
-        measuredFiles(tuning).forEach(file -> byFile.put(file.file(), file));
-        return splits(tuning).stream()
-                .map(split -> split.stream()
-                        .map(rowRange -> new Volume(
-                                (double) rowRange.rows(),
-                                byFile.get(rowRange.file()).bytes(rowRange)))
-                        .reduce(Volume.NONE, Volume::plus))
-                .toList();
+        return splits(tuning).sizes(tuning);
     }
 
     /** How many rows it reads. */
     public long rows() {
-        return keptFiles().stream()
-                .mapToLong(file -> pruned.get(file.file()).remaining(file).rows())
-                .sum();
+        return splits.rows();
     }
 
     boolean readsItself(String column) {
         return flatByName.containsKey(column);
     }
 
-    /**
-     * Cuts the files into even splits. They are grouped by host, unless the row order must be fixed: a file's hosts may
-     * change between two evaluations of a query.
-     */
-    private List<List<RowRange>> splits(Tuning tuning) {
-        List<FileRows> files = tuning.fixedOrder()
-                ? measuredFiles(tuning)
-                : Splits.byHost(measuredFiles(tuning), whole -> listing.hosts(List.of(whole)));
-        return Splits.even(files, tasks(tuning));
-    }
-
-    private List<FileRows> keptFiles() {
-        return readableFiles.stream()
-                .filter(file -> !pruned.get(file.file()).kept().isEmpty())
-                .toList();
-    }
-
-    /**
-     * The files' rows that are left after pruning, with their sizes. A row group with more than one core's share of the
-     * table is measured page by page.
-     */
-    private List<FileRows> measuredFiles(Tuning tuning) {
-        return measuredByCores.computeIfAbsent(tuning.cores(), cores -> {
-            long bytes = readableFiles.stream()
-                    .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
-                    .sum();
-            long large = Math.max(MIN_MEASURED_BYTES, bytes / cores);
-            Configuration settings = hadoop.value().value();
-            DictionaryRows dictionaries = new DictionaryRows(
-                    Math.min(MAX_MEASURED_BYTES, Runtime.getRuntime().maxMemory() / 3), settings);
-            return inParallel(
-                    keptFiles(),
-                    file -> pruned.get(file.file())
-                            .remaining(PageSizes.refine(file, fields, large, dictionaries, settings)));
-        });
+    /** A caller that runs no stages has not called {@link #measure}. It gets as much as the driver can find. */
+    private synchronized ScanSplits splits(Tuning tuning) {
+        if (!measured) {
+            PageMeasurement pages = new PageMeasurement(checked, fields, tuning, hadoop);
+            splits.refine(pages.fitsDriver() ? pages.onDriver() : List.of());
+            measured = true;
+        }
+        return splits;
     }
 
     /** The stored column behind one of the scan's, if we read it ourselves. */
@@ -296,25 +252,11 @@ public final class ParquetScan {
                 hadoop);
     }
 
-    private int tasks(Tuning tuning) {
-        long rows = rows();
-        long largestGroupRows = readableFiles.stream()
-                .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
-                .max()
-                .orElse(0);
-        // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
-        int fewestPerCore =
-                largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
-        long perCore =
-                Math.max(fewestPerCore, 1 + rows / tuning.cores() / Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()));
-        return (int) Math.min(perCore * tuning.cores(), 1 + rows / tuning.minTaskRows());
-    }
-
     /**
      * Maps the files on driver threads. A Spark job would run without our placement, and so also on
      * excluded workers.
      */
-    private static <F, T> List<T> inParallel(List<F> files, Function<F, T> function) {
+    static <F, T> List<T> inParallel(List<F> files, Function<F, T> function) {
         ExecutorService threads = Executors.newFixedThreadPool(FOOTER_THREADS, DaemonThreads.named("evenjoin-footers"));
         try {
             List<Future<T>> futures = files.stream()

@@ -56,7 +56,7 @@ record ScanEligibility(
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
-    record Checked(FileRows rows, List<String> unsupported, BitSet pruned) {}
+    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text) {}
 
     static Optional<ScanEligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta subclass Spark's format and change its rows, as with deletion
@@ -104,7 +104,8 @@ record ScanEligibility(
                                 .filter(column -> !footer.canRead(column) || needsRebase(column, footer))
                                 .map(ScanColumn::name)
                                 .toList(),
-                        filter.apply(footer))));
+                        filter.apply(footer),
+                        footer.rowGroupText(fields))));
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

@@ -11,6 +11,7 @@ import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.shim.{Determinism, FileScans}
+import io.evenjoin.spark.stage.StageRunner
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -56,6 +57,10 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     parquet.map(_.sizesByTask(tuning)).toJava
+
+  override def measure(tuning: Tuning, runner: StageRunner): Unit = parquet.foreach(_.measure(tuning, runner))
+
+  override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = if (isFiltered) parquet.foreach(_.divide(tuning, rows))
 
   override def isFiltered: Boolean = side.exists(!_.keepsRows)
 

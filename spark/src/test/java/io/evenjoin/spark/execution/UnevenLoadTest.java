@@ -10,6 +10,11 @@ import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -24,6 +29,7 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Joins that break the bound on the load on a calm cluster. They are planned for workers of one core, and a single task
+ * Joins that could break the bound on the load on a calm cluster. They are planned for workers of one core, and a single task
  * that has over twice such a worker's average breaks the bound wherever it runs.
  */
 @Timeout(300)
@@ -69,6 +75,7 @@ class UnevenLoadTest {
     @AfterEach
     void restoreSettings() {
         spark.conf().unset("spark.sql.adaptive.enabled");
+        spark.conf().unset(Setting.BATCH_ROWS.key());
     }
 
     @AfterAll
@@ -136,15 +143,98 @@ class UnevenLoadTest {
 
     /** The documents lie evenly in 16 files. */
     @Test
-    @KnownBug("R9")
     void aFewWideRowsAreScannedBySeveralTasks() {
         table("documents", 800, 16, "id k", "repeat(md5(string(id)), 600) text");
         table("narrow", 20_000, 2, "id k");
 
         JoinReport report = write("SELECT * FROM narrow FULL JOIN documents USING (k)");
 
-        assertThat((double) most(task -> task.shuffleWriteMetrics().bytesWritten()))
-                .isLessThanOrEqualTo(2 * report.workers().get(0).loadBytes() / WORKERS);
+        assertThatNoScanHasTooManyBytes(report);
+    }
+
+    /** DuckDB's footers do not have the size of the values, and the dictionary's mean length is small. */
+    @Test
+    void theRowsOfALongValueInADictionaryAreScannedBySeveralTasks() throws SQLException {
+        duckDbTable(
+                "agents",
+                "SELECT k, if(k < 1000, repeat('Mozilla ', 3000), 'agent ' || k % 1000) agent FROM range(100000) t(k)",
+                "ROW_GROUP_SIZE 10000, DICTIONARY_SIZE_LIMIT 2000");
+        table("narrow", 20_000, 2, "id k");
+
+        assertThatNoScanHasTooManyBytes(write("SELECT * FROM narrow FULL JOIN agents USING (k)"));
+    }
+
+    /** With small batches the driver measures less, and leaves this table to the workers. */
+    @ParameterizedTest
+    @CsvSource({"4096, false", "256, true"})
+    void tasksShareALargePage(int batchRows, boolean measuredByWorkers) throws SQLException {
+        spark.conf().set(Setting.BATCH_ROWS.key(), batchRows);
+        duckDbTable(
+                "page",
+                "SELECT k, if(k < 750, repeat(md5(k::TEXT), 1000), '') AS text FROM range(100000) t(k)",
+                "DICTIONARY_SIZE_LIMIT 1");
+        table("narrow", 20_000, 2, "id k");
+
+        JoinReport report = write("SELECT * FROM narrow FULL JOIN page USING (k)");
+
+        assertThatNoScanHasTooManyBytes(report);
+        assertThat(report.counts().stored()).isEqualTo(100_000);
+        assertThat(report.stages().stream().anyMatch(stage -> stage.name().equals("measure")))
+                .isEqualTo(measuredByWorkers);
+    }
+
+    /** No statistics can show that the filter keeps only a sixteenth of the table, all in one place. */
+    @Test
+    void theRowsThatAFilterKeepsAreRoutedBySeveralTasksAndAllThatItSeesAreLoad() {
+        table("days", 640_000, 1, "id k");
+        table("narrow", 1000, 1, "id k");
+
+        JoinReport report =
+                write("SELECT * FROM (SELECT * FROM days WHERE k div 40000 = 5) FULL JOIN narrow USING (k)");
+
+        assertThat(most(task -> task.shuffleWriteMetrics().recordsWritten())).isLessThanOrEqualTo(2 * 41_000 / WORKERS);
+        assertThat(report.workers().get(0).rowsIn()).isEqualTo(641_000 + 41_000);
+        assertThat(report.counts().stored()).isEqualTo(41_000);
+    }
+
+    @Test
+    void aLargePartitionThatSparkComputesIsRoutedBySeveralTasksAndItsCopyingIsLoad() {
+        table("narrow", 1000, 1, "id k");
+
+        JoinReport report = write("SELECT * FROM (SELECT id k FROM range(0, 160000, 1, 1)) FULL JOIN narrow USING (k)");
+
+        assertThat(most(task -> task.shuffleReadMetrics().recordsRead())).isLessThanOrEqualTo(2 * 161_000 / WORKERS);
+        assertThat(report.workers().get(0).rowsIn()).isEqualTo(160_000 + 2 * 161_000);
+        assertThat(report.largestScan().rows()).isEqualTo(160_000);
+        assertThat(written().agg(functions.sum("k")).first().getLong(0)).isEqualTo(160_000L * 159_999 / 2);
+    }
+
+    @Test
+    void aWriteAndAQueryNumberTheRowsOfDividedScansAlike() {
+        table("days", 320_000, 1, "id k");
+        String query = """
+                SELECT k, monotonically_increasing_id() n FROM (SELECT * FROM days WHERE k div 20000 = 5)
+                FULL JOIN (SELECT id * 2 k FROM range(0, 60000, 1, 1)) USING (k)""";
+
+        write(query);
+
+        assertThat(new HashSet<>(written().collectAsList())
+                        .equals(new HashSet<>(spark.sql(query).collectAsList())))
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug("R9")
+    void aGzipFileIsScannedBySeveralTasks() {
+        JoinReport report = writeJoinOfGzipFile();
+
+        assertThat(most(task -> task.inputMetrics().recordsRead()))
+                .isLessThanOrEqualTo(2 * report.workers().get(0).load() / WORKERS);
+    }
+
+    @Test
+    void theReportHasTheScanOfAGzipFile() {
+        assertThat(writeJoinOfGzipFile().largestScan().rows()).isEqualTo(20_000);
     }
 
     /** Of 128 equal keys, one passes the condition with all its pairs, and the others with none. */
@@ -176,6 +266,32 @@ class UnevenLoadTest {
         validState(byTask.getSum() == 600 * 600, "%s", byTask);
         long scannedAndReceived = 2 * 2 * rows;
         assertThat(byTask.getMax()).isLessThanOrEqualTo(2 * (scannedAndReceived + byTask.getSum()) / WORKERS);
+    }
+
+    private JoinReport writeJoinOfGzipFile() {
+        String path = folder.resolve("csv").toString();
+        spark.range(0, 20_000, 1, 1).write().option("compression", "gzip").csv(path);
+        spark.read().schema("k BIGINT").csv(path).createOrReplaceTempView("csv");
+        table("narrow", 1000, 1, "id k");
+        return write("SELECT * FROM csv FULL JOIN narrow USING (k)");
+    }
+
+    private static void assertThatNoScanHasTooManyBytes(JoinReport report) {
+        assertThat((double) most(task -> task.shuffleWriteMetrics().bytesWritten()))
+                .isLessThanOrEqualTo(2 * report.workers().get(0).loadBytes() / WORKERS);
+    }
+
+    private void duckDbTable(String name, String query, String options) throws SQLException {
+        String path = folder.resolve(name + ".parquet").toString();
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("COPY (" + query + ") TO '" + path + "' (" + options + ")");
+        }
+        spark.read().parquet(path).createOrReplaceTempView(name);
+    }
+
+    private Dataset<Row> written() {
+        return spark.read().parquet(folder.resolve("out").toString());
     }
 
     private void table(String name, long rows, int files, String... columns) {

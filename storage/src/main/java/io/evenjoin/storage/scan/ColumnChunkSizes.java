@@ -1,11 +1,20 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.storage.shim.SizeStatistics;
+import java.util.EnumSet;
+import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
 
 /** Estimates a column chunk's decoded size from its metadata. */
 final class ColumnChunkSizes {
+    private static final long MIN_NOTABLE_BYTES = 256 << 10;
+
+    /** The encodings in which a few bytes can stand for a value of any length. */
+    private static final Set<Encoding> REPEATING =
+            EnumSet.of(Encoding.PLAIN_DICTIONARY, Encoding.RLE_DICTIONARY, Encoding.DELTA_BYTE_ARRAY);
+
     private ColumnChunkSizes() {}
 
     static long decodedBytes(ColumnMetaData chunk) {
@@ -16,10 +25,21 @@ final class ColumnChunkSizes {
         return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
     }
 
+    /** Whether the chunk may repeat a long value in many rows, and its footer would not show that. */
+    static boolean mayBeFarLarger(ColumnMetaData chunk) {
+        // No value is longer than all the pages together.
+        double mostBytes = (double) chunk.getTotal_uncompressed_size() * (double) chunk.getNum_values();
+        return chunk.getType() == Type.BYTE_ARRAY
+                && SizeStatistics.valueBytes(chunk).isEmpty()
+                && chunk.getTotal_uncompressed_size() > RowWidths.MAX_SHORT_BYTES
+                && mostBytes >= MIN_NOTABLE_BYTES
+                && chunk.getEncodings().stream().anyMatch(REPEATING::contains);
+    }
+
     /**
      * Estimates dictionary-encoded values as the mean length of an entry for each row. Zero without a distinct count.
      */
-    static long byDictionary(ColumnMetaData chunk) {
+    private static long byDictionary(ColumnMetaData chunk) {
         if (!chunk.isSetDictionary_page_offset()
                 || !chunk.isSetStatistics()
                 || chunk.getStatistics().getDistinct_count() <= 0) {

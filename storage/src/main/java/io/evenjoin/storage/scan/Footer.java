@@ -25,6 +25,7 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 
@@ -40,6 +41,12 @@ public final class Footer {
 
     /** Where a wanted column is in this file, and how to read it. */
     record Source(SchemaElement element, int chunkIndex, Conversion conversion) {}
+
+    /**
+     * @param pageBytes the size of its pages, uncompressed
+     * @param mayBeFarLarger whether its values may take far more than {@link #rowGroupBytes} says
+     */
+    public record Text(long pageBytes, boolean mayBeFarLarger) {}
 
     Footer(byte[] stored) {
         this.stored = stored;
@@ -87,6 +94,21 @@ public final class Footer {
                         .mapToLong(ColumnChunkSizes::decodedBytes)
                         .sum())
                 .toArray();
+    }
+
+    /** What each row group has of text or binary values in these top-level fields. */
+    public List<Text> rowGroupText(Collection<String> names) {
+        return rowGroups().stream()
+                .map(group -> chunks(group, names)
+                        .map(ColumnChunk::getMeta_data)
+                        .filter(chunk -> chunk.getType() == Type.BYTE_ARRAY)
+                        .toList())
+                .map(text -> new Text(
+                        text.stream()
+                                .mapToLong(ColumnMetaData::getTotal_uncompressed_size)
+                                .sum(),
+                        text.stream().anyMatch(ColumnChunkSizes::mayBeFarLarger)))
+                .toList();
     }
 
     static Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {

@@ -3,113 +3,144 @@ package io.evenjoin.storage.scan;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.shim.SizeStatistics;
+import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
 
 /**
- * Finds how the bytes are distributed within a row group that is too large for one task. The footer has only their sum,
- * and the wide rows may all be at one end. Few row groups are that large, so few pages are inspected.
+ * Finds where a file's bytes are, if its footer does not show that. In a row group that is too large for one task, the
+ * wide rows may all be at one end. And a small row group may repeat a long value in many rows.
  *
  * <pre>
  *   row group    [                                              ]
  *   pages        [][][][][][][][][           ][                 ]     of one size in bytes, but not in rows
  * </pre>
+ *
+ * The pages' sizes are enough, unless a page is itself too large for one task, or repeats long values. Then the column
+ * chunk is decoded, by {@link RowWidths}.
  */
 public final class PageSizes {
+    /** A decoded column chunk is described in parts that are this many times smaller than a large one. */
+    private static final int PARTS_OF_LARGE = 16;
+
     private final InputParquetFile file;
     private final Footer footer;
-    private final DictionaryRows dictionaries;
     private final Collection<String> fields;
-    private final long minBytes;
-    /** For each row number at which the row width changes, the change in bytes. */
-    private final NavigableMap<Long, Double> steps = new TreeMap<>();
+    private final long largeBytes;
+    private final Configuration hadoop;
+
+    /** The sizes of the consecutive parts of a row group. */
+    public record Measured(InputFile file, int rowGroup, List<Volume> parts) implements Serializable {}
 
     private PageSizes(
-            InputParquetFile file,
-            Footer footer,
-            DictionaryRows dictionaries,
-            Collection<String> fields,
-            long minBytes) {
+            InputParquetFile file, Footer footer, Collection<String> fields, long largeBytes, Configuration hadoop) {
         this.file = file;
         this.footer = footer;
-        this.dictionaries = dictionaries;
         this.fields = fields;
-        this.minBytes = minBytes;
+        this.largeBytes = largeBytes;
+        this.hadoop = hadoop;
     }
 
-    /** Divides a file's row groups at the pages of each column chunk that has at least {@code minBytes}. */
-    public static FileRows refine(
-            FileRows rows,
-            Collection<String> fields,
-            long minBytes,
-            DictionaryRows dictionaries,
-            Configuration hadoop) {
-        if (Arrays.stream(rows.rowGroupBytes()).allMatch(bytes -> bytes < minBytes)) {
-            return rows;
-        }
+    /**
+     * Measures the row groups that begin in a range.
+     *
+     * @param largeBytes the size from which a row group or a page is divided
+     */
+    public static List<Measured> measure(
+            RowRange range, Collection<String> fields, long largeBytes, Configuration hadoop) {
         return InputParquetFile.inspect(
-                        rows.file(),
+                        range.file(),
                         hadoop,
                         (open, footer) ->
-                                Optional.of(new PageSizes(open, footer, dictionaries, fields, minBytes).refine(rows)))
-                .filter(refined -> refined.rows() == rows.rows())
-                .orElse(rows);
+                                Optional.of(new PageSizes(open, footer, fields, largeBytes, hadoop).measure(range)))
+                .orElse(List.of());
     }
 
-    private FileRows refine(FileRows rows) {
+    /** Returns a file's rows with their parts in place of the row groups that were measured. */
+    public static FileRows refine(FileRows rows, List<Measured> measured) {
+        Map<Integer, List<Volume>> byGroup =
+                measured.stream().collect(Collectors.toMap(Measured::rowGroup, Measured::parts));
+        List<Volume> parts = new ArrayList<>();
+        for (int group = 0; group < rows.rowGroupRows().length; group++) {
+            Volume whole = new Volume((double) rows.rowGroupRows()[group], (double) rows.rowGroupBytes()[group]);
+            List<Volume> found = byGroup.getOrDefault(group, List.of());
+            boolean agrees = found.stream().mapToDouble(Volume::rows).sum() == whole.rows();
+            parts.addAll(agrees ? found : List.of(whole));
+        }
+        return new FileRows(
+                rows.file(),
+                parts.stream().mapToLong(part -> (long) part.rows()).toArray(),
+                parts.stream().mapToLong(part -> (long) part.bytes()).toArray());
+    }
+
+    private List<Measured> measure(RowRange range) {
+        List<Measured> measured = new ArrayList<>();
         long start = 0;
-        for (RowGroup group : footer.rowGroups()) {
-            add(start, group);
+        for (int index = 0; index < footer.rowGroups().size(); index++) {
+            RowGroup group = footer.rowGroups().get(index);
+            if (start >= range.fromRow() && start < range.toRow() && group.getNum_rows() > 0) {
+                measured.add(new Measured(range.file(), index, parts(group)));
+            }
             start += group.getNum_rows();
         }
-        long[] edges = steps.keySet().stream().mapToLong(Long::longValue).toArray();
-        FileRows refined = new FileRows(rows.file(), new long[Math.max(0, edges.length - 1)]);
-        double width = 0;
-        for (int i = 0; i + 1 < edges.length; i++) {
-            width += steps.get(edges[i]);
-            refined.rowGroupRows()[i] = edges[i + 1] - edges[i];
-            refined.rowGroupBytes()[i] = (long) (width * (double) refined.rowGroupRows()[i]);
-        }
-        return refined;
+        return measured;
     }
 
-    /** Adds a row group. Bytes that its pages do not account for are assumed to be spread evenly. */
-    private void add(long start, RowGroup group) {
+    /** Bytes that the pages do not account for are assumed to be spread evenly. */
+    private List<Volume> parts(RowGroup group) {
+        List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+        boolean isLarge = chunks.stream().mapToLong(PageSizes::estimate).sum() >= largeBytes;
+        // Several columns may be wide in the same rows.
+        long largeChunk = largeBytes
+                / Math.max(1, chunks.stream().filter(PageSizes::isText).count());
+        Widths widths = new Widths();
         double unexplained = 0;
-        for (ColumnChunk chunk : Footer.chunks(group, fields).toList()) {
-            long bytes = ColumnChunkSizes.decodedBytes(chunk.getMeta_data());
-            boolean matters = bytes >= minBytes
-                    && chunk.getMeta_data().getType() == Type.BYTE_ARRAY
-                    && !chunk.isSetCrypto_metadata();
-            List<Volume> measured = matters ? dictionaries.sizes(file, footer, group, chunk.getMeta_data()) : List.of();
-            List<Volume> parts = matters && measured.isEmpty() ? pages(chunk, group.getNum_rows()) : measured;
-            long row = start;
-            for (Volume part : parts) {
-                add(row, part);
-                row += (long) part.rows();
-            }
-            unexplained += measured.isEmpty()
-                    ? (double) bytes - parts.stream().mapToDouble(Volume::bytes).sum()
+        for (ColumnChunk chunk : chunks) {
+            boolean matters = isLarge && isText(chunk) && estimate(chunk) >= largeChunk;
+            List<Volume> pages = matters ? pages(chunk, group.getNum_rows()) : List.of();
+            List<Volume> decoded =
+                    isText(chunk) ? decodedIfNeeded(group, chunk, matters, pages, largeChunk) : List.of();
+            widths.add(decoded.isEmpty() ? pages : decoded);
+            unexplained += decoded.isEmpty()
+                    ? (double) estimate(chunk)
+                            - pages.stream().mapToDouble(Volume::bytes).sum()
                     : 0;
         }
-        add(start, new Volume((double) group.getNum_rows(), Math.max(0, unexplained)));
+        widths.add(List.of(new Volume((double) group.getNum_rows(), Math.max(0, unexplained))));
+        return widths.parts();
     }
 
-    private void add(long start, Volume rows) {
-        if (rows.rows() > 0) {
-            steps.merge(start, rows.bytes() / rows.rows(), Double::sum);
-            steps.merge(start + (long) rows.rows(), -rows.bytes() / rows.rows(), Double::sum);
+    private List<Volume> decodedIfNeeded(
+            RowGroup group, ColumnChunk chunk, boolean matters, List<Volume> pages, long largeChunk) {
+        ColumnMetaData metadata = chunk.getMeta_data();
+        boolean hasLargePage = pages.stream().anyMatch(page -> page.bytes() >= (double) largeChunk);
+        if (!matters && !ColumnChunkSizes.mayBeFarLarger(metadata)) {
+            return List.of();
         }
+        return RowWidths.of(file, footer, group, metadata, hadoop)
+                .filter(widths -> hasLargePage || widths.mayRepeatLongValues())
+                .map(widths -> widths.decode(largeChunk / PARTS_OF_LARGE))
+                .orElse(List.of());
+    }
+
+    private static boolean isText(ColumnChunk chunk) {
+        return chunk.getMeta_data().getType() == Type.BYTE_ARRAY && !chunk.isSetCrypto_metadata();
+    }
+
+    private static long estimate(ColumnChunk chunk) {
+        return ColumnChunkSizes.decodedBytes(chunk.getMeta_data());
     }
 
     /**
@@ -145,5 +176,32 @@ public final class PageSizes {
                     bytes.get(page).doubleValue()));
         }
         return pages;
+    }
+
+    /** Adds up the widths of the columns of one row group. */
+    private static final class Widths {
+        /** For each row number at which the row width changes, the change in bytes. */
+        private final NavigableMap<Long, Double> steps = new TreeMap<>();
+
+        void add(List<Volume> parts) {
+            long start = 0;
+            for (Volume part : parts) {
+                if (part.rows() > 0) {
+                    steps.merge(start, part.bytes() / part.rows(), Double::sum);
+                    steps.merge(start + (long) part.rows(), -part.bytes() / part.rows(), Double::sum);
+                }
+                start += (long) part.rows();
+            }
+        }
+
+        List<Volume> parts() {
+            List<Volume> parts = new ArrayList<>();
+            double width = 0;
+            for (long edge : steps.headMap(steps.lastKey()).keySet()) {
+                width += steps.get(edge);
+                parts.add(new Volume(1, width).times((double) (steps.higherKey(edge) - edge)));
+            }
+            return parts;
+        }
     }
 }

@@ -64,16 +64,6 @@ public record PrunedFile(List<RowRange> kept) {
 
     /** Where some of the remaining rows are in the file. */
     public List<RowRange> inFile(RowRange remaining) {
-        List<RowRange> ranges = new ArrayList<>();
-        long before = 0;
-        for (RowRange run : kept) {
-            long from = Math.max(0, remaining.fromRow() - before);
-            long to = Math.min(run.rows(), remaining.toRow() - before);
-            if (from < to) {
-                ranges.add(new RowRange(run.file(), run.fileRows(), run.fromRow() + from, run.fromRow() + to));
-            }
-            before += run.rows();
-        }
-        return ranges;
+        return RowRange.slice(kept, remaining.fromRow(), remaining.toRow());
     }
 }

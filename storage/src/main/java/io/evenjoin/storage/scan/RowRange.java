@@ -1,6 +1,8 @@
 package io.evenjoin.storage.scan;
 
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.commons.lang3.Validate;
 
 /** The rows {@code [fromRow, toRow)} of a file that had {@code fileRows} rows when the scan was planned. */
@@ -12,6 +14,21 @@ public record RowRange(InputFile file, long fileRows, long fromRow, long toRow) 
                 fromRow,
                 toRow,
                 fileRows);
+    }
+
+    /** The rows {@code [from, to)} of those that the ranges have, one after another. */
+    static List<RowRange> slice(List<RowRange> ranges, long from, long to) {
+        List<RowRange> slice = new ArrayList<>();
+        long before = 0;
+        for (RowRange range : ranges) {
+            long first = Math.max(0, from - before);
+            long end = Math.min(range.rows(), to - before);
+            if (first < end) {
+                slice.add(new RowRange(range.file, range.fileRows, range.fromRow + first, range.fromRow + end));
+            }
+            before += range.rows();
+        }
+        return slice;
     }
 
     public long rows() {

@@ -98,6 +98,15 @@ public final class Splits {
         return splits;
     }
 
+    /** Cuts one task's ranges into pieces with equal numbers of rows. */
+    public static List<List<RowRange>> divide(List<RowRange> split, int pieces) {
+        long rows = split.stream().mapToLong(RowRange::rows).sum();
+        return IntStream.range(0, pieces)
+                .mapToObj(piece -> RowRange.slice(split, rows * piece / pieces, rows * (piece + 1) / pieces))
+                .filter(piece -> !piece.isEmpty())
+                .toList();
+    }
+
     /** The table's row number at which each task ends. */
     private static long[] cuts(List<FileRows> files, int tasks) {
         long[] rows = files.stream()

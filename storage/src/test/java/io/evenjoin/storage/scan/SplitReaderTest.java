@@ -169,8 +169,11 @@ class SplitReaderTest {
                         footer -> Optional.of(new FileRows(input, footer.rowGroupRows(), footer.rowGroupBytes(fields))))
                 .orElseThrow();
 
-        List<List<RowRange>> splits =
-                Splits.even(List.of(PageSizes.refine(file, fields, 1 << 20, new DictionaryRows(0, hadoop), hadoop)), 8);
+        List<List<RowRange>> splits = Splits.even(
+                List.of(PageSizes.refine(
+                        file,
+                        PageSizes.measure(new RowRange(input, file.rows(), 0, file.rows()), fields, 1 << 20, hadoop))),
+                8);
 
         assertThat(file.rowGroupRows()).hasSize(1);
         assertThat(splits.stream().flatMap(List::stream))

@@ -1,0 +1,139 @@
+package io.evenjoin.spark.scan;
+
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.scan.ScanEligibility.Checked;
+import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.stage.ListRdd;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.storage.scan.Footer;
+import io.evenjoin.storage.scan.PageSizes;
+import io.evenjoin.storage.scan.PageSizes.Measured;
+import io.evenjoin.storage.scan.RowRange;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.util.SerializableConfiguration;
+
+/**
+ * Has {@link PageSizes} look into the row groups whose footers do not show where their bytes are. The driver does that
+ * for a small table, and otherwise the stage "measure". Both find the same.
+ */
+final class PageMeasurement {
+    /** A smaller row group is not worth dividing by its pages. */
+    private static final long MIN_LARGE_BYTES = 4 << 20;
+
+    /** A broadcast join has this many splits for each worker. */
+    private static final int SPLITS_PER_WORKER = 4;
+
+    /** About half a second's work. */
+    private static final long MAX_DRIVER_BYTES = 256 << 20;
+
+    /** With smaller batches than usual the driver takes less, so that small tables reach the stage too. */
+    private static final long DRIVER_BYTES_PER_BATCH_ROW = 64 << 10;
+
+    private final Tuning tuning;
+    private final Inspector inspector;
+    private final List<RowRange> rowGroups = new ArrayList<>();
+
+    /** At most what their pages take, uncompressed. */
+    private long pageBytes;
+
+    private record Inspector(List<String> fields, long largeBytes, Broadcast<SerializableConfiguration> hadoop)
+            implements Serializable {
+        List<Measured> measure(RowRange range) {
+            return PageSizes.measure(range, fields, largeBytes, hadoop.value().value());
+        }
+    }
+
+    PageMeasurement(
+            List<Checked> files, List<String> fields, Tuning tuning, Broadcast<SerializableConfiguration> hadoop) {
+        this.tuning = tuning;
+        long bytes = files.stream()
+                .flatMapToLong(file -> IntStream.range(0, file.rows().rowGroupBytes().length)
+                        .filter(group -> !file.pruned().get(group))
+                        .mapToLong(group -> file.rows().rowGroupBytes()[group]))
+                .sum();
+        long shares = Math.max(tuning.cores(), (long) SPLITS_PER_WORKER * tuning.workers());
+        inspector = new Inspector(fields, Math.max(MIN_LARGE_BYTES, bytes / shares), hadoop);
+        files.forEach(this::addDoubtful);
+    }
+
+    boolean fitsDriver() {
+        return pageBytes <= Math.min(MAX_DRIVER_BYTES, Runtime.getRuntime().maxMemory() / 4);
+    }
+
+    boolean suitsDriver() {
+        return fitsDriver() && pageBytes <= DRIVER_BYTES_PER_BATCH_ROW * tuning.batchRows();
+    }
+
+    List<Measured> onDriver() {
+        return flat(ParquetScan.inParallel(merged(rowGroups), inspector::measure));
+    }
+
+    List<Measured> onWorkers(SparkContext spark, StageRunner runner, ScanListing listing) {
+        int count = Math.min(rowGroups.size(), tuning.cores());
+        List<List<RowRange>> tasks = IntStream.range(0, count)
+                .mapToObj(task -> merged(rowGroups.subList(edge(task, count), edge(task + 1, count))))
+                .toList();
+        Inspector shipped = inspector;
+        MappedRdd<RowRange, List<Measured>> stage =
+                new MappedRdd<>(new ListRdd<>(spark, List.of(), tasks), (ranges, context) -> {
+                    RetryPolicy.delayFailureOnMissingInput(context);
+                    List<Measured> measured = new ArrayList<>();
+                    ranges.forEachRemaining(range -> {
+                        TaskKill.throwIfKilled(context);
+                        measured.addAll(shipped.measure(range));
+                    });
+                    return List.of(measured).iterator();
+                });
+        return flat(runner.collect(
+                "measure",
+                stage,
+                tasks.stream()
+                        .map(ranges -> new TaskCost(1, 0, listing.hosts(ranges)))
+                        .toList()));
+    }
+
+    private void addDoubtful(Checked file) {
+        FileRows groups = file.rows();
+        long fileRows = groups.rows();
+        long start = 0;
+        for (int group = 0; group < groups.rowGroupRows().length; start += groups.rowGroupRows()[group++]) {
+            Footer.Text text = file.text().get(group);
+            boolean isLarge = groups.rowGroupBytes()[group] >= inspector.largeBytes();
+            if (!file.pruned().get(group) && text.pageBytes() > 0 && (isLarge || text.mayBeFarLarger())) {
+                rowGroups.add(new RowRange(groups.file(), fileRows, start, start + groups.rowGroupRows()[group]));
+                pageBytes += text.pageBytes();
+            }
+        }
+    }
+
+    private int edge(int task, int tasks) {
+        return (int) ((long) task * rowGroups.size() / tasks);
+    }
+
+    /** Joins adjacent row groups, so that their file is opened once. */
+    private static List<RowRange> merged(List<RowRange> ranges) {
+        List<RowRange> runs = new ArrayList<>();
+        for (RowRange range : ranges) {
+            int last = runs.size() - 1;
+            boolean adjacent = last >= 0
+                    && runs.get(last).file().equals(range.file())
+                    && runs.get(last).toRow() == range.fromRow();
+            long from = adjacent ? runs.remove(last).fromRow() : range.fromRow();
+            runs.add(new RowRange(range.file(), range.fileRows(), from, range.toRow()));
+        }
+        return runs;
+    }
+
+    private static List<Measured> flat(List<List<Measured>> lists) {
+        return lists.stream().flatMap(List::stream).toList();
+    }
+}

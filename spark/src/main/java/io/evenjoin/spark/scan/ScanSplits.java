@@ -1,0 +1,134 @@
+package io.evenjoin.spark.scan;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.task.ScanTasks;
+import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.PageSizes;
+import io.evenjoin.storage.scan.PageSizes.Measured;
+import io.evenjoin.storage.scan.PrunedFile;
+import io.evenjoin.storage.scan.RowRange;
+import io.evenjoin.storage.scan.Splits;
+import io.evenjoin.storage.scan.Splits.FileRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which rows each task of a {@link ParquetScan} reads. That depends only on the files and the tuning, and never on
+ * where anything ran, so every evaluation of a query gives a row the same position.
+ *
+ * <pre>
+ *   the footers' sizes --> corrected by {@link PageSizes} --> even splits --> those that a filter favours, cut again
+ * </pre>
+ */
+final class ScanSplits {
+    private static final int MIN_TASKS_PER_CORE = 2;
+    /**
+     * Every bucket fetches a shuffle block from every task, so with more cores a second task for
+     * each costs more than it saves.
+     */
+    private static final int FEW_CORES = 64;
+    /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
+    private static final long MAX_TASK_ROWS = 16_000_000;
+
+    private final List<FileRows> files;
+    private final Map<InputFile, PrunedFile> pruned;
+    private final ScanListing listing;
+
+    /** The files' rows that are left after pruning, with their sizes. */
+    private List<FileRows> remaining;
+
+    /** The splits that were cut again, by the number of cores that they were made for. */
+    private final Map<Integer, List<List<RowRange>>> divided = new HashMap<>();
+
+    ScanSplits(List<FileRows> files, Map<InputFile, PrunedFile> pruned, ScanListing listing) {
+        this.files = files;
+        this.pruned = pruned;
+        this.listing = listing;
+        refine(List.of());
+    }
+
+    /** Takes measured sizes in place of the footers'. */
+    synchronized void refine(List<Measured> measured) {
+        Map<InputFile, List<Measured>> byFile = measured.stream().collect(Collectors.groupingBy(Measured::file));
+        remaining = files.stream()
+                .filter(file -> !pruned.get(file.file()).kept().isEmpty())
+                .map(file -> pruned.get(file.file())
+                        .remaining(
+                                byFile.containsKey(file.file())
+                                        ? PageSizes.refine(file, byFile.get(file.file()))
+                                        : file))
+                .toList();
+    }
+
+    /** Cuts again those splits in which a filter has left far more rows than in the others. */
+    synchronized void divide(Tuning tuning, List<Long> keptRows) {
+        List<List<RowRange>> splits = splits(tuning);
+        List<Integer> pieces = ScanTasks.pieces(
+                keptRows.stream().map(rows -> new Volume((double) rows, 0)).toList(), tuning);
+        List<List<RowRange>> finer = new ArrayList<>();
+        for (int split = 0; split < splits.size(); split++) {
+            finer.addAll(Splits.divide(splits.get(split), pieces.get(split)));
+        }
+        divided.put(tuning.cores(), finer);
+    }
+
+    /** The rows that each task reads, by their numbers in the files. */
+    List<List<RowRange>> inFiles(Tuning tuning) {
+        return splits(tuning).stream()
+                .map(split -> split.stream()
+                        .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
+                        .toList())
+                .toList();
+    }
+
+    synchronized List<Volume> sizes(Tuning tuning) {
+        Map<InputFile, FileRows> byFile = new HashMap<>();
+        remaining.forEach(file -> byFile.put(file.file(), file));
+        return splits(tuning).stream()
+                .map(split -> split.stream()
+                        .map(range -> new Volume(
+                                (double) range.rows(), byFile.get(range.file()).bytes(range)))
+                        .reduce(Volume.NONE, Volume::plus))
+                .toList();
+    }
+
+    synchronized long rows() {
+        return remaining.stream().mapToLong(FileRows::rows).sum();
+    }
+
+    /**
+     * Cuts the remaining rows into even splits. They are grouped by host, unless the row order must be fixed: a file's
+     * hosts may change between two evaluations of a query.
+     */
+    private synchronized List<List<RowRange>> splits(Tuning tuning) {
+        if (divided.containsKey(tuning.cores())) {
+            return divided.get(tuning.cores());
+        }
+        return Splits.even(
+                tuning.fixedOrder() ? remaining : Splits.byHost(remaining, whole -> listing.hosts(List.of(whole))),
+                tasks(tuning));
+    }
+
+    private int tasks(Tuning tuning) {
+        long rows = rows();
+        long bytes = remaining.stream()
+                .flatMapToLong(file -> Arrays.stream(file.rowGroupBytes()))
+                .sum();
+        long largestGroupRows = files.stream()
+                .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
+                .max()
+                .orElse(0);
+        // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
+        int fewestPerCore =
+                largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
+        long perCore =
+                Math.max(fewestPerCore, 1 + rows / tuning.cores() / Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()));
+        long most = 1 + (long) new Volume((double) rows, (double) bytes).over(tuning.minTask());
+        return (int) Math.min(perCore * tuning.cores(), most);
+    }
+}

@@ -1,0 +1,77 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.storage.scan.Decoder.ByteRange;
+import io.evenjoin.storage.scan.ScanColumn.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.RowGroup;
+
+/** Measures the widths of a column chunk's rows by decoding it. It copies no value. */
+record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, ScanColumn column, Configuration hadoop) {
+    /** Values of at most this length cannot make some rows much wider than the rest. */
+    static final int MAX_SHORT_BYTES = 128;
+
+    private static final int WINDOW_ROWS = 1024;
+
+    /** Empty if our reader cannot read the column, such as a nested one. */
+    static Optional<RowWidths> of(
+            InputParquetFile file, Footer footer, RowGroup group, ColumnMetaData chunk, Configuration hadoop) {
+        return Stream.of(Kind.STRING, Kind.BINARY)
+                .map(kind -> new ScanColumn(chunk.getPath_in_schema().get(0), kind))
+                .filter(footer::canRead)
+                .findFirst()
+                .map(column -> new RowWidths(file, footer.source(column).orElseThrow(), group, column, hadoop));
+    }
+
+    /** Whether a few bytes of a page may stand for a long value: an id in a dictionary, or a prefix of the one before. */
+    boolean mayRepeatLongValues() {
+        ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
+        if (chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)) {
+            return true;
+        }
+        try (Decompressor decompressor = new Decompressor(hadoop)) {
+            PageReader pages = new PageReader(decompressor);
+            pages.open(file, source.element(), chunk);
+            return pages.dictionaryPage(Integer.MAX_VALUE).stream()
+                    .flatMapToLong(dictionary -> Arrays.stream(dictionary.entries()))
+                    .anyMatch(entry -> ByteRange.length(entry) > MAX_SHORT_BYTES);
+        }
+    }
+
+    /** Returns the sizes of consecutive runs of rows. Each ends with the row that brings it to {@code partBytes}. */
+    List<Volume> decode(long partBytes) {
+        List<Volume> parts = new ArrayList<>();
+        try (Decompressor decompressor = new Decompressor(hadoop)) {
+            ColumnReader reader = new ColumnReader(column, WINDOW_ROWS, 1, decompressor);
+            try {
+                reader.open(file, source, group, 0, group.getNum_rows());
+                long partRows = 0;
+                long bytes = 0;
+                for (long left = group.getNum_rows(); left > 0; ) {
+                    int rows = reader.nextWindowRows(left);
+                    reader.decode(rows);
+                    for (int row = 0; row < rows; row++) {
+                        partRows++;
+                        left--;
+                        bytes += Integer.BYTES + reader.valueBytes(row, row + 1);
+                        if (bytes >= partBytes || left == 0) {
+                            parts.add(new Volume((double) partRows, (double) bytes));
+                            partRows = 0;
+                            bytes = 0;
+                        }
+                    }
+                }
+            } finally {
+                reader.close();
+            }
+        }
+        return parts;
+    }
+}
