@@ -54,6 +54,22 @@ class RepeatTest {
     }
 
     @Test
+    void aResultOfAnOlderVersionStandsForNoRepeatAndStillVerifies() throws Exception {
+        String jobId = "(?s).*\"jobId\" : (\\S+).*";
+        work.join("--on=k").succeeded();
+        Path manifest = work.out().resolve("_manifest.json");
+        String old = Files.readString(manifest).replaceFirst(",\\s*\"revision\" : \\d+", "");
+        Files.writeString(manifest, old);
+
+        work.verify().succeeded();
+        work.join("--on=k").failed(2, "OUTPUT_EXISTS", "older evenjoin", "--overwrite");
+        String line = work.path("left") + " " + work.path("right") + " --on k --overwrite --out " + work.out();
+        Run.of("batch", Files.writeString(work.path("night"), line), "--master=local[2]")
+                .succeeded();
+        assertThat(Files.readString(manifest).replaceFirst(jobId, "$1")).isNotEqualTo(old.replaceFirst(jobId, "$1"));
+    }
+
+    @Test
     void aSettingThatMayChangeRowsMakesAnotherJoin() {
         work.join("--on=k").succeeded();
 

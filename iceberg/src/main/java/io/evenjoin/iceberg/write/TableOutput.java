@@ -146,7 +146,7 @@ public final class TableOutput implements Output {
     Committed earlierResult(JobDescription job, Table table, String holds) {
         Manifest manifest = SnapshotManifest.current(table, replacement.partition())
                 .orElseThrow(() -> outputExists(holds + " something other than a join's result"));
-        Optional<String> difference = job.differenceFrom(manifest.job());
+        Optional<String> difference = job.differenceFromResult(manifest);
         if (difference.isPresent()) {
             throw outputExists(holds + " the result of " + difference.get());
         }

@@ -251,7 +251,7 @@ public final class FolderOutput implements Output {
                 ? "Write to another folder, or run the write again in the mode overwrite."
                 : "Choose another --out, or pass --overwrite to replace it.";
         Manifest manifest = readManifest().orElseThrow(() -> outputExists("exists and is not a join's result", remedy));
-        Optional<String> difference = job.differenceFrom(manifest.job());
+        Optional<String> difference = job.differenceFromResult(manifest);
         if (difference.isPresent()) {
             throw outputExists(holds + " the result of " + difference.get(), remedy);
         }

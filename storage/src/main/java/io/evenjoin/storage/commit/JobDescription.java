@@ -27,6 +27,13 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
         return Optional.empty();
     }
 
+    /** The same for a committed result. It is empty only if that can stand for this job's. */
+    public Optional<String> differenceFromResult(Manifest result) {
+        return differenceFrom(result.job())
+                .or(() -> Optional.of("this join by an older evenjoin, whose rows may be wrong")
+                        .filter(any -> result.revision() < Manifest.REVISION));
+    }
+
     /** Whether {@code now()} and the like had other values in the earlier run, which makes its result stale. */
     public boolean conditionDiffersFrom(JobDescription earlier) {
         return !asRun().equals(earlier.asRun());

@@ -29,6 +29,7 @@ import org.apache.hadoop.fs.Path;
  * @param options the options that determine the result, in the order given
  * @param rows the rows of the join; a packed result stores fewer
  * @param files exactly the result's files
+ * @param revision the {@link #REVISION} of the program that computed it, or 0 if that had none
  */
 public record Manifest(
         String jobId,
@@ -38,8 +39,12 @@ public record Manifest(
         Map<String, String> options,
         BigInteger rows,
         List<DataFile> files,
-        JoinReport report) {
+        JoinReport report,
+        int revision) {
     public static final String FILE_NAME = "_manifest.json";
+
+    /** Raise it in each release that mends a wrong result, so that a repeated job computes its rows again. */
+    static final int REVISION = 1;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -86,7 +91,8 @@ public record Manifest(
                 job.options(),
                 report.counts().result(),
                 files.stream().map(DataFile::asListed).toList(),
-                report);
+                report,
+                REVISION);
     }
 
     public static Manifest fromJson(byte[] json) throws IOException {
@@ -123,15 +129,15 @@ public record Manifest(
     }
 
     public Manifest withFiles(List<DataFile> others) {
-        return new Manifest(jobId, committedAt, left, right, options, rows, others, report);
+        return new Manifest(jobId, committedAt, left, right, options, rows, others, report, revision);
     }
 
     Manifest withReport(JoinReport other) {
-        return new Manifest(jobId, committedAt, left, right, options, rows, files, other);
+        return new Manifest(jobId, committedAt, left, right, options, rows, files, other, revision);
     }
 
     public Manifest withInputs(InputDescription otherLeft, InputDescription otherRight) {
-        return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report);
+        return new Manifest(jobId, committedAt, otherLeft, otherRight, options, rows, files, report, revision);
     }
 
     /**

@@ -52,7 +52,7 @@ record ObjectStoreListing(
     /** Returns the job's existing result, or empty if the job may replace all that is here. Throws if it may not. */
     Optional<Committed> check(JobDescription job, IfExists ifExists) {
         if (ifExists == IfExists.KEEP && committed.isPresent()) {
-            job.differenceFrom(committed.get().job())
+            job.differenceFromResult(committed.get())
                     .ifPresent(other -> refuse("already holds the result of " + other));
             return Optional.of(new Committed(committed.get(), true));
         }
