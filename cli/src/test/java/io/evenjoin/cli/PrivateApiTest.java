@@ -50,16 +50,20 @@ class PrivateApiTest {
                         "getNumAvailableOutputs",
                         "healthTrackerOpt",
                         "isExecutorActive",
+                        "isExecutorBusy",
                         "isExecutorExcluded",
                         "isZombie",
+                        "numTasks",
                         "partitionToIndex",
                         "rootPool",
                         "shuffleStatuses",
                         "successful",
+                        "runningTasks",
                         "runningTasksSet",
                         "taskAttempts",
                         "taskInfos",
-                        "taskSet");
+                        "taskSet",
+                        "tasksSuccessful");
     }
 
     @Test

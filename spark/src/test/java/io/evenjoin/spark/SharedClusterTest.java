@@ -4,8 +4,9 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinProgress;
@@ -85,8 +86,9 @@ class SharedClusterTest {
     @BeforeEach
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
-        List.of(Setting.PLACEMENT_WAIT_SECONDS, Setting.TASK_MEMORY_BYTES, Setting.CORES, Setting.BATCH_ROWS)
+        List.of(Setting.PLACEMENT_WAIT_SECONDS, Setting.ACCEPT_UNEVEN_LOAD, Setting.TIMEOUT_SECONDS, Setting.MIN_TASK_ROWS, Setting.TASK_MEMORY_BYTES, Setting.CORES, Setting.BATCH_ROWS)
                 .forEach(setting -> spark.conf().unset(setting.key()));
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 100);
     }
 
     @Test
@@ -122,26 +124,38 @@ class SharedClusterTest {
     }
 
     @Test
-    void theCapIsLiftedIfAnotherJobHoldsAllButOneCore() throws Exception {
+    void theCapIsLiftedIfTheUserAcceptsAnUnevenLoad() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), true);
+
         assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
                 .isEqualTo(WORKERS);
     }
 
-    /** To wait, and in the end to fail with an explicit error, would keep the promise. */
     @Test
-    @KnownBug("R12")
-    void theBoundIsNotGivenUpForWorkersThatAnotherJobHolds() throws Exception {
-        try {
-            assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
-                    .isLessThanOrEqualTo(2.0);
-        } catch (EvenJoinException refusal) {
-            assertThat(refusal).hasMessageContaining(Setting.PLACEMENT_WAIT_SECONDS.key());
-        }
+    void aJobThatIsTooSmallToBreakTheBoundDoesNotWaitForOtherJobs() throws Exception {
+        spark.conf().unset(Setting.MIN_TASK_ROWS.key());
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
+
+        assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadWarning())
+                .isEmpty();
+    }
+
+    @Test
+    void theBoundIsNotGivenUpForWorkersThatAnotherJobHolds() {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
+
+        assertThatThrownBy(() -> whileHolding(WORKERS - 1, () -> join("out", any -> true)))
+                .isInstanceOfSatisfying(
+                        EvenJoinException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.WORKERS_BUSY))
+                .hasMessageContaining(Setting.PLACEMENT_WAIT_SECONDS.key())
+                .hasMessageContaining(Setting.ACCEPT_UNEVEN_LOAD.key());
+        assertThat(folder.resolve("out")).doesNotExist();
     }
 
     /** Spark 3.5 discards the finished map tasks of such a side whenever their stage is submitted again. */
     @Test
     void aSideThatMayDifferEachTimeIsJoinedWhileHalfTheCoresAreHeld() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), true);
         JavaRDD<Long> ids =
                 spark.range(0, ROWS, 1, WORKERS).javaRDD().repartition(WORKERS).repartition(4 * WORKERS);
         Dataset<Row> joined = spark.createDataset(ids.rdd(), Encoders.LONG())
@@ -158,11 +172,12 @@ class SharedClusterTest {
 
     /**
      * The other job takes the core of each attempt that is declined, so the stage's last task is hardly ever seen running.
-     * Each decline counts as a fifth of a second, so the cap is lifted after about six.
+     * The time between the declines counts as a stall, so the cap is lifted after a few.
      */
     @Test
     void aLastTaskThatIsDeclinedOnlyNowAndThenStallsItsStage() throws Exception {
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 1);
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), true);
         AtomicInteger declined = new AtomicInteger();
         SparkListener listener = new SparkListener() {
             @Override

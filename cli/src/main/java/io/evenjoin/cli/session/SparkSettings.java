@@ -78,8 +78,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
             entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
-            // In a batch, the workers that should run a task may be busy with other jobs. Wait for them.
-            entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "60"));
+            // The workers that should run a task may be busy with long tasks of the same batch, which will end.
+            entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "3600"));
 
     private static final Map<String, String> EMBEDDED = Map.of(
             "spark.driver.host", "127.0.0.1",

@@ -3,6 +3,8 @@ package io.evenjoin.core.placement;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.task.TaskCost;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * The rule that keeps the load even. A worker declines a task that would bring it above the cap. As a multiple of the
@@ -23,9 +25,10 @@ import java.util.Collection;
  * @param input the rows that the stage reads, which take far more time than the pairs of a product
  * @param stage the planned load of all the stage's tasks
  * @param job the load of the earlier stages, and the part of this stage's that is certain
+ * @param expected the same with the guesses
  * @param workers how many share the load
  */
-public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
+public record LoadCap(Volume input, Volume stage, Volume job, Volume expected, int workers) {
     private static final double FIRST_CAP = 1.15;
 
     /**
@@ -33,6 +36,9 @@ public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
      * from here to the promised 2 is for errors in the estimates.
      */
     public static final double LAST_CAP = 1.7;
+
+    /** The promised 2, less a little. Only the least loaded workers go up to it, when no other can take the task. */
+    private static final double BOUND = 1.95;
 
     private static final double ROUNDING = 1e-9;
 
@@ -51,7 +57,8 @@ public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
     /** @param earlier the measured loads of the earlier stages */
     public static LoadCap of(Collection<TaskCost> tasks, Collection<Volume> earlier, int workers) {
         TaskCost all = TaskCost.sum(tasks);
-        return new LoadCap(inputOf(all), all.volume(), earlier.stream().reduce(all.certain(), Volume::plus), workers);
+        Volume before = earlier.stream().reduce(Volume.NONE, Volume::plus);
+        return new LoadCap(inputOf(all), all.volume(), before.plus(all.certain()), before.plus(all.volume()), workers);
     }
 
     /**
@@ -66,20 +73,33 @@ public record LoadCap(Volume input, Volume stage, Volume job, int workers) {
                 && fits(load.inJob(), task.certain(), job, cap);
     }
 
-    /**
-     * The last resort for a task that every worker declines, because each has room in some measures and not in others.
-     * It admits a worker whose load is at most the average when all measures are added up, and some worker's always is.
-     */
-    public boolean admitsOnBalance(Load load, TaskCost task) {
-        Volume excess = excess(inputOf(load.taken()), inputOf(task), input)
-                .plus(excess(load.taken().volume(), task.volume(), stage))
-                .plus(excess(load.inJob(), task.certain(), job));
-        return excess.rows() + excess.bytes() <= ROUNDING;
+    /** Says whether a task leaves a worker within the promised bound for the job so far, with the guesses and without. */
+    public boolean keepsBound(Load load, TaskCost task) {
+        Volume withGuesses = load.earlier().plus(load.taken().volume()).plus(task.volume());
+        return !load.inJob().plus(task.certain()).exceeds(job.times(BOUND / workers))
+                && !withGuesses.exceeds(expected.times(BOUND / workers));
     }
 
-    /** Returns how far a load is above the average without the task, as a fraction of the total. */
-    private Volume excess(Volume load, Volume task, Volume total) {
-        return load.minus(total.minus(task).times(1.0 / workers)).inUnitsOf(total);
+    /**
+     * The last resort for a task that all these workers decline. Returns those whose load is at most their average when
+     * all measures are added up, as some worker's always is.
+     */
+    public <W> List<W> lessLoaded(List<W> among, Function<W, Load> loads) {
+        double average = among.stream()
+                .mapToDouble(worker -> weight(loads.apply(worker)))
+                .average()
+                .orElse(0);
+        return among.stream()
+                .filter(worker -> weight(loads.apply(worker)) <= average + ROUNDING)
+                .toList();
+    }
+
+    private double weight(Load load) {
+        Volume shares = inputOf(load.taken())
+                .inUnitsOf(input)
+                .plus(load.taken().volume().inUnitsOf(stage))
+                .plus(load.inJob().inUnitsOf(job));
+        return shares.rows() + shares.bytes();
     }
 
     private static Volume inputOf(TaskCost cost) {

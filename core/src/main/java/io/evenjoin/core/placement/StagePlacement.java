@@ -1,7 +1,5 @@
 package io.evenjoin.core.placement;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
@@ -10,17 +8,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Applies the {@link LoadCap} to each attempt of one stage, as the scheduler launches it. It keeps the attempts that it
- * has admitted, and reads their state from the scheduler's own records, so it is never behind.
+ * Admits or declines each attempt of one stage, as the scheduler launches it, also when its tasks run again for a later
+ * stage. It keeps the attempts that it has admitted, and reads their state from the scheduler's own records, so it is
+ * never behind.
  *
- * <p>The load is shared by the workers that were up when the stage was submitted, and those that have come since. One
- * that is lost meanwhile still counts, since it may be back soon. If the others have no room for its tasks, the stage
- * stalls, and its load is shared anew.
+ * <p>A worker takes a task that leaves it under the {@link LoadCap}. If no available worker of the {@link WorkerPool}
+ * has room for a task, it is for the first of these groups that has a member:
+ *
+ * <ol>
+ *   <li>if a majority is available, the less loaded of those that it leaves within the promised bound;
+ *   <li>the awaited workers that have room;
+ *   <li>the less loaded of all available workers, since no wait would make room.
+ * </ol>
  */
 public final class StagePlacement {
     /**
@@ -29,13 +30,13 @@ public final class StagePlacement {
      */
     private static final Duration DELAY = Duration.ofMillis(5);
 
-    private static final Duration MAX_DELAY = Duration.ofMillis(640);
-
     /**
-     * If no attempt has been admitted for this long, the next one is. An attempt that hangs looks like a slow one, so
-     * the stage would otherwise never count as stalled.
+     * It grows by this factor each time that one worker gets the same task again. A task thus moves on quickly while
+     * there are other workers to try, and does not keep the scheduler busy when there are none.
      */
-    private static final Duration MAX_WAIT = Duration.ofMinutes(20);
+    private static final int DELAY_GROWTH = 4;
+
+    private static final Duration MAX_DELAY = Duration.ofMillis(640);
 
     /**
      * How often a task is offered to its preferred host before it gets the last cap. Another of that host's executors
@@ -43,59 +44,58 @@ public final class StagePlacement {
      */
     private static final int OFFERS_TO_PREFERRED_HOST = 4;
 
-    /** The rule by which attempts are admitted, from the usual one to the last resort. */
-    public enum Rule {
-        BY_IDLE_CORES,
-        LAST_CAP,
-        ON_BALANCE,
-        NO_CAP
-    }
-
     private final List<TaskCost> costs;
-    private final Map<String, Volume> earlierByExecutor;
-    private final WorkerHistory history;
+    private final WorkerPool pool;
     private final Map<Worker, Volume> earlier = new HashMap<>();
     private final Map<Worker, List<TaskAttempt>> admitted = new HashMap<>();
     private final Map<Integer, List<TaskAttempt>> admittedByTask = new HashMap<>();
+    private final Map<Integer, Map<Worker, Integer>> declinesByTask = new HashMap<>();
     private final List<TaskAttempt> running = new ArrayList<>();
     private final List<TaskAttempt> declining = new ArrayList<>();
-    private Set<Worker> members = Set.of();
-    private long admittedNanos = System.nanoTime();
-    private Rule rule = Rule.NO_CAP;
+    private Map<String, Volume> earlierByExecutor = Map.of();
     private LoadCap cap;
-    private int cores;
-    private boolean hasDeclined;
-    private boolean hasAdmitted;
+    private boolean lifted;
+    private Activity activity = Activity.NONE;
 
-    /** @param earlierByExecutor the measured load of the earlier stages */
-    public StagePlacement(List<TaskCost> costs, Map<String, Volume> earlierByExecutor, WorkerHistory history) {
+    /** How many attempts have been admitted, have been declined, and have succeeded. */
+    public record Activity(long admitted, long declined, long succeeded) {
+        public static final Activity NONE = new Activity(0, 0, 0);
+
+        public Activity plus(Activity other) {
+            return new Activity(admitted + other.admitted, declined + other.declined, succeeded + other.succeeded);
+        }
+    }
+
+    public StagePlacement(List<TaskCost> costs, WorkerPool pool) {
         this.costs = costs;
-        this.earlierByExecutor = earlierByExecutor;
-        this.history = history;
+        this.pool = pool;
+        update();
     }
 
-    /** Begins a submission of the stage, or goes on under another rule. Call {@link #update} next. */
-    public synchronized void submit(Rule newRule) {
-        rule = newRule;
-        members = Set.of();
+    /** Takes note of the measured load of the earlier stages, which moves when their tasks run again. */
+    public synchronized void follow(Map<String, Volume> loadsByExecutor) {
+        earlierByExecutor = loadsByExecutor;
+        update();
     }
 
-    /** Takes note of the executors that are up. One that has replaced another takes on its load. */
-    public synchronized void update(List<Worker> executors, int allCores) {
-        cores = allCores;
-        members = Stream.concat(members.stream(), executors.stream())
-                .map(this::workerOf)
-                .collect(toSet());
+    /** To be called after the pool has changed. */
+    public synchronized void update() {
         earlier.clear();
-        earlierByExecutor.forEach((name, load) -> earlier.merge(history.workerOf(name), load, Volume::plus));
-        earlier.keySet().retainAll(members);
+        earlierByExecutor.forEach((name, load) -> earlier.merge(pool.workerOf(name), load, Volume::plus));
         admitted.clear();
-        admittedByTask.values().forEach(attempts -> attempts.forEach(this::count));
-        List<TaskCost> shared = IntStream.range(0, costs.size())
-                .filter(task -> !wasFinishedByOthers(task))
-                .mapToObj(costs::get)
-                .toList();
-        cap = LoadCap.of(shared, earlier.values(), Math.max(1, members.size()));
+        admittedByTask.values().forEach(attempts -> attempts.forEach(each -> attemptsOf(each).add(each)));
+        cap = LoadCap.of(costs, earlier.values(), pool.size());
+    }
+
+    /** Admits every attempt from now on. */
+    public synchronized void lift() {
+        lifted = true;
+    }
+
+    /** Whether one worker may do the whole job so far: it is known to be no larger than this, or the workers are two. */
+    public synchronized boolean needsNoCap(Volume smallJob) {
+        boolean known = costs.stream().allMatch(task -> task.load() > 1 || task.bytes() > 0);
+        return cap.workers() <= 2 || (known && !cap.expected().exceeds(smallJob));
     }
 
     /**
@@ -103,66 +103,125 @@ public final class StagePlacement {
      * busy.
      */
     public synchronized Optional<Duration> decline(TaskAttempt attempt) {
+        Worker worker = pool.workerOf(attempt.executor().name());
+        pool.offer(worker);
         List<TaskAttempt> ofTask = admittedByTask.computeIfAbsent(attempt.task(), any -> new ArrayList<>());
         // The scheduler launches a task again only if the output of its ended attempts is lost.
         ofTask.removeIf(before -> !before.isRunning());
-        if (!admits(attempt)) {
-            declining.removeIf(other -> !other.isRunning());
-            declining.add(attempt);
-            hasDeclined = true;
-            Duration delay = DELAY.multipliedBy((long) declining.size() + attempt.number());
-            return Optional.of(delay.compareTo(MAX_DELAY) < 0 ? delay : MAX_DELAY);
+        if (!admits(attempt, worker)) {
+            activity = activity.plus(new Activity(0, 1, 0));
+            return Optional.of(delay(attempt, worker));
         }
-        hasAdmitted = true;
-        admittedNanos = System.nanoTime();
+        activity = activity.plus(new Activity(1, 0, 0));
+        declinesByTask.remove(attempt.task());
         ofTask.add(attempt);
         running.add(attempt);
-        count(attempt);
+        attemptsOf(attempt).add(attempt);
         return Optional.empty();
     }
 
-    /** Whether attempts were launched since the last call, and all of them were declined. */
-    public synchronized boolean hasOnlyDeclined() {
-        boolean only = hasDeclined && !hasAdmitted;
-        hasDeclined = false;
-        hasAdmitted = false;
-        return only;
+    /** Returns what has happened since the last call. */
+    public synchronized Activity takeActivity() {
+        forgetEndedAttempts();
+        Activity taken = activity;
+        activity = Activity.NONE;
+        return taken;
+    }
+
+    /** Whether an admitted attempt is running, other than one that has lost to another attempt of its task. */
+    public synchronized boolean hasRunningTasks() {
+        return running.stream()
+                .anyMatch(attempt -> attempt.isRunning()
+                        && admittedByTask.get(attempt.task()).stream().noneMatch(TaskAttempt::hasSucceeded));
+    }
+
+    /** Whether a task has been declined, and not admitted since. */
+    public synchronized boolean hasWaitingTasks() {
+        return !waitingTasks().isEmpty();
+    }
+
+    /** Returns the workers that are not available, and that some task is waiting for. */
+    public synchronized List<Worker> awaitedWorkers() {
+        List<Worker> available = pool.available();
+        return waitingTasks().stream()
+                .filter(task -> available.stream().noneMatch(worker -> hasRoom(worker, task)))
+                .flatMap(task -> lastResort(available, task).stream())
+                .filter(worker -> !available.contains(worker))
+                .distinct()
+                .toList();
     }
 
     public synchronized boolean isRunning(int task) {
         return admittedByTask.getOrDefault(task, List.of()).stream().anyMatch(TaskAttempt::isRunning);
     }
 
-    private boolean admits(TaskAttempt attempt) {
-        LoadCap.Load load = loadOf(workerOf(attempt.executor()), attempt.task());
-        TaskCost task = costs.get(attempt.task());
-        return rule == Rule.NO_CAP
-                || cap.admits(load, task, 0)
-                || cap.admits(load, task, isUrgent(attempt) ? 1 : idleShare())
-                || (cap.admitsOnBalance(load, task) && (rule == Rule.ON_BALANCE || !fitsAnywhere(attempt.task())))
-                || System.nanoTime() - admittedNanos > MAX_WAIT.toNanos();
+    private List<Integer> waitingTasks() {
+        return declinesByTask.keySet().stream()
+                .filter(task -> admittedByTask.get(task).isEmpty())
+                .toList();
     }
 
-    /** Whether some worker has room for a task under the last cap. If none has, no wait will make any. */
-    private boolean fitsAnywhere(int task) {
-        return members.stream().anyMatch(worker -> cap.admits(loadOf(worker, task), costs.get(task), 1));
+    private boolean admits(TaskAttempt attempt, Worker worker) {
+        int task = attempt.task();
+        LoadCap.Load load = loadOf(worker, task);
+        if (lifted
+                || cap.admits(load, costs.get(task), 0)
+                || cap.admits(load, costs.get(task), isUrgent(attempt) ? 1 : idleShare())) {
+            return true;
+        }
+        List<Worker> available = pool.available();
+        return available.stream().noneMatch(other -> hasRoom(other, task))
+                && lastResort(available, task).contains(worker);
+    }
+
+    /** Returns the workers that may take a task for which no available one has room. */
+    private List<Worker> lastResort(List<Worker> available, int task) {
+        List<Worker> withinBound =
+                available.stream().filter(worker -> keepsBound(worker, task)).toList();
+        // A minority cannot finish within the bound, so it would only use up the margin for errors in the estimates.
+        if (withinBound.isEmpty() || 2 * available.size() <= cap.workers()) {
+            List<Worker> awaited = pool.awaited().stream()
+                    .filter(worker -> hasRoom(worker, task) || keepsBound(worker, task))
+                    .toList();
+            if (!awaited.isEmpty()) {
+                return awaited;
+            }
+        }
+        return cap.lessLoaded(withinBound.isEmpty() ? available : withinBound, worker -> loadOf(worker, task));
+    }
+
+    private boolean hasRoom(Worker worker, int task) {
+        return cap.admits(loadOf(worker, task), costs.get(task), 1);
+    }
+
+    private boolean keepsBound(Worker worker, int task) {
+        return cap.keepsBound(loadOf(worker, task), costs.get(task));
     }
 
     /**
      * Whether an attempt is judged by the last cap at once, because no other worker would get it. Spark offers a
      * speculative attempt to each host only once, and any other always to its preferred host, if that has a free core.
      */
-    private boolean isUrgent(TaskAttempt attempt) {
-        return rule != Rule.BY_IDLE_CORES
-                || attempt.isSpeculative()
-                || (attempt.isOnPreferredHost() && attempt.number() >= OFFERS_TO_PREFERRED_HOST);
+    private static boolean isUrgent(TaskAttempt attempt) {
+        return attempt.isSpeculative() || (attempt.isOnPreferredHost() && attempt.number() >= OFFERS_TO_PREFERRED_HOST);
+    }
+
+    private Duration delay(TaskAttempt attempt, Worker worker) {
+        declining.removeIf(other -> !other.isRunning());
+        declining.add(attempt);
+        int declines = declinesByTask
+                .computeIfAbsent(attempt.task(), any -> new HashMap<>())
+                .merge(worker, 1, Integer::sum);
+        double steps = (declining.size() + attempt.number()) * Math.pow(DELAY_GROWTH, declines - 1);
+        return Duration.ofMillis((long) Math.min((double) DELAY.toMillis() * steps, (double) MAX_DELAY.toMillis()));
     }
 
     private LoadCap.Load loadOf(Worker worker, int exceptTask) {
         List<TaskCost> taken = admitted.getOrDefault(worker, List.of()).stream()
                 .filter(attempt -> attempt.isRunning() || attempt.hasSucceeded())
+                .filter(attempt -> attempt.task() != exceptTask
+                        && admittedByTask.get(attempt.task()).contains(attempt))
                 .map(TaskAttempt::task)
-                .filter(task -> task != exceptTask)
                 .distinct()
                 .map(costs::get)
                 .toList();
@@ -170,21 +229,21 @@ public final class StagePlacement {
     }
 
     private double idleShare() {
-        running.removeIf(attempt -> !attempt.isRunning());
-        return Math.max(0, 1 - (double) running.size() / Math.max(1, cores));
+        forgetEndedAttempts();
+        return pool.idleShare(running.size());
     }
 
-    private boolean wasFinishedByOthers(int task) {
-        return admittedByTask.getOrDefault(task, List.of()).stream()
-                .anyMatch(attempt -> attempt.hasSucceeded() && !members.contains(workerOf(attempt.executor())));
+    private void forgetEndedAttempts() {
+        running.removeIf(attempt -> {
+            boolean ended = !attempt.isRunning();
+            if (ended && attempt.hasSucceeded()) {
+                activity = activity.plus(new Activity(0, 0, 1));
+            }
+            return ended;
+        });
     }
 
-    private void count(TaskAttempt attempt) {
-        admitted.computeIfAbsent(workerOf(attempt.executor()), any -> new ArrayList<>())
-                .add(attempt);
-    }
-
-    private Worker workerOf(Worker executor) {
-        return history.workerOf(executor.name());
+    private List<TaskAttempt> attemptsOf(TaskAttempt attempt) {
+        return admitted.computeIfAbsent(pool.workerOf(attempt.executor().name()), any -> new ArrayList<>());
     }
 }

@@ -56,10 +56,7 @@ public record JoinReport(
         this(counts, workers, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, Volume.NONE);
     }
 
-    /**
-     * Returns the busiest worker's load, in rows, divided by the average of the workers that were up for the whole job.
-     * If those are not a majority, the average is of all workers, or a lone survivor would be its own average.
-     */
+    /** Returns the busiest worker's load, in rows, divided by the average of all workers, idle and lost ones included. */
     public double loadRatio() {
         return ratio(WorkerLoad::load);
     }
@@ -76,7 +73,7 @@ public record JoinReport(
                 ? Optional.of(
                         "The load was uneven: the busiest worker had %s times the average in rows and %s in bytes, where the bound is 2. This affects the time only, not the result."
                                         .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio()))
-                                + undividedScan())
+                                + undividedScan() + absentWorkers())
                 : Optional.empty();
     }
 
@@ -133,15 +130,17 @@ public record JoinReport(
                 : "";
     }
 
+    private String absentWorkers() {
+        long away = workers.stream().filter(worker -> !worker.upThroughout()).count();
+        return away > 0 ? " Of its %d workers, %d came late or were lost.".formatted(workers.size(), away) : "";
+    }
+
     private double ratio(ToDoubleFunction<WorkerLoad> load) {
         double average = average(load);
         return average == 0 ? 1 : workers.stream().mapToDouble(load).max().orElseThrow() / average;
     }
 
     private double average(ToDoubleFunction<WorkerLoad> load) {
-        List<WorkerLoad> steady =
-                workers.stream().filter(WorkerLoad::upThroughout).toList();
-        return (2 * steady.size() > workers.size() ? steady : workers)
-                .stream().mapToDouble(load).average().orElse(0);
+        return workers.stream().mapToDouble(load).average().orElse(0);
     }
 }

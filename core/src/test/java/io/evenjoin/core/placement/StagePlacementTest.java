@@ -2,15 +2,16 @@ package io.evenjoin.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.placement.StagePlacement.Rule;
 import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +20,9 @@ class StagePlacementTest {
     private static final String[] FOUR = {"0@a", "1@b", "2@c", "3@d"};
 
     private final List<Attempt> admitted = new ArrayList<>();
+    private int tasksInAll;
     private WorkerHistory history;
+    private WorkerPool pool;
     private StagePlacement placement;
 
     @Test
@@ -93,14 +96,11 @@ class StagePlacementTest {
     }
 
     @Test
-    void theSurvivorsShareOnlyWhatTheLostWorkersLeft() {
+    void theAverageIncludesTheWorkersThatAreLost() {
         start(Map.of(), FOUR);
-        runAllItMay("3@d");
-        update("0@a", "1@b", "2@c");
-        placement.submit(Rule.LAST_CAP);
         update("0@a", "1@b", "2@c");
 
-        assertThat(runAllItMay("0@a")).isEqualTo((int) (1.7 * (80 - 34) / 3));
+        assertThat(runAllItMay("0@a")).isEqualTo(34);
     }
 
     @Test
@@ -129,14 +129,105 @@ class StagePlacementTest {
 
     /** All five restart, and only a majority is back. The report's average is still that of five. */
     @Test
-    @KnownBug("R11")
     void noWorkerGetsTwiceTheAverageWhileOthersAreAway() {
         start(Map.of(), "0@a", "1@b", "2@c", "3@d", "4@e");
         update();
-        placement.submit(Rule.BY_IDLE_CORES);
         update("5@a", "6@b", "7@c");
 
         assertThat(runAllItMay("5@a")).isLessThanOrEqualTo(2 * 80 / 5);
+    }
+
+    @Test
+    void norWhileOthersAreYetToCome() {
+        start(Map.of(), "0@a");
+        pool.beginStage(4);
+        update("0@a");
+        assertThat(runAllItMay("0@a")).isEqualTo(34);
+
+        pool.expectNoMore();
+        placement.update();
+
+        assertThat(runInTurns("0@a")).containsExactly(80 - 34);
+    }
+
+    /** Four of seven need 1.75 times the average each, which is over the last cap. */
+    @Test
+    void aMajorityFinishesWithinTheBoundWithoutWaiting() {
+        start(Map.of(), "0@a", "1@b", "2@c", "3@d", "4@e", "5@f", "6@g");
+        update(FOUR);
+
+        assertThat(runAllItMay("0@a")).isEqualTo((int) (1.7 * 80 / 7));
+        runInTurns(FOUR);
+
+        assertThat(admitted).hasSize(80);
+        assertThat(Stream.of(FOUR).map(this::tasksOn)).containsOnly(20L);
+    }
+
+    @Test
+    void aMinorityWaitsForTheWorkersThatAreBusy() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+        pool.noteBusyWorkers(history.workers());
+        pool.giveUpAllBut(List.of(Worker.named("1@b")));
+
+        assertThat(runAllItMay("0@a")).isZero();
+        assertThat(placement.awaitedWorkers()).containsExactly(Worker.named("1@b"));
+    }
+
+    @Test
+    void aTaskThatRunsAgainNoLongerCountsWhereItRanBefore() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+        assertThat(placement.decline(new Attempt(0, "1@b", false))).isEmpty();
+
+        assertThat(runAllItMay("0@a")).isOne();
+    }
+
+    /** Whatever the tasks, the earlier loads and the losses: once no worker is awaited, some worker takes each task. */
+    @Test
+    void aStageAlwaysEnds() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            String[] all = IntStream.range(0, 1 + random.nextInt(9))
+                    .mapToObj(worker -> worker + "@host" + worker)
+                    .toArray(String[]::new);
+            List<TaskCost> tasks = Stream.generate(() ->
+                            new TaskCost(1L << random.nextInt(20), 1 << random.nextInt(20), 1 << random.nextInt(30), List.of()))
+                    .limit(1 + random.nextInt(30))
+                    .toList();
+            admitted.clear();
+            start(tasks, Map.of(all[0], new Volume(1 << random.nextInt(24), 1 << random.nextInt(30))), all);
+            String[] live = Arrays.copyOf(all, 1 + random.nextInt(all.length));
+            String[] free = Arrays.copyOf(live, 1 + random.nextInt(live.length));
+            update(live);
+            runInTurns(free);
+
+            pool.noteBusyWorkers(history.workers());
+            pool.expectNoMore();
+            pool.giveUpAllBut(List.of());
+            placement.update();
+            runInTurns(free);
+
+            assertThat(admitted).as("seed %d", seed).hasSameSizeAs(tasks);
+        }
+    }
+
+    @Test
+    void aWorkerThatKeepsGettingOneTaskSoonWaitsLongest() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+
+        List<Duration> delays = IntStream.range(0, 4)
+                .mapToObj(number -> {
+                    Attempt attempt = new Attempt(79, "0@a", false);
+                    attempt.number = number;
+                    Duration delay = placement.decline(attempt).orElseThrow();
+                    attempt.running = false;
+                    return delay;
+                })
+                .toList();
+
+        assertThat(delays).map(Duration::toMillis).containsExactly(5L, 40L, 240L, 640L);
     }
 
     private void start(Map<String, Volume> earlier, String... executors) {
@@ -145,15 +236,34 @@ class StagePlacementTest {
 
     private void start(List<TaskCost> tasks, Map<String, Volume> earlier, String... executors) {
         history = new WorkerHistory(Stream.of(executors).map(Worker::named).toList(), false);
-        placement = new StagePlacement(tasks, earlier, history);
-        placement.submit(Rule.BY_IDLE_CORES);
+        tasksInAll = tasks.size();
+        pool = new WorkerPool(history);
+        placement = new StagePlacement(tasks, pool);
+        placement.follow(earlier);
         update(executors);
     }
 
     private void update(String... executors) {
         List<Worker> live = Stream.of(executors).map(Worker::named).toList();
         history.note(live);
-        placement.update(live, live.size());
+        pool.update(live, live.size());
+        placement.update();
+    }
+
+    /** Offers the next task to each in turn, until all decline it. Returns how many each has run. */
+    private int[] runInTurns(String... executors) {
+        int[] tasks = new int[executors.length];
+        for (int before = -1; before < admitted.size(); ) {
+            before = admitted.size();
+            for (int turn = 0; turn < executors.length; turn++) {
+                tasks[turn] += admitted.size() < tasksInAll && run(executors[turn]) ? 1 : 0;
+            }
+        }
+        return tasks;
+    }
+
+    private long tasksOn(String executor) {
+        return admitted.stream().filter(attempt -> attempt.executor.equals(executor)).count();
     }
 
     private int runAllItMay(String executor) {

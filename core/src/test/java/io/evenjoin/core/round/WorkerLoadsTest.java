@@ -25,7 +25,7 @@ class WorkerLoadsTest {
         read("3@c", 150);
 
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 300L);
-        assertThat(report().loadRatio()).isEqualTo(3.0);
+        assertThat(report().loadRatio()).isEqualTo(1.8);
     }
 
     @Test
@@ -87,6 +87,17 @@ class WorkerLoadsTest {
 
         assertThat(report().loadRatio()).isEqualTo(1.0);
         assertThat(report().loadWarning().orElseThrow()).contains("1.00 times the average in rows and 2.40 in bytes");
+    }
+
+    @Test
+    void workersThatComeJustBeforeTheEndCountAndAreNamedAsTheCause() {
+        history.note(executors("0@a", "1@b", "2@c", "3@d", "4@e"));
+        read("0@a", 500_000);
+        read("1@b", 250_000);
+        read("2@c", 250_000);
+
+        assertThat(report().loadRatio()).isEqualTo(2.5);
+        assertThat(report().loadWarning().orElseThrow()).contains("Of its 5 workers, 2 came late or were lost.");
     }
 
     @Test

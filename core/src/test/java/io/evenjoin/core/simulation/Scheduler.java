@@ -111,7 +111,8 @@ final class Scheduler {
                     idle.removeIf(worker -> offer(worker, idleShare()));
                 }
                 if (running.isEmpty()) {
-                    idle.removeIf(worker -> take(worker, cap::admitsOnBalance));
+                    cap.lessLoaded(idle.stream().distinct().toList(), this::loadOf).stream()
+.limit(1).filter(worker -> take(worker, (load, task) -> true)).forEach(idle::remove);
                     assertThat(running)
                             .as("workers that ran any of %s", waiting)
                             .isNotEmpty();
@@ -141,7 +142,7 @@ final class Scheduler {
 
         private boolean take(int worker, BiPredicate<LoadCap.Load, TaskCost> admits) {
             String name = workers.get(worker).name();
-            LoadCap.Load load = new LoadCap.Load(earlier.getOrDefault(name, Volume.NONE), taken[worker]);
+            LoadCap.Load load = loadOf(worker);
             Optional<Integer> first = Stream.concat(
                             preferred(worker).stream().filter(waiting::contains), waiting.stream())
                     .filter(task -> admits.test(load, costs.get(task)))
@@ -152,6 +153,10 @@ final class Scheduler {
                 running.add(new Core(worker, now + (1 + body.run(task, name)) / speeds[worker]));
             });
             return first.isPresent();
+        }
+
+        private LoadCap.Load loadOf(int worker) {
+            return new LoadCap.Load(earlier.getOrDefault(workers.get(worker).name(), Volume.NONE), taken[worker]);
         }
 
         private List<Integer> preferred(int worker) {

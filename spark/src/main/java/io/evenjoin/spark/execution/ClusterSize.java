@@ -1,6 +1,7 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.stage.ExpectedWorkers;
 import io.evenjoin.spark.stage.LiveWorkers;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.apache.spark.SparkContext;
  * rows. A query that is evaluated twice must have the same order both times, although executors may have come or gone
  * in between.
  *
- * <p>That cluster includes executors that have yet to come. Dynamic allocation starts as many as there are tasks
+ * <p>That cluster includes executors that have yet to come, or to come back. Dynamic allocation starts as many as there are tasks
  * waiting, so a join that was planned for the few of the moment would never get more.
  */
 public record ClusterSize(int cores, int workers) {
@@ -49,11 +50,13 @@ public record ClusterSize(int cores, int workers) {
         SparkConf conf = spark.getConf();
         int coresEach = Math.max(
                 1,
-                present.workers > 1 && !conf.contains("spark.executor.cores")
+                present.workers > 0 && present.cores > 2 && !conf.contains("spark.executor.cores")
                         ? present.cores / present.workers
                         : conf.getInt("spark.executor.cores", 1) / conf.getInt("spark.task.cpus", 1));
         double wantedCores = Math.max(MIN_WANTED_CORES, Math.sqrt(inputBytes / BYTES_PER_PAIR_OF_CORES));
-        int workers = Math.min(maxExecutors(spark, conf), (int) Math.ceil(wantedCores / coresEach));
+        int workers = Math.max(
+                Math.min(ExpectedWorkers.requested(spark), (int) Math.ceil(wantedCores / coresEach)),
+                ExecutorState.isDynamic(spark) ? 0 : ExpectedWorkers.of(spark));
         return workers > present.workers && workers * coresEach >= present.cores
                 ? new ClusterSize(workers * coresEach, workers)
                 : present;
@@ -79,12 +82,5 @@ public record ClusterSize(int cores, int workers) {
             }
             return first;
         }
-    }
-
-    /** How many executors the application may have, or 0 if its settings do not say. */
-    private static int maxExecutors(SparkContext spark, SparkConf conf) {
-        return ExecutorState.isDynamic(spark)
-                ? conf.getInt("spark.dynamicAllocation.maxExecutors", Integer.MAX_VALUE)
-                : conf.getInt("spark.executor.instances", 0);
     }
 }

@@ -140,7 +140,7 @@ public final class JoinRun implements AutoCloseable {
         reportedMatchBytes = MatchShuffle.reportedBytes(spark, conf);
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
-        runner = new StageRunner(spark, conf, workers, accounting.loads(), timeline);
+        runner = new StageRunner(spark, conf, workers, plannedWorkers, accounting.loads(), timeline);
     }
 
     /** Samples the keys of both sides. A side that Spark computes is not computed again after this. */

@@ -59,6 +59,12 @@ public final class Quorum {
                 : Optional.of(new Quorum(minWorkers(rule), timeout(spark, conf)));
     }
 
+    /** The most workers that this thread's monitored job has had, or 0 outside of one. */
+    public static int mostWorkers(SparkContext spark) {
+        String monitored = spark.getLocalProperty(PROPERTY);
+        return monitored == null ? 0 : Integer.parseInt(monitored.split(" ", -1)[1]);
+    }
+
     /** The value of {@link Setting#MIN_WORKERS} as a number, where 0 stands for a majority. */
     public static long minWorkers(String rule) {
         if (rule.equalsIgnoreCase(NONE)) {

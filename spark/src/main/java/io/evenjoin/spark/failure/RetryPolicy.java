@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *   a stage's unfinished     input with no copy in reach    until no task has finished for the input timeout; see afterWorking
  *   tasks                    HDFS refusing their files      likewise; the job then starts over only if it has lost workers
  *                            another failure of a machine   for as long as each submission finishes some task
- *                            all of them being declined     until the load cap is lifted; see StageRunner
+ *                            all of them being declined     until no task has finished for too long; see JoinPlacement
  *
  *   the first routing        a mapper's rerun differed      3 attempts
  *

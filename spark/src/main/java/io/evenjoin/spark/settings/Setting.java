@@ -66,13 +66,17 @@ public enum Setting {
             "The fewest workers that a join goes on with: a number, majority, or none. The command line's default is majority."),
     PLACEMENT_WAIT_SECONDS(
             "placementWaitSeconds",
-            "3",
-            "How long a stage may do nothing but decline tasks, because the workers that should run them are busy,"
-                    + " before the load cap is lifted."),
+            "60",
+            "How long a stage may go without progress, because other jobs hold the workers that have room for its tasks,"
+                    + " before it fails. The command line's default is 3600, since all those jobs are its own."),
+    ACCEPT_UNEVEN_LOAD(
+            "acceptUnevenLoad",
+            "false",
+            "Whether a join gives up the bound on the load, once it has waited 3 s for workers that are busy or missing."),
     TIMEOUT_SECONDS(
             "timeoutSeconds",
             "60",
-            "Under minWorkers, how long a join waits for missing workers, input or name node;"
+            "How long a join waits for missing workers, and under minWorkers for input or name node;"
                     + " for input, once more for every 100 workers, and as long again as it has worked."),
     SEED(
             "seed",

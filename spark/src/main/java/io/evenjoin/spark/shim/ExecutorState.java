@@ -5,6 +5,8 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import io.evenjoin.core.placement.Worker;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
@@ -13,12 +15,18 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.HealthTracker;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.BlockManagerMessages;
+import org.apache.spark.storage.RDDBlockId;
+import scala.concurrent.ExecutionContext;
+import scala.reflect.ClassTag;
 
 /**
  * What the driver knows of its executors. The public status tracker gives no executor ids, and does not say which
  * executors take tasks; a stage's load is planned by both.
  */
 public final class ExecutorState {
+    private static final long REPLY_SECONDS = 5;
+
     private ExecutorState() {}
 
     /** The executors that get tasks: not those that are excluded, decommissioning or being removed. None if local. */
@@ -50,6 +58,36 @@ public final class ExecutorState {
                 .filter(manager -> !manager.isDriver())
                 .map(ExecutorState::workerOf)
                 .toList();
+    }
+
+    /** Those of these executors that are running tasks, of any job. */
+    public static List<Worker> runningTasks(SparkContext spark, List<Worker> executors) {
+        return executors.stream()
+                .filter(executor -> spark.taskScheduler() instanceof TaskSchedulerImpl scheduler
+                        && scheduler.isExecutorBusy(executor.id()))
+                .toList();
+    }
+
+    /** Those of these executors that answer a call. To the scheduler, a frozen one only looks busy. */
+    public static List<Worker> answering(SparkContext spark, List<Worker> executors) {
+        List<CompletableFuture<List<Worker>>> replies = executors.stream()
+                .map(executor -> ping(spark, executor.id())
+                        .thenApply(answered -> answered ? List.of(executor) : List.<Worker>of()))
+                .toList();
+        return replies.stream().flatMap(reply -> reply.join().stream()).toList();
+    }
+
+    /** Asks for the status of a block that does not exist, which costs nothing. */
+    private static CompletableFuture<Boolean> ping(SparkContext spark, String id) {
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        var endpoint = spark.env().blockManager().master().getExecutorEndpointRef(id);
+        if (endpoint.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        endpoint.get()
+                .ask(new BlockManagerMessages.GetBlockStatus(new RDDBlockId(-1, 0), false), ClassTag.AnyRef())
+                .onComplete(reply -> answered.complete(reply.isSuccess()), ExecutionContext.global());
+        return answered.completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS);
     }
 
     /** The executor that this process is. */

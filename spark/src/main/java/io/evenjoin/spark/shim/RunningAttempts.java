@@ -32,6 +32,22 @@ public final class RunningAttempts {
         }
     }
 
+    /**
+     * Whether a job without this local property could use another core: it has a task that has not started, or may be
+     * declining tasks, as a property with this prefix shows.
+     */
+    public static boolean othersWantCores(SparkContext spark, String property, String prefix) {
+        synchronized (spark.taskScheduler()) {
+            List<TaskSetManager> own = stagesWith(spark, property).toList();
+            return stagesIn(spark.taskScheduler().rootPool())
+                    .filter(stage -> !own.contains(stage) && !stage.isZombie())
+                    .anyMatch(stage -> stage.runningTasks() + stage.tasksSuccessful() < stage.numTasks()
+                            || (stage.taskSet().properties() != null
+                                    && stage.taskSet().properties().stringPropertyNames().stream()
+                                            .anyMatch(name -> name.startsWith(prefix))));
+        }
+    }
+
     /** Returns the stages of the jobs that have this local property. The caller holds the scheduler's lock. */
     static Stream<TaskSetManager> stagesWith(SparkContext spark, String property) {
         return stagesIn(spark.taskScheduler().rootPool())

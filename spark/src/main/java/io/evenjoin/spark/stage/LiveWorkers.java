@@ -21,6 +21,7 @@ public final class LiveWorkers {
     public List<Worker> now() {
         List<Worker> workers = find();
         history.note(workers);
+        ExpectedWorkers.note(spark, workers.size());
         return workers;
     }
 

@@ -3,6 +3,7 @@ package io.evenjoin.spark.stage;
 import io.evenjoin.core.placement.StagePlacement;
 import io.evenjoin.core.placement.TaskAttempt;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.shim.Determinism;
 import io.evenjoin.spark.shim.LaunchedAttempt;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,21 +33,26 @@ import scala.jdk.javaapi.CollectionConverters;
  *   executor                                             compute &lt;-+      +-> wait a little, and throw TaskKilledException
  * </pre>
  *
- * Map tasks that run again for a later stage are in a job without {@link #jobProperty}, and are placed by Spark alone.
+ * Map tasks that run again for a later stage of the join are placed in the same way. In a job without the join's local
+ * property, such as one that reads a lazy join, Spark alone places them.
  */
 final class PlacedRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 
+    /** Spark ignores a host that has no executor. Given none at all, it would take those of the parent. */
+    private static final List<String> NO_HOST = List.of("any-host.invalid");
+
     private final TaskClock clock;
     private final TaskSettings settings;
     private final transient StagePlacement placement;
+    private final transient String jobProperty;
     private transient volatile List<List<String>> hosts;
     private transient volatile boolean skipsAfterLoss;
 
     /** A partition on the driver. */
     private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
         private Object writeReplace() {
-            Optional<TaskAttempt> attempt = LaunchedAttempt.of(rdd.context(), rdd.jobProperty(), index);
+            Optional<TaskAttempt> attempt = rdd.isCapped() ? LaunchedAttempt.of(rdd.context(), rdd.jobProperty, index) : Optional.empty();
             boolean skipped = rdd.skipsAfterLoss
                     && attempt.filter(TaskAttempt::followsLoss).isPresent()
                     && !rdd.placement.isRunning(index);
@@ -55,7 +61,7 @@ final class PlacedRdd<T> extends RDD<T> {
                     : new Placed(
                             index,
                             parent,
-                            attempt.flatMap(rdd.placement::decline).orElse(null));
+                            attempt.flatMap(launched -> rdd.placement.decline(launched)).orElse(null));
         }
     }
 
@@ -64,11 +70,17 @@ final class PlacedRdd<T> extends RDD<T> {
 
     private record Skipped(int index) implements Partition {}
 
-    PlacedRdd(RDD<T> parent, StagePlacement placement, TaskClock clock, TaskSettings settings) {
+    /** @param placement null for a stage that does not count towards the load */
+    PlacedRdd(RDD<T> parent, StagePlacement placement, String jobProperty, TaskClock clock, TaskSettings settings) {
         super(parent, MappedRdd.anyTag());
         this.placement = placement;
+        this.jobProperty = jobProperty;
         this.clock = clock;
         this.settings = settings;
+    }
+
+    boolean isCapped() {
+        return placement != null;
     }
 
     StagePlacement placement() {
@@ -83,14 +95,20 @@ final class PlacedRdd<T> extends RDD<T> {
         skipsAfterLoss = true;
     }
 
-    /** The local property that marks the jobs whose tasks may be declined. */
-    String jobProperty() {
-        return "evenjoin.placed." + id();
+    /**
+     * Sets the hosts that each task prefers, in later submissions. Spark keeps offering a task to its own host, even if
+     * that has no room, so a stage that cannot be submitted again prefers none.
+     */
+    void prefer(List<List<String>> hostsByTask) {
+        hosts = isCapped() && Determinism.mayDiffer(this) ? Collections.nCopies(hostsByTask.size(), NO_HOST) : hostsByTask;
     }
 
-    /** Sets the hosts that each task prefers, in later submissions. */
-    void prefer(List<List<String>> hostsByTask) {
-        hosts = hostsByTask;
+    boolean prefersHosts() {
+        return !hosts.stream().allMatch(NO_HOST::equals);
+    }
+
+    void preferNoHost() {
+        prefer(Collections.nCopies(getNumPartitions(), NO_HOST));
     }
 
     @Override

@@ -1,17 +1,13 @@
 package io.evenjoin.spark.stage;
 
-import io.evenjoin.core.placement.LoadCap;
 import io.evenjoin.core.placement.Locality;
 import io.evenjoin.core.placement.StagePlacement;
-import io.evenjoin.core.placement.StagePlacement.Rule;
-import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.placement.StagePlacement.Activity;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
-import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.shim.Determinism;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.RunningAttempts;
@@ -21,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -39,39 +36,40 @@ import scala.runtime.BoxedUnit;
  * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is
  * set to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
  *
- * <p>A stage has <i>stalled</i> if all its attempts are declined: the workers that have room for its tasks are lost, or
- * busy with other jobs. Its load is then shared among the workers that are live. If its declined attempts keep cores
- * occupied, it is also cancelled, and after a pause submitted again. That lets jobs exchange their workers, since
- * Spark's fair scheduler gives a free core back to the job that had it. A stage whose finished tasks Spark might
- * discard is never cancelled. If a stage has stalled for {@link Setting#PLACEMENT_WAIT_SECONDS} without having more
- * finished tasks than ever, the cap is lifted for the rest of the join. Time in which it is offered no core does not
- * count. From half of that time on, {@link LoadCap#admitsOnBalance} admits tasks too.
+ * <p>A stage has <i>stalled</i> if all its attempts are declined: the workers that have room for its tasks are away, or
+ * busy with other jobs. {@link JoinPlacement} says how that ends. If its declined attempts occupy cores that others want,
+ * it is cancelled, and after a pause submitted again. That lets jobs exchange their workers, since Spark's fair scheduler
+ * gives a free core back to the job that had it. A stage whose finished tasks Spark might discard is never cancelled.
  */
 public final class StageRunner {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration STALL = Duration.ofMillis(400);
+
+    /** A stage that is offered no core for longer is waiting its turn, as any job does, and the rest of that time is no stall. */
+    private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
+
+    /** An attempt that hangs looks like a slow one, and the stage never stalls. After this time the others go on. */
+    private static final Duration MAX_WAIT = Duration.ofMinutes(20);
+
     private static final String INTERRUPT_ON_CANCEL = "spark.job.interruptOnCancel";
 
     private final SparkContext spark;
     private final LiveWorkers workers;
-    private final WorkerLoads loads;
+    private final JoinPlacement placement;
     private final Timeline timeline;
     private final TaskSettings settings;
     private final Optional<Quorum> quorum;
-    private final Duration placementWait;
     private final Duration inputTimeout;
     private final long joinStartNanos = System.nanoTime();
-    private boolean capLifted;
     private CompletableFuture<Void> lastJobEnded = CompletableFuture.completedFuture(null);
 
-    public StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, WorkerLoads loads, Timeline timeline) {
+    public StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, int plannedWorkers, WorkerLoads loads, Timeline timeline) {
         this.spark = spark;
         this.workers = workers;
-        this.loads = loads;
         this.timeline = timeline;
         settings = new TaskSettings(conf);
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
-        placementWait = Setting.PLACEMENT_WAIT_SECONDS.seconds(conf);
+        placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
     }
 
@@ -87,7 +85,7 @@ public final class StageRunner {
      * Runs a result stage that does not count towards the workers' load, and returns the one value of each partition.
      */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, place(tasks, costs), costs, false, costs.size()).values();
+        return collect(name, unplaced(tasks), costs, costs.size()).values();
     }
 
     /**
@@ -95,7 +93,7 @@ public final class StageRunner {
      * as long again. Returns the values by partition.
      */
     public <T> Map<Integer, T> collectAtLeast(int enough, String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, place(tasks, costs), costs, false, enough).byPartition();
+        return collect(name, unplaced(tasks), costs, enough).byPartition();
     }
 
     /**
@@ -110,7 +108,7 @@ public final class StageRunner {
         if (skipsAfterLoss) {
             placed.skipAfterLoss();
         }
-        return collect(name, placed, costs, true, costs.size()).values().stream()
+        return collect(name, placed, costs, costs.size()).values().stream()
                 .map(Optional::ofNullable)
                 .toList();
     }
@@ -120,8 +118,7 @@ public final class StageRunner {
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
         PlacedRdd<T> placed = place(mappers, costs);
         S shuffle = dependency.apply(placed);
-        new Stage(placed, true, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
-                .run(name, costs);
+        new Stage(name, placed, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle)).run(costs);
         // A mapper runs again when its host is lost, and should then read one of its other replicas.
         placed.prefer(Locality.hostsWithInput(costs));
         return shuffle;
@@ -136,43 +133,52 @@ public final class StageRunner {
     }
 
     private <T> TaskResults<T> collect(
-            String name, PlacedRdd<T> placed, List<TaskCost> costs, boolean even, int enough) {
+            String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough) {
         TaskResults<T> results = new TaskResults<>(placed);
-        new Stage(placed, even, enough, results::submitUnfinished, results::finished).run(name, costs);
+        new Stage(name, placed, enough, results::submitUnfinished, results::finished).run(costs);
         return results;
     }
 
     private <T> PlacedRdd<T> place(RDD<T> tasks, List<TaskCost> costs) {
-        return new PlacedRdd<>(tasks, new StagePlacement(costs, loads.volumes(), workers.history()), clock(), settings);
+        return new PlacedRdd<>(tasks, new StagePlacement(costs, placement.pool()), placement.jobProperty(), clock(), settings);
+    }
+
+    private <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
+        return new PlacedRdd<>(tasks, null, placement.jobProperty(), clock(), settings);
     }
 
     private final class Stage {
+        private final String name;
         private final PlacedRdd<?> placed;
-        private final boolean even;
         private final int enough;
         private final Supplier<SimpleFutureAction<?>> submitUnfinished;
         private final IntSupplier finished;
         private final long startNanos = System.nanoTime();
         private long nanosUntilEnough = POLL.toNanos();
-        private int mostFinished;
-        private Duration declining = Duration.ZERO;
+        private long admittedNanos = startNanos;
+        private OptionalLong declinedNanos = OptionalLong.empty();
         private Duration stalled = Duration.ZERO;
+        private Duration sinceSubmission = Duration.ZERO;
 
         Stage(
+                String name,
                 PlacedRdd<?> placed,
-                boolean even,
                 int enough,
                 Supplier<SimpleFutureAction<?>> submitUnfinished,
                 IntSupplier finished) {
             this.placed = placed;
-            this.even = even;
+            this.name = name;
             this.enough = enough;
             this.submitUnfinished = submitUnfinished;
             this.finished = finished;
         }
 
-        void run(String name, List<TaskCost> costs) {
-            placed.prefer(even ? Locality.evenHosts(costs, workers.now()) : Locality.hostsWithInput(costs));
+        void run(List<TaskCost> costs) {
+            if (placed.isCapped()) {
+                placement.begin(placed);
+            }
+            placed.prefer(
+                    placed.isCapped() ? Locality.evenHosts(costs, workers.now()) : Locality.hostsWithInput(costs));
             StageProgress progress = timeline.begin(name, costs);
             RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout, joinStartNanos);
             try (TaskEvents unused = new TaskEvents(placed, progress)) {
@@ -180,7 +186,8 @@ public final class StageRunner {
                     try {
                         done = await(submit());
                         if (!done) {
-                            pauseAfterStall();
+                            Thread.sleep(POLL.toMillis());
+                            placement.dropPreferences();
                         }
                     } catch (InterruptedException e) {
                         throw JobFailures.interrupted(e);
@@ -199,38 +206,18 @@ public final class StageRunner {
          * that is gone, and must give up its core.
          */
         private SimpleFutureAction<?> submit() {
-            shareAmongLiveWorkers();
+            awaitQuorum();
+            checkQuorum(placement.update());
+            sinceSubmission = Duration.ZERO;
             String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
             spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
-            spark.setLocalProperty(placed.jobProperty(), even && !spark.isLocal() ? "true" : null);
+            spark.setLocalProperty(placement.jobProperty(), spark.isLocal() ? null : "true");
             try {
                 return submitUnfinished.get();
             } finally {
                 spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
-                spark.setLocalProperty(placed.jobProperty(), null);
+                spark.setLocalProperty(placement.jobProperty(), null);
             }
-        }
-
-        private void shareAmongLiveWorkers() {
-            awaitQuorum();
-            placed.placement().submit(rule());
-            updateWorkers();
-        }
-
-        private Rule rule() {
-            if (capLifted) {
-                return Rule.NO_CAP;
-            }
-            if (stalled.isZero()) {
-                return Rule.BY_IDLE_CORES;
-            }
-            return stalled.compareTo(placementWait.dividedBy(2)) >= 0 ? Rule.ON_BALANCE : Rule.LAST_CAP;
-        }
-
-        private void updateWorkers() {
-            List<Worker> live = workers.now();
-            placed.placement().update(live, ExecutorState.cores(spark));
-            checkQuorum(live.size());
         }
 
         /**
@@ -249,24 +236,21 @@ public final class StageRunner {
                     },
                     ExecutionContext.global());
             try {
-                RunningAttempts watched = new RunningAttempts(spark, placed.jobProperty());
-                Duration watching = Duration.ZERO;
+                RunningAttempts watched = new RunningAttempts(spark, placement.jobProperty());
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
-                    updateWorkers();
+                    checkQuorum(placement.update());
                     if (hasWaitedForTheLastTasks()) {
                         return true;
                     }
-                    watching = watching.plus(POLL);
                     if (watched.haveEnded()) {
-                        if (hasStalled(watched, watching)) {
-                            if (watched.wereKilled() && !Determinism.mayDiffer(placed)) {
-                                return false;
-                            }
-                            shareAmongLiveWorkers();
+                        if (hasStalled(watched) && watched.wereKilled() && placement.shouldResubmit()) {
+                            return false;
                         }
-                        watching = Duration.ZERO;
-                        watched = new RunningAttempts(spark, placed.jobProperty());
+                        watched = new RunningAttempts(spark, placement.jobProperty());
+                    } else if (System.nanoTime() - admittedNanos > MAX_WAIT.toNanos()) {
+                        admittedNanos = System.nanoTime();
+                        placement.passOverRunningTasks();
                     }
                 }
                 job.value().get().get();
@@ -286,38 +270,32 @@ public final class StageRunner {
             return elapsed > 2 * nanosUntilEnough;
         }
 
-        /** Takes note of the attempts that ran at the last look, which was so long ago. They have all ended. */
-        private boolean hasStalled(RunningAttempts watched, Duration since) {
-            // An attempt that is declined may be too short to be seen running.
-            boolean onlyDeclined = placed.placement().hasOnlyDeclined();
-            if (hasAdvanced() || !(watched.isEmpty() || watched.wereKilled())) {
-                declining = Duration.ZERO;
-            } else if (watched.wereKilled() || onlyDeclined) {
-                declining = declining.plus(since);
+        /** Takes note of the attempts since the last look. Those that were running then have all ended. */
+        private boolean hasStalled(RunningAttempts watched) {
+            long now = System.nanoTime();
+            Activity activity = placement.takeActivity();
+            if (activity.succeeded() > 0) {
+                stalled = Duration.ZERO;
+                placement.advanced();
             }
-            if (declining.compareTo(STALL) < 0) {
+            if (activity.succeeded() > 0 || activity.admitted() > 0 || !(watched.isEmpty() || watched.wereKilled())) {
+                admittedNanos = now;
+                declinedNanos = OptionalLong.empty();
+                sinceSubmission = Duration.ZERO;
                 return false;
             }
-            stalled = stalled.plus(declining);
-            declining = Duration.ZERO;
-            capLifted |= stalled.compareTo(placementWait) >= 0;
-            return true;
-        }
-
-        /** Tasks that finish a second time, after their output was lost, are no advance. */
-        private boolean hasAdvanced() {
-            int before = mostFinished;
-            mostFinished = Math.max(before, finished.getAsInt());
-            stalled = mostFinished > before ? Duration.ZERO : stalled;
-            return mostFinished > before;
-        }
-
-        private void pauseAfterStall() throws InterruptedException {
-            Thread.sleep(POLL.toMillis());
-            // A task's own hosts may be among those that have no room.
-            List<String> all =
-                    workers.now().stream().map(Worker::host).distinct().toList();
-            placed.prefer(Collections.nCopies(placed.getNumPartitions(), all));
+            // An attempt that is declined may be too short to be seen running.
+            if (activity.declined() == 0 && watched.isEmpty()) {
+                return false;
+            }
+            Duration gap = Duration.ofNanos(now - declinedNanos.orElse(now - POLL.toNanos()));
+            gap = Collections.min(List.of(gap, LONGEST_GAP));
+            declinedNanos = OptionalLong.of(now);
+            stalled = stalled.plus(gap);
+            sinceSubmission = sinceSubmission.plus(gap);
+            awaitQuorum();
+            placement.stalled(name, stalled, placed.getNumPartitions() - finished.getAsInt());
+            return sinceSubmission.compareTo(STALL) >= 0;
         }
     }
 

@@ -1,0 +1,126 @@
+package io.evenjoin.core.placement;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The workers that share the load of a join, in all its stages: those that it has had, idle ones included, and those that
+ * it expects. Each is in one of three states.
+ *
+ * <pre>
+ *   available   it is up, and gets tasks or is assumed to
+ *   awaited     it is busy with other jobs, lost, or yet to come; a task that only it has room for waits
+ *   given up    it has been awaited in vain, and is no other job's; no task waits for it
+ * </pre>
+ *
+ * A worker is available again as soon as the scheduler offers it a task.
+ */
+public final class WorkerPool {
+    /** Stands for the workers that are yet to come, which have no load. */
+    private static final Worker EXPECTED = new Worker("", "");
+
+    private final WorkerHistory history;
+    private final Set<Worker> offered = new HashSet<>();
+    private final Set<Worker> passedOver = new HashSet<>();
+    private final Set<Worker> busy = new HashSet<>();
+    private final Set<Worker> givenUp = new HashSet<>();
+    private Set<Worker> live = Set.of();
+    private int expected;
+    private int cores;
+
+    public WorkerPool(WorkerHistory history) {
+        this.history = history;
+    }
+
+    /** Takes note of the executors that are up. */
+    public synchronized void update(List<Worker> executors, int allCores) {
+        cores = allCores;
+        live = executors.stream().map(each -> workerOf(each.name())).collect(toSet());
+        expected = Math.max(expected, live.size());
+    }
+
+    /** Takes those of these workers for busy that have been offered no task since the last call. */
+    public synchronized void noteBusyWorkers(Collection<Worker> runningTasks) {
+        passedOver.addAll(live);
+        passedOver.removeAll(offered);
+        offered.clear();
+        busy.clear();
+        runningTasks.stream().filter(passedOver::contains).forEach(busy::add);
+    }
+
+    /** Assumes again that all live workers get tasks, and that so many executors should be up. */
+    public synchronized void beginStage(int expectedExecutors) {
+        expected = expectedExecutors;
+        busy.clear();
+        offered.clear();
+    }
+
+    /** Stops waiting for the workers that are lost or have not come. */
+    public synchronized void expectNoMore() {
+        expected = live.size();
+    }
+
+    /** Stops waiting for the live workers that get no task, other than these. They may be frozen, or barred from the stage. */
+    public synchronized void giveUpAllBut(Collection<Worker> heldByOtherJobs) {
+        givenUp.addAll(passedOver);
+        givenUp.removeAll(heldByOtherJobs);
+    }
+
+    /** Returns the worker that an executor counts as. One that has replaced another takes on its load. */
+    public Worker workerOf(String executor) {
+        return history.workerOf(executor);
+    }
+
+    /** Whether fewer executors are up than should be. */
+    public synchronized boolean isShort() {
+        return live.size() < expected;
+    }
+
+    public synchronized boolean hasLiveMajority() {
+        return 2 * live.size() > size();
+    }
+
+    synchronized void offer(Worker worker) {
+        offered.add(worker);
+        passedOver.remove(worker);
+        busy.remove(worker);
+        givenUp.remove(worker);
+    }
+
+    /**
+     * How many workers the average is taken over. If most of them are gone for good, no placement can keep the bound,
+     * and the rest share the load as if they were all.
+     */
+    synchronized int size() {
+        int all = Math.max(expected, history.workers().size());
+        return Math.max(1, isShort() || 2 * live.size() > all ? all : live.size());
+    }
+
+    synchronized List<Worker> available() {
+        return Stream.concat(live.stream().filter(worker -> !busy.contains(worker) && !givenUp.contains(worker)), offered.stream())
+                .map(worker -> workerOf(worker.name()))
+                .distinct()
+                .toList();
+    }
+
+    synchronized List<Worker> awaited() {
+        List<Worker> all = history.workers();
+        Stream<Worker> missing = Stream.concat(
+                all.stream().filter(worker -> isShort() && !live.contains(worker)),
+                Stream.of(EXPECTED).filter(any -> expected > all.size()));
+        return Stream.concat(
+                        missing, busy.stream().filter(worker -> live.contains(worker) && !givenUp.contains(worker)))
+                .toList();
+    }
+
+    /** The share of the cores that run none of these attempts, and more for the workers whose part is left to the others. */
+    synchronized double idleShare(int runningAttempts) {
+        double away = (double) size() / Math.max(1, live.size()) - 1;
+        return Math.max(0, 1 - (double) runningAttempts / Math.max(1, cores)) + Math.max(0, away);
+    }
+}
