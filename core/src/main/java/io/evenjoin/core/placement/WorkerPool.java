@@ -41,6 +41,7 @@ public final class WorkerPool {
     public synchronized void update(List<Worker> executors, int allCores) {
         cores = allCores;
         live = executors.stream().map(each -> workerOf(each.name())).collect(toSet());
+        offered.retainAll(live);
         expected = Math.max(expected, live.size());
     }
 
@@ -83,6 +84,12 @@ public final class WorkerPool {
 
     public synchronized boolean hasLiveMajority() {
         return 2 * live.size() > size();
+    }
+
+    /** Whether more than half of the workers are available, and less than three quarters. */
+    public synchronized boolean hasBareMajority() {
+        int available = available().size();
+        return 2 * available > size() && 4 * available < 3 * size();
     }
 
     synchronized void offer(Worker worker) {

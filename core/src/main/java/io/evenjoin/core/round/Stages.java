@@ -54,6 +54,11 @@ public interface Stages {
     /** Scans both tables and routes their rows into the first round's shuffle. */
     ShuffleCounts routeInput(Routes routes);
 
+    /** Whether so many workers are busy or away that the rest have little room under the bound on the load. */
+    default boolean hasBareMajority() {
+        return false;
+    }
+
     /** Routes deferred rows into the next round's shuffle, with one mapper for each source, in their order. */
     ShuffleCounts routeAgain(Routes routes, List<Source> sources);
 

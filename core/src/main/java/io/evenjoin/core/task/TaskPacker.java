@@ -59,7 +59,7 @@ public final class TaskPacker {
             Task::blocks);
 
     private final int cores;
-    private final boolean feedsSpark;
+    private final int tasksPerCore;
 
     /**
      * Whether the last tasks are smaller. Not on workers of one core, where the larger ones would leave no room under
@@ -77,10 +77,10 @@ public final class TaskPacker {
         }
     }
 
-    private TaskPacker(List<Task> units, Tuning tuning) {
+    private TaskPacker(List<Task> units, Tuning tuning, boolean small) {
         cores = tuning.cores();
-        feedsSpark = tuning.fixedOrder();
-        tapers = !feedsSpark && cores >= 2 * tuning.workers();
+        tasksPerCore = small ? PARTITIONS_PER_CORE : TASKS_PER_CORE;
+        tapers = !small && cores >= 2 * tuning.workers();
         totals = MEASURES.stream()
                 .mapToDouble(measure ->
                         Math.max(1, units.stream().mapToDouble(measure).sum()))
@@ -93,7 +93,18 @@ public final class TaskPacker {
      * @param units each as a task of its own
      */
     public static List<Task> pack(List<Task> units, TaskLimits limits, JoinSpec spec) {
-        TaskPacker packer = new TaskPacker(units, spec.tuning());
+        return pack(new TaskPacker(units, spec.tuning(), spec.tuning().fixedOrder()), units, limits, spec);
+    }
+
+    /**
+     * Like {@link #pack}, into small and equal tasks. Three of five workers must each take 1.67 times the average, and with
+     * two tasks a worker, one of them would take twice the average.
+     */
+    public static List<Task> packSmall(List<Task> units, TaskLimits limits, JoinSpec spec) {
+        return pack(new TaskPacker(units, spec.tuning(), true), units, limits, spec);
+    }
+
+    private static List<Task> pack(TaskPacker packer, List<Task> units, TaskLimits limits, JoinSpec spec) {
         return packer.pack(units, Math.max(packer.count(units, limits), fewestThatAreShort(units, spec)));
     }
 
@@ -119,7 +130,7 @@ public final class TaskPacker {
                         units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
         double wanted = cores
                 * Math.max(
-                        feedsSpark ? PARTITIONS_PER_CORE : TASKS_PER_CORE,
+                        tasksPerCore,
                         Math.floor(inputBytes / Math.max(TASK_INPUT_BYTES, unitBytes) / cores));
         return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
     }

@@ -62,6 +62,11 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     @Override
+    public boolean hasBareMajority() {
+        return runner.hasBareMajority();
+    }
+
+    @Override
     public ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
         return tables.routeAgain(routes, sources);
     }

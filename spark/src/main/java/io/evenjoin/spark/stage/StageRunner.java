@@ -77,6 +77,12 @@ public final class StageRunner {
         return timeline.clock();
     }
 
+    /** See {@link io.evenjoin.core.placement.WorkerPool#hasBareMajority}. */
+    public boolean hasBareMajority() {
+        placement.update();
+        return placement.pool().hasBareMajority();
+    }
+
     public TaskSettings settings() {
         return settings;
     }
