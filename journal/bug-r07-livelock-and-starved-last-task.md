@@ -13,4 +13,4 @@ Time in which a stage is offered no core still does not count as a stall. Otherw
 
 **Test.** In `SharedClusterTest`, `aSideThatMayDifferEachTimeIsJoinedWhileHalfTheCoresAreHeld` and `aLastTaskThatIsDeclinedOnlyNowAndThenStallsItsStage`.
 
-**Cost.** A stage that used to starve now gives up the load bound, as any stalled stage does; see [R12](bug-r12-cap-lifted-beside-other-jobs.md).
+**Cost.** None now. At first a stage that used to starve gave up the load bound. The cap is no longer lifted, and the time between offers counts; see [R12](bug-r12-cap-lifted-beside-other-jobs.md).

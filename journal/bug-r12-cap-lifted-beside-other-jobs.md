@@ -1,11 +1,21 @@
-# R12: beside other jobs, the load cap is lifted after 3 s
+# R12: beside other jobs, the load cap was lifted after 3 s
 
 **How it showed.** While another query held three of four workers, the fourth did a whole join: load ratios of 3.0 to 4.0. The results were exact.
 
-**Cause.** A stage that has stalled for `placementWaitSeconds` [gives up the bound](counted-load.md#what-is-left), so as not to wait for other jobs.
+**Cause.** A stage that had stalled for `placementWaitSeconds` [gave up the bound](counted-load.md#what-is-left), so as not to wait for other jobs. Any stage that had admitted nothing for 20 minutes did so too.
 
-**Still open.** No fix has been tried yet. The stage should wait, and after a minute without progress fail with an error that names the setting which accepts an uneven load. That costs availability.
+**Fix.** The stage waits, by [one rule](../ARCHITECTURE.md#where-a-task-runs). While a majority of the workers is free, the less loaded of them go up to the bound, so they mostly finish alone.
+After a minute without progress the join fails with `WORKERS_BUSY`, which names the new setting `acceptUnevenLoad`. The minute is counted by the clock, but a gap between two offers counts for at most 5 s: a job that waits its turn has not stalled.
 
-**Test.** `SharedClusterTest.theBoundIsNotGivenUpForWorkersThatAnotherJobHolds`, an expected failure.
+- A frozen worker that has another job's task looks busy to Spark's scheduler. So the driver calls the busy executors before it fails, and goes on without those that do not answer within 5 s.
+- A job with a whole load of under 200,000 rows and 25 MB so far cannot break the promise, and neither can one on two workers. These still go on after 3 s.
+- A waiting stage is cancelled and submitted again only if another job wants its cores, or once to drop its preferred hosts. Each cancellation would make dynamic allocation withdraw its requests.
+- A stage whose finished tasks Spark might discard is never cancelled, so it prefers no host. Spark would otherwise offer a task to the same full worker for ever.
 
-**Cost.** None so far.
+A declined attempt now waits four times as long each time that one worker gets the same task again, up to 640 ms. The wait grew by only 5 ms, so a busy machine saw more attempts declined than run, and `SlowListenerTest` failed now and then.
+
+**Test.** Under the fair scheduler, `SharedClusterTest.theBoundIsNotGivenUpForWorkersThatAnotherJobHolds`. Under the default one, `AwaitedWorkersTest`: a join that waits and then keeps the bound, one that cannot be cancelled, and frozen workers.
+`StagePlacementTest.aStageAlwaysEnds` tries random tasks and losses.
+
+**Cost.** Availability. A join that used to finish unevenly now fails if other jobs hold half of the workers for a minute, or fewer where a stage has very few tasks. The command line waits an hour, since the other jobs are those of its own batch.
+A side that Spark calls indeterminate is no longer read where it lies.

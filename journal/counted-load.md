@@ -4,7 +4,7 @@
 in rows or in bytes, for the stage or for the job so far. Each time that a task is declined its cap rises, up to 1.7: at once on a small cluster, and in six steps on a large one. If a stage does nothing but
 decline, the driver submits it again for the workers that are live, and after `placementWaitSeconds` of that it lifts the cap.
 
-**Since then.** [The cap rises with the idle cores](rising-cap.md) and not with declines, and the driver counts the load.
+**Since then.** [The cap rises with the idle cores](rising-cap.md) and not with declines, and the driver counts the load. [The cap is no longer lifted](bug-r12-cap-lifted-beside-other-jobs.md).
 
 ## The problem
 

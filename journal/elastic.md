@@ -3,6 +3,8 @@
 **Decision.** Where more executors may come, a join is planned for those that its input's size wants. It asks for nothing itself: Spark's dynamic allocation
 starts executors for the tasks that wait.
 
+**Since then.** An early executor [waits for the others](bug-r11-workers-that-start-late-or-return.md), for a limited time.
+
 ## The problem
 
 A join has a few tasks for each core that it finds at its start. Under dynamic allocation from zero it found none, and counted two. Spark asks for no more

@@ -3,6 +3,8 @@
 **Decision.** A worker declines a task that would bring it above the cap. As a multiple of the average load, the cap is 1.15 plus the share of the cluster's cores that
 are idle, and at most 1.7. The driver decides as Spark launches each attempt, from the scheduler's own records, and counts a machine whose executor was replaced as one worker.
 
+**Since then.** The average includes workers that are [lost or late](bug-r11-workers-that-start-late-or-return.md), and a stage [waits for busy ones](bug-r12-cap-lifted-beside-other-jobs.md).
+
 ## The problem
 
 On 32 machines whose processors differ up to twofold, [the load ratio was 1.35 to 1.65](runs/cluster-0.2.md), where 0.1 had 1.03 to 1.34. [The cap rose with each decline](counted-load.md),

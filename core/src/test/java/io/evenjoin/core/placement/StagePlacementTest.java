@@ -2,6 +2,7 @@ package io.evenjoin.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
@@ -150,11 +151,25 @@ class StagePlacementTest {
         assertThat(runInTurns("0@a")).containsExactly(80 - 34);
     }
 
+    /** No rule can pass this, short of waiting in every join for workers of which nothing is known. */
+    @Test
+    @KnownBug("R11")
+    void theBoundHoldsWhenUnannouncedWorkersComeLate() {
+        start(Map.of(), "0@a");
+        IntStream.range(0, 60).forEach(task -> run("0@a"));
+        update(FOUR);
+        runInTurns(FOUR);
+
+        assertThat(tasksOn("0@a")).isLessThanOrEqualTo(2 * 80 / 4);
+    }
+
     /** Four of seven need 1.75 times the average each, which is over the last cap. */
     @Test
     void aMajorityFinishesWithinTheBoundWithoutWaiting() {
         start(Map.of(), "0@a", "1@b", "2@c", "3@d", "4@e", "5@f", "6@g");
+        assertThat(pool.hasBareMajority()).isFalse();
         update(FOUR);
+        assertThat(pool.hasBareMajority()).isTrue();
 
         assertThat(runAllItMay("0@a")).isEqualTo((int) (1.7 * 80 / 7));
         runInTurns(FOUR);

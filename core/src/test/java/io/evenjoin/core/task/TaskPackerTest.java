@@ -78,6 +78,22 @@ class TaskPackerTest {
         assertThat(pack()).hasSize(6 * CORES).allMatch(task -> task.units().size() > 1);
     }
 
+    @Test
+    void threeWorkersOfFiveCanShareSmallTasksWithinTheBound() {
+        add(80, 100_000, 100_000, List.of());
+        Tuning tuning = new Tuning(5, 1 << 30, 4096, 4096, 64, 4, 4096, false, 5, maxTaskRows);
+        JoinSpec spec =
+                new JoinSpec(JoinType.INNER, null, null, new Band(List.of()), false, tuning, Packing.NONE, null);
+
+        List<Task> tasks = TaskPacker.packSmall(units, TaskLimits.of(spec, 1, 8_000_000, 0), spec);
+
+        int unitsOfBusiest = tasks.stream()
+                .limit((tasks.size() + 2) / 3)
+                .mapToInt(task -> task.units().size())
+                .sum();
+        assertThat(unitsOfBusiest).isLessThan((int) (1.9 * 80 / 5));
+    }
+
     private void add(int count, long rows, double pairs, List<String> locations) {
         for (int unit = 0; unit < count; unit++) {
             Fetch fetch = new Fetch(
