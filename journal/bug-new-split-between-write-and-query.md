@@ -7,9 +7,9 @@
 **Fix.** Under a seeded random function or `monotonically_increasing_id`, a join is taken by the rules of our write, whatever reads its rows.
 Leaving the write to Spark would have mended it too, but every write that adds a `uuid()` would have lost our commit.
 
-**Still open.** Under a `LIMIT` or `show()`, a join whose condition might throw stays Spark's, since ours could fail on rows that the query does not need.
-Such a query gets other values than the write stores.
+That holds under a `LIMIT` or `show()` too, even if the condition might throw on rows that the query does not need. Such a join first tries its condition on all pairs, and if one fails,
+[Spark runs it](bug-q14-fails-where-spark-finishes.md), and stops early. A write of all its rows would fail on that pair, so there is nothing to agree with.
 
-**Test.** `ComputedTwiceTest.soDoAWriteAndAnotherQuery` and `theFirstRowsHaveTheIdsThatAreWritten`; `evenIfTheConditionMightThrow` shows what is open.
+**Test.** `ComputedTwiceTest.soDoAWriteAndAnotherQuery`, `theFirstRowsHaveTheIdsThatAreWritten`, `evenIfTheConditionMightThrow` and `aLimitStillStopsBeforeThePairThatThrows`.
 
-**Cost.** A large join without skew under such a function is ours where it was Spark's, so an operator above cannot reuse its partitioning. The time was not measured.
+**Cost.** A large join without skew under such a function is ours where it was Spark's, so an operator above cannot reuse its partitioning. Under a limit, a condition that might throw and is no band is tested on all pairs before the first row. The time was not measured.

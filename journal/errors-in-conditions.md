@@ -63,7 +63,7 @@ quicker there too. A limit above a sort or an aggregate needs every row, and cha
 ## Where Spark may still finish and we fail
 
 In each of these Spark's success depends on the order of rows or of stages, and can change from run to run. The last is the exception.
-The last, and the usual cases of the second, have [since been mended](bug-q14-fails-where-spark-finishes.md).
+The first, the second and the last have [since been mended](bug-q14-fails-where-spark-finishes.md).
 
 - Adaptive execution drops one side once the other proves empty. An error in the dropped side's keys or filters counts only if it came
   first. We always read both. The fuzzer met this once in 1,600 queries. Asking first whether a side is empty would cost every join a job.

@@ -6,8 +6,8 @@ import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, StagedTableStrategy}
 import io.evenjoin.spark.operator.{
-  ColumnarOutput, CopySubquery, OrderPartialResults, TagInputFileReads, TagLimitedPlans, TagMultipleWrites, TagNumberedRows,
-  TagRandomSplits, TagReusedPartitioning, TagSharedSides}
+  ColumnarOutput, CopySubquery, FillCaches, OrderPartialResults, TagInputFileReads, TagLimitedPlans, TagMultipleWrites,
+  TagNumberedRows, TagRandomSplits, TagReusedPartitioning, TagSharedSides, UnlessOff}
 import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
@@ -57,14 +57,14 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(new RestoreTables(_))
     extensions.injectPreCBORule(_ => KeepJoinUnderWrite.After)
-    extensions.injectPreCBORule(_ => TagRandomSplits)
+    extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
     extensions.injectPreCBORule(_ => CopySubquery)
-    extensions.injectPreCBORule(_ => TagLimitedPlans)
-    extensions.injectPreCBORule(_ => TagInputFileReads)
-    extensions.injectPreCBORule(_ => TagMultipleWrites)
-    extensions.injectPreCBORule(_ => TagNumberedRows)
-    extensions.injectPreCBORule(_ => TagSharedSides)
-    extensions.injectPreCBORule(_ => TagReusedPartitioning)
+    extensions.injectPreCBORule(_ => UnlessOff(TagLimitedPlans))
+    extensions.injectPreCBORule(_ => UnlessOff(TagInputFileReads))
+    extensions.injectPreCBORule(_ => UnlessOff(TagMultipleWrites))
+    extensions.injectPreCBORule(_ => UnlessOff(TagNumberedRows))
+    extensions.injectPreCBORule(_ => UnlessOff(TagSharedSides))
+    extensions.injectPreCBORule(_ => UnlessOff(TagReusedPartitioning))
     extensions.injectPreCBORule(_ => FindAsOfJoins)
     extensions.injectPreCBORule(_ => AggregateBeforeJoin)
     extensions.injectPreCBORule(_ => KeepRerunOurs)
@@ -89,6 +89,8 @@ private object EvenJoinRules {
     extensions.injectPlannerStrategy(_ => AsOfJoins)
     SparksAsOfJoin.inject(extensions)
     extensions.injectColumnar(_ => VersionedScans)
+    extensions.injectQueryStageOptimizerRule(_ => FillCaches.BeforeStage)
+    extensions.injectColumnar(_ => FillCaches)
     extensions.injectColumnar(_ => OrderPartialResults)
     extensions.injectColumnar(_ => ColumnarOutput)
     extensions.injectColumnar(_ => JoinBeforeOverwrite)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
@@ -37,6 +38,8 @@ final class StaleShuffles {
     private final Map<Integer, Long> newestByShuffle = new HashMap<>();
     private boolean found;
 
+    private record Inputs(List<ShuffleDependency<?, ?, ?>> shuffles, List<RDD<?>> caches) {}
+
     private StaleShuffles() {}
 
     /** Discards the outputs of the stale ones among this shuffle and all under it. Returns whether there were any. */
@@ -48,6 +51,28 @@ final class StaleShuffles {
         return search.found;
     }
 
+    /** Likewise for those under a cache. Returns the newest of their outputs, or the greatest long if some are missing. */
+    static long newestUnder(RDD<?> cache) {
+        return MapOutputs.areNamedByAttempt() ? new StaleShuffles().newestInput(cache) : -1;
+    }
+
+    /** The newest output among the shuffles that a cache reads. It discards nothing. */
+    static long newestInPlaceUnder(RDD<?> cache) {
+        return inputsOf(cache).shuffles.stream()
+                .flatMap(shuffle -> MapOutputs.attempts(shuffle).stream())
+                .filter(any -> MapOutputs.areNamedByAttempt())
+                .reduce(-1L, Math::max);
+    }
+
+    private long newestInput(RDD<?> stage) {
+        Inputs inputs = inputsOf(stage);
+        return LongStream.concat(
+                        inputs.caches.stream().mapToLong(WatchedCaches::age),
+                        inputs.shuffles.stream().mapToLong(this::newestOutput))
+                .max()
+                .orElse(-1);
+    }
+
     private long newestOutput(ShuffleDependency<?, ?, ?> shuffle) {
         if (!newestByShuffle.containsKey(shuffle.shuffleId())) {
             newestByShuffle.put(shuffle.shuffleId(), shuffle.rdd().getNumPartitions() == 0 ? -1 : check(shuffle));
@@ -56,10 +81,7 @@ final class StaleShuffles {
     }
 
     private long check(ShuffleDependency<?, ?, ?> shuffle) {
-        long newestInput = shufflesReadBy(shuffle.rdd()).stream()
-                .mapToLong(this::newestOutput)
-                .max()
-                .orElse(-1);
+        long newestInput = newestInput(shuffle.rdd());
         List<Long> outputs = MapOutputs.attempts(shuffle);
         if (outputs.stream().anyMatch(attempt -> attempt < newestInput)) {
             MapOutputs.discard(shuffle);
@@ -71,26 +93,32 @@ final class StaleShuffles {
 
     /**
      * Leaves out the shuffles of another join of ours, whose readers compare every rerun with the first run, and those
-     * under a cache, whose rows stay as they are whatever is discarded. Spark never runs those under an RDD without
+     * under a cache, which is checked as a whole if it may differ. Spark never runs those under an RDD without
      * partitions.
      */
-    private static List<ShuffleDependency<?, ?, ?>> shufflesReadBy(RDD<?> stage) {
-        List<ShuffleDependency<?, ?, ?>> shuffles = new ArrayList<>();
+    private static Inputs inputsOf(RDD<?> stage) {
+        Inputs inputs = new Inputs(new ArrayList<>(), new ArrayList<>());
         Set<Integer> seen = new HashSet<>();
         Queue<RDD<?>> unseen = new ArrayDeque<>(List.of(stage));
         while (!unseen.isEmpty()) {
             RDD<?> rdd = unseen.remove();
-            if (!seen.add(rdd.id()) || rdd.getStorageLevel().isValid() || rdd.getNumPartitions() == 0) {
+            if (!seen.add(rdd.id()) || rdd.getNumPartitions() == 0) {
+                continue;
+            }
+            if (rdd.id() != stage.id() && rdd.getStorageLevel().isValid()) {
+                if (WatchedCaches.contains(rdd)) {
+                    inputs.caches.add(rdd);
+                }
                 continue;
             }
             for (Dependency<?> input : Expressions.list(rdd.dependencies())) {
                 if (!(input instanceof ShuffleDependency<?, ?, ?> shuffle)) {
                     unseen.add(input.rdd());
                 } else if (!(shuffle.serializer() instanceof FrameSerializer)) {
-                    shuffles.add(shuffle);
+                    inputs.shuffles.add(shuffle);
                 }
             }
         }
-        return shuffles;
+        return inputs;
     }
 }

@@ -37,6 +37,15 @@ public final class MapOutputs {
                                 .toList());
     }
 
+    /** Whether any output has been lost, even if it is in place again. */
+    public static boolean wereEverLost(ShuffleDependency<?, ?, ?> shuffle) {
+        Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffle.shuffleId());
+        return status.isDefined()
+                && status.get()
+                        .withMapStatuses(any ->
+                                Stream.of(status.get().mapStatusesDeleted()).anyMatch(Objects::nonNull));
+    }
+
     /** Makes the next job that needs the shuffle run all its map tasks again. */
     public static void discard(ShuffleDependency<?, ?, ?> shuffle) {
         tracker().unregisterAllMapAndMergeOutput(shuffle.shuffleId());

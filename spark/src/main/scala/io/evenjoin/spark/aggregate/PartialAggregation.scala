@@ -47,7 +47,7 @@ object PartialAggregationStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case node: PartialAggregation =>
       val rowByRow = (node.groups :+ Literal(1L)) ++ node.spec.aggregates.flatMap(_.initialBuffer)
-      Seq(fused(node, node.spec, node.child).getOrElse(node.emitting(rowByRow, planLater(node.child))))
+      Seq(fused(node, node.spec, node.child).map(SparkAfterErrorExec).getOrElse(node.emitting(rowByRow, planLater(node.child))))
     case _ => Nil
   }
 

@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
-import org.apache.spark.sql.types.{DataType, DecimalType, DoubleType, LongType}
+import org.apache.spark.sql.types.{DataType, DoubleType, LongType}
 
 /**
  * One bound of a band: the value of the `lesser` side is at most the other's, or below it if `strict`. Both values are
@@ -34,10 +34,11 @@ object Inequality {
     Inequality(side, Both.of(each => if (each == side) lesser else greater), strict, compared)
 
   /** A value of a bound as an expression of type long. */
-  private[band] def asLong(value: Expression): Expression = value.dataType match {
-    case LongType => value
-    case _: DecimalType => UnscaledValue(value)
-    case _ => call("of", value)
+  private[band] def asLong(value: Expression): Expression = ValueEncoding.of(value.dataType) match {
+    case LONG if value.dataType == LongType => value
+    case DECIMAL => UnscaledValue(value)
+    case BYTE | SHORT | INT | LONG => call("of", value)
+    case _ => throw new IllegalArgumentException(s"A band has no bound of the type ${value.dataType.sql}")
   }
 
   /** Calls a method of [[BandValues]]. */

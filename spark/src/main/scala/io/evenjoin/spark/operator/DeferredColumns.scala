@@ -1,11 +1,11 @@
 package io.evenjoin.spark.operator
 
 import io.evenjoin.spark.band.AsOf
-import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
-import org.apache.spark.sql.catalyst.plans.logical.{Join, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}
 
 /**
@@ -35,7 +35,28 @@ private[spark] object DeferredColumns {
     val inputs = AttributeSet(deferred.flatMap(_.references)) -- kept.map(_.toAttribute)
     val early = Project(kept ++ side.child.output.filter(inputs.contains).distinct, side.child)
     val columns = join.output.map(column => deferred.find(_.exprId == column.exprId).getOrElse(column))
-    (columns, if (built == BuildRight) join.copy(left = early) else join.copy(right = early))
+    val below = if (built == BuildRight) join.copy(left = early) else join.copy(right = early)
+    below.copyTagsFrom(join)
+    (columns, below)
+  }
+
+  /**
+   * Whether Spark's broadcast join might skip a column that throws on everyday values, and that cannot move: it calls a
+   * UDF, or is computed further down. An operator above the join may then be the one that drops the bad row.
+   */
+  def leavesFallible(join: Join): Boolean = SinceSpark40.broadcastSide(UnbuiltScans.hiddenIn(join), hintOnly = false).exists { built =>
+    val below = unapply(join).fold(join)(_._2)
+    hasFallible(if (built == BuildRight) below.left else below.right, join.references)
+  }
+
+  /** @param used the columns that Spark computes for every row too */
+  private def hasFallible(side: LogicalPlan, used: AttributeSet): Boolean = side match {
+    case Project(list, child) =>
+      val (early, late) = list.partition(used.contains)
+      late.exists(column => Infallible.refusesValues(column) || Expressions.callsUdf(column)) ||
+      hasFallible(child, AttributeSet(early.flatMap(_.references)))
+    case _: Filter | _: Join => side.children.exists(hasFallible(_, used ++ side.references))
+    case _ => false
   }
 
   /** Plans a join that is ours, given the way to plan its operator. */

@@ -38,7 +38,9 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
   val operands: Operands = clause.operands(join.joinType, errors, BandChoice.of(join, clause))
 
   /** Whether errors may be counted as late as when pairs are tried, and not only when rows are routed. */
-  def countsPairErrors: Boolean = !join.joinType.emitsPairs && !operands.residual.isEmpty && clause.canFail
+  def countsPairErrors: Boolean = !join.joinType.emitsPairs && mayFailOnPairs
+
+  def mayFailOnPairs: Boolean = !operands.residual.isEmpty && clause.canFail
 
   override def run(): Unit = join.session.withActive {
     val failed = Side.values.filterNot(errors.on(_).isZero)

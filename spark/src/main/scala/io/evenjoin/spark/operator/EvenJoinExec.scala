@@ -21,7 +21,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, SparkPlan}
+import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, RowToColumnarExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.sql.vectorized.ColumnarBatch
@@ -122,18 +122,29 @@ case class EvenJoinExec(
     }
 
   override protected def doExecute(): RDD[InternalRow] =
-    RetriedRdd.unlessMade(sparkContext)(EvenJoinExec.rows(tasks.value, operands, output))
+    RetriedRdd.unlessMade(sparkContext)(tasks.value.fold(_.execute(), EvenJoinExec.rows(_, operands, output)))
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = RetriedRdd.unlessMade(sparkContext) {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
-    tasks.value.flatMap(OutputVectors.of(_, layouts, columns).asScala)
+    tasks.value.fold(
+      sparks => SessionScope.run(session)(RowToColumnarExec(sparks).executeColumnar()),
+      _.flatMap(OutputVectors.of(_, layouts, columns).asScala))
   }
 
-  @transient private lazy val tasks = new Memoized(SessionScope.run(session)(lazily()))
+  /** Left: the plan of [[SparksRun]]. */
+  @transient private lazy val tasks = new Memoized[Either[SparkPlan, RDD[OutputBatches]]](
+    try Right(SessionScope.run(session)(lazily()))
+    catch {
+      case NonFatal(failure) =>
+        val join = getTagValue(EvenJoinExec.Logical).filter(SparksRun.mayReplace).getOrElse(throw failure)
+        Left(SparksRun.after(failure, session, join, join))
+    })
 
   private def lazily(): RDD[OutputBatches] = {
     val execution = JoinMetrics.execution(sparkContext)
-    runForSpark(Packing.NONE)(_.lazily(errorCheck.countsPairErrors, postPlan, postOutput(execution, _)))
+    // An error among the rows that Spark is reading would come too late for SparksRun.
+    val triesCondition = errorCheck.countsPairErrors || (getTagValue(EvenJoinExec.Limited).nonEmpty && errorCheck.mayFailOnPairs)
+    runForSpark(Packing.NONE)(_.lazily(triesCondition, postPlan, postOutput(execution, _)))
   }
 
   private def newInputs() = new Both(input(leftRows, Side.LEFT), input(right, Side.RIGHT))
@@ -166,6 +177,8 @@ object EvenJoinExec {
   private val Reason = TreeNodeTag[String]("evenjoin.reason")
 
   private val EveryPair = TreeNodeTag[String]("evenjoin.everyPair")
+  private val Logical = TreeNodeTag[Join]("evenjoin.logical")
+  private val Limited = TreeNodeTag[Unit]("evenjoin.mayFailBeyondLimit")
   private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
 
   /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */
@@ -195,6 +208,18 @@ object EvenJoinExec {
     JoinPolicy.everyPairNotice(join).foreach(operator.setTagValue(EveryPair, _))
     operator.setTagValue(Fingerprint, fingerprint(join))
     operator
+  }
+
+  /** The same for a join whose rows go to Spark's operators, and which Spark could run itself. */
+  def forSpark(join: Join, reason: String): SparkPlan = {
+    val operator = of(join, reason)
+    operator.setTagValue(Logical, join)
+    if (!JoinPolicy.mayFailBeyondLimit(join)) ColumnarOutput.allowFor(operator)
+    else {
+      // Filling a batch with Spark's rows would read beyond the limit.
+      operator.setTagValue(Limited, ())
+      operator
+    }
   }
 
   private[operator] def rows(tasks: RDD[OutputBatches], operands: Operands, output: Seq[Attribute]): RDD[InternalRow] = {

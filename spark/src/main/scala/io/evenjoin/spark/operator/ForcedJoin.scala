@@ -3,7 +3,7 @@ package io.evenjoin.spark.operator
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project, SubqueryAlias}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LocalRelation, LogicalPlan, Project, SubqueryAlias}
 import org.apache.spark.sql.execution.{FilterExec, LogicalRDD, ProjectExec, QueryExecution, SparkPlan}
 
 /**
@@ -30,11 +30,17 @@ object ForcedJoin extends AliasHelper {
   private def plan(spark: ClassicSession, join: Join, projections: LogicalPlan): ProjectedJoin = {
     val needed = join.references ++ projections.outputSet ++ AttributeSet(projections.flatMap(_.references.toSeq))
     def planned(side: LogicalPlan) = plannedAlone(spark, Project(side.output.filter(needed.contains), side))
+    def operator =
+      EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
     def physical(plan: LogicalPlan): SparkPlan = plan match {
       case Project(list, child) => ProjectExec(list, physical(child))
       case Filter(condition, child) => FilterExec(condition, physical(child))
-      case _ =>
-        EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
+      case _: LogicalRDD => operator
+      // That is what the optimizer leaves of a filter that no row can pass.
+      case none: LocalRelation if none.data.isEmpty =>
+        val columns = none.output.map(column => Alias(Literal.default(column.dataType), column.name)(column.exprId))
+        ProjectExec(columns, FilterExec(Literal.FalseLiteral, operator))
+      case other => throw new IllegalArgumentException(s"Expected only projections and filters over the join, found ${other.nodeName}")
     }
     ProjectedJoin.of(physical(projections))
   }

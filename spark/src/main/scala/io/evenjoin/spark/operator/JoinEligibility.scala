@@ -17,6 +17,7 @@ object JoinEligibility {
   /** Why our operator cannot run the join, if it cannot. */
   def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
+    else if (SparksRun.isBeingPlanned) Some("evenjoin has met a bad value that Spark may skip")
     else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for a scalar subquery, or an IN or EXISTS under OR")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
     else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some("it has no equality between its sides")

@@ -10,7 +10,7 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Generate, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
@@ -53,12 +53,16 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
   /** Keeps a join ours when it is planned again, whatever has become known of its sides by then. */
   def keep(join: Join, reason: String): Unit = join.setTagValue(Kept, reason)
 
+  private def kept(join: Join): Option[Decision] = join.getTagValue(Kept).filterNot(_ => SparksRun.isBeingPlanned).map(Right(_))
+
   /** None if the join's size and skew must decide. */
-  private def settled(join: Join): Option[Decision] = join.getTagValue(Kept).map[Decision](Right(_)).orElse(decidedByUser(join)).orElse {
-    if (TagSharedSides.sharesBroadcast(join)) Some(Left("the query uses its small side twice, and Spark broadcasts that once"))
-    else if (!TagNumberedRows.isTagged(join)) None
-    else broadcast(join).map(small => Left(s"$small, and a value above it depends on the positions of its rows"))
-  }
+  private def settled(join: Join): Option[Decision] = kept(join).orElse(decidedByUser(join) match {
+    case refused @ Some(Left(_)) => refused
+    case _ if TagSharedSides.sharesBroadcast(join) => Some(Left("the query uses its small side twice, and Spark broadcasts that once"))
+    case None if TagNumberedRows.isTagged(join) =>
+      broadcast(join).map(small => Left(s"$small, and a value above it depends on the positions of its rows"))
+    case forced => forced
+  })
 
   /** For a join whose rows go to Spark's operators. */
   def underSparksOperators(join: Join): Decision = settled(join).getOrElse {
@@ -66,6 +70,9 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     if (TagNumberedRows.hasRepeatableValues(join))
       bySizeOrEvidence(join, "it is large, and its rows must have the positions that evenjoin's write gives them")
     else if (TagLimitedPlans.isTagged(join)) Left("a limit above it may need only its first rows")
+    else if (DeferredColumns.leavesFallible(join)) Left("Spark's broadcast join computes a column that may fail only where it is used")
+    else if (fallibleJoinsMergedBy(join).exists(underSparksOperators(_).isRight))
+      Right("it must be able to skip an error of evenjoin's join below it, as a merge join would")
     else evidence(join)(found => heavyKey(join, found).map(Right(_)).orElse(productOnEveryCore(join, found)))
       .orElse(hotKeyUnderBand(join).map(Right(_)))
       .getOrElse(Left(broadcast(join).getOrElse("nothing shows a skewed key or a large product")))
@@ -81,11 +88,37 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /**
    * Why an aggregate over the join should be computed without its pairs, if it should. That pays only if they are many.
-   * A shared side must stay as it is, or it would be computed once for each use.
+   * A shared side must stay as it is, or it would be computed once for each use. Nor can an aggregate under the join
+   * skip the bad values that Spark's join would.
    */
   def reasonToAggregateFirst(join: Join): Option[String] =
     decidedByUser(join).fold(evidence(join)(largeProduct(join, _)))(_.toOption)
-      .filterNot(_ => TagSharedSides.hasSharedSide(join))
+      .filterNot(_ => TagSharedSides.hasSharedSide(join) || DeferredColumns.leavesFallible(join) || fallibleJoinsMergedBy(join).nonEmpty)
+
+  /**
+   * Whether Spark's own plan may leave out some rows or values that ours evaluates, even if no side is empty.
+   *
+   * @param query has the join in it
+   */
+  private[operator] def sparkMaySkipRows(join: Join, query: LogicalPlan): Boolean =
+    TagLimitedPlans.isTagged(join) || broadcast(join).nonEmpty || Seq(query, join).exists(TagLimitedPlans.streamedJoins(_).size > 1)
+
+  /** Whether a limit above the join may not need the rows on which its condition fails. */
+  private[operator] def mayFailBeyondLimit(join: Join): Boolean =
+    TagLimitedPlans.isTagged(join) && TagLimitedPlans.streamedJoins(join).flatMap(clauseOf).exists(_.canFail)
+
+  /** The joins whose condition can fail, and which Spark's merge join would stop reading once its other side has ended. */
+  private def fallibleJoinsMergedBy(join: Join): Seq[Join] = {
+    def streamed(side: LogicalPlan): Option[Join] = side match {
+      case lower: Join => Some(lower)
+      case _: Project | _: Filter | _: Generate => streamed(side.children.head)
+      case _ => None
+    }
+    def isMerged(each: Join) = broadcast(UnbuiltScans.hiddenIn(each)).isEmpty
+    join.children.flatMap(streamed).filter { lower =>
+      TagReusedPartitioning.isTagged(lower) && clauseOf(lower).exists(_.canFail) && isMerged(lower) && isMerged(join)
+    }
+  }
 
   /** What the plan says of a join whose condition no band narrows. */
   def everyPairNotice(join: Join): Option[String] = clauseOf(join).filter(_.testsEveryPair).map { _ =>
@@ -102,7 +135,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     hints(join) match {
       case names if names.contains(EvenJoinHint.Enable.name) => forced(s"it has the hint ${EvenJoinHint.Enable.name}")
       case name +: _ => Some(Left(s"it has the hint $name"))
-      case _ if TagLimitedPlans.isTagged(join) && TagLimitedPlans.streamedJoins(join).flatMap(clauseOf).exists(_.canFail) =>
+      case _ if mayFailBeyondLimit(join) && !TagNumberedRows.hasRepeatableValues(join) =>
         Some(Left("its condition, or that of a join below it, may fail on rows that a limit above it does not need"))
       case _ =>
         Setting.MODE.choice(conf, "auto", "always", "never") match {
@@ -115,7 +148,8 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** Overflow does not count here, or no chain of time windows on one key would be ours. */
   private def mayFailOnUnmergedRows(join: Join): Boolean =
-    TagReusedPartitioning.feedsMergeJoin(join) && clauseOf(join).exists(_.refusesValues) && broadcast(UnbuiltScans.hiddenIn(join)).isEmpty
+    TagReusedPartitioning.feedsMergeJoin(join) && !TagNumberedRows.hasRepeatableValues(join) &&
+      clauseOf(join).exists(_.refusesValues) && broadcast(UnbuiltScans.hiddenIn(join)).isEmpty
 
   /**
    * The user's hints. Those that adaptive execution adds cannot be written in a query, and have no

@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 
 /**
- * Tags the tables of a statement with several writes: `FROM ... INSERT ... INSERT ...`. Spark shuffles the sides of all
+ * Tags the operators of a statement with several writes: `FROM ... INSERT ... INSERT ...`. Spark shuffles the sides of all
  * its joins before the first write. Our joins read their sides at their turn, and so would see the rows of an earlier
  * write.
  */
@@ -16,7 +16,7 @@ object TagMultipleWrites extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     if (plan.containsPattern(JOIN) && plan.collect { case write: Command => write }.size > 1) {
-      plan.collectLeaves().foreach(_.setTagValue(Several, ()))
+      plan.foreach(_.setTagValue(Several, ()))
     }
     plan
   }

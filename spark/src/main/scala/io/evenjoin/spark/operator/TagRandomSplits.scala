@@ -6,9 +6,9 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 
 /**
- * Tags the tables under a `randomSplit`, which runs its input once for each split and needs the
+ * Tags the operators under a `randomSplit`, which runs its input once for each split and needs the
  * same rows in the same partitions each time. Ours depend on the cluster's size, so after a
- * loss some rows would be in two splits and others in none. The tag is on the leaves because a
+ * loss some rows would be in two splits and others in none. The tag is on all of them because a
  * strategy cannot see above a join, and some joins are created only later, from subqueries.
  */
 object TagRandomSplits extends Rule[LogicalPlan] {
@@ -16,7 +16,7 @@ object TagRandomSplits extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     plan.foreach {
-      case sample: Sample if isSortedToSplit(sample.child) => sample.collectLeaves().foreach(_.setTagValue(Split, ()))
+      case sample: Sample if isSortedToSplit(sample.child) => sample.child.foreach(_.setTagValue(Split, ()))
       case _ =>
     }
     plan

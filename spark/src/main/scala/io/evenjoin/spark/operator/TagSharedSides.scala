@@ -26,25 +26,45 @@ import org.apache.spark.sql.types.{DoubleType, FloatType}
  */
 object TagSharedSides extends Rule[LogicalPlan] {
   private val Shared = TreeNodeTag[Unit]("evenjoin.shared")
+  private val DifferingCache = TreeNodeTag[Unit]("evenjoin.differingCache")
+  private val SharesNothing = TreeNodeTag[Boolean]("evenjoin.sharesNothing")
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     if (plan.containsPattern(JOIN)) {
       lazy val all = plan.collectWithSubqueries { case node => node }
       def isUsedTwice(side: LogicalPlan) = all.iterator.filter(isSame(_, side)).drop(1).nonEmpty
-      for (join <- plan.collect { case join: Join if JoinPolicy.mayTake(join) => join };
-           side <- join.children if mayDiffer(side) && isUsedTwice(side))
+      val joins = plan.collect { case join: Join if JoinPolicy.mayTake(join) => join }
+      for (join <- joins; side <- join.children if mayDiffer(side) && isUsedTwice(side))
         top(side).foreach(_.setTagValue(Shared, ()))
+      if (joins.nonEmpty) all.foreach {
+        case cached: InMemoryRelation if mayDiffer(cached) => cached.cachedPlan.setTagValue(DifferingCache, ())
+        case _ =>
+      }
+      lazy val uses = differingParts(plan)
+      for (join <- plan.collectWithSubqueries { case join: Join if JoinPolicy.mayTake(join) && mayDiffer(join) => join })
+        join.setTagValue(SharesNothing, differingParts(join).forall { case (part, count) => uses(part) == count })
     }
     plan
   }
+
+  /** The tag is on the plan that fills the cache, since Spark copies a cached relation without its tags. */
+  def mustBeWatched(cached: InMemoryRelation): Boolean = cached.cachedPlan.getTagValue(DifferingCache).nonEmpty
+
+  /** Whether something under the join may differ when it is computed again, and may have a use outside the join too. */
+  def mayShareRows(join: Join): Boolean = mayDiffer(ScannedFiles.withoutStages(join)) && !join.getTagValue(SharesNothing).contains(true)
+
+  /** How often the plan has each of the operators that may come out differently, by its hash. */
+  private def differingParts(plan: LogicalPlan): Map[Int, Int] =
+    plan.collectWithSubqueries { case node if differsItself(node) => node.semanticHash() }
+      .groupBy(identity).map { case (part, all) => part -> all.size }
 
   /** For each shared side the keys by which Spark would shuffle it, and none for any other side. */
   def keysOf(join: Join): Both[Seq[Expression]] = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, left, right, _) =>
       // A join that was rewritten from a subquery has no tags.
       val withItself = isWithItself(join)
-      def isShared(side: LogicalPlan) = withItself || top(side).exists(_.getTagValue(Shared).nonEmpty)
-      new Both(leftKeys.filter(_ => isShared(left)), rightKeys.filter(_ => isShared(right)))
+      def isSharedSide(side: LogicalPlan) = withItself || top(side).exists(_.getTagValue(Shared).nonEmpty)
+      new Both(leftKeys.filter(_ => isSharedSide(left)), rightKeys.filter(_ => isSharedSide(right)))
     case _ => new Both(Nil, Nil)
   }
 
@@ -79,8 +99,10 @@ object TagSharedSides extends Rule[LogicalPlan] {
   }
 
   /** False only for what is known to repeat its rows. A side that is wrongly suspected costs only a shuffle. */
-  private def mayDiffer(side: LogicalPlan): Boolean =
-    side.exists(node => !repeats(node) || node.expressions.exists(each => !each.deterministic || Expressions.callsUdf(each)))
+  def mayDiffer(side: LogicalPlan): Boolean = side.exists(differsItself)
+
+  private def differsItself(node: LogicalPlan): Boolean =
+    !repeats(node) || node.expressions.exists(each => !each.deterministic || Expressions.callsUdf(each))
 
   private def repeats(node: LogicalPlan): Boolean = node match {
     case _: Project | _: Filter | _: Join | _: Union | _: Expand | _: Generate | _: Sort | _: RepartitionOperation => true

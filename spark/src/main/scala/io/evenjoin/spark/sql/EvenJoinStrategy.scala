@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{ColumnarOutput, DeferredColumns, EvenJoinExec, JoinPolicy, MatchesTogetherExec}
+import io.evenjoin.spark.operator.{DeferredColumns, EvenJoinExec, JoinPolicy, MatchesTogetherExec}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
@@ -16,7 +16,7 @@ object EvenJoinStrategy extends SparkStrategy {
       val decision = JoinPolicy.underSparksOperators(join)
       decision.left.foreach(FallbackReasons.note(join, _))
       decision.map { reason =>
-        MatchesTogetherExec.over(join, DeferredColumns.around(join)(below => ColumnarOutput.allowFor(EvenJoinExec.of(below, reason))))
+        MatchesTogetherExec.over(join, DeferredColumns.around(join)(EvenJoinExec.forSpark(_, reason)))
       }.toSeq
     case other =>
       WritePolicy.plan(other) match {

@@ -10,6 +10,7 @@ import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
 
 /**
  * Runs the join under it as the command line does: into our Parquet writer, followed by
@@ -36,9 +37,14 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
 
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
-  private def join = ProjectedJoin.of(child)
+  private def write(): Manifest =
+    try write(ProjectedJoin.of(child))
+    catch {
+      case NonFatal(failure) => write(direct.bySparkAfter(failure, session))
+    }
 
-  private def write(): Manifest = join.whenReady {
+  private def write(join: ProjectedJoin): Manifest = join.whenReady {
+    StaleBroadcasts.check(join.plan)
     val committed = direct.run(session, join)
     if (!committed.alreadyThere) join.operator.postMetrics(committed.manifest.report)
     committed.manifest

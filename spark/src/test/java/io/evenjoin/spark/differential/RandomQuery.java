@@ -48,6 +48,39 @@ final class RandomQuery {
                 .get();
     }
 
+    /** A form in which a bug was once found by reading, and which no other method makes. */
+    String unusual() {
+        String from = join(pairType());
+        return dice.pick(
+                "SELECT l.id, %s AS x, %s AS y FROM %s".formatted(callOnNulls(), callOnNulls(), from),
+                "SELECT l.id, unix_seconds(timestamp(r.dt)) AS x, size(l.ar) AS y FROM %s AND hour(to_utc_timestamp(l.dt, 'UTC')) <= r.id"
+                        .formatted(from),
+                "SELECT l.id, r.id AS x, copy FROM (SELECT *, %1$s AS copy FROM t0) l %2$s JOIN t1 r ON l.%1$s = r.%1$s"
+                        .formatted(dice.pick("s", "v", "k"), pairType()),
+                "SELECT l.id, (SELECT o.n FROM t1 o WHERE o.id DIV %s = l.id) AS x FROM %s"
+                        .formatted(dice.pick(1, 1, 2), from),
+                "SELECT l.id, input_file_name() = '' AS x FROM t0 l LEFT JOIN t1 r ON l.k = r.k",
+                "SELECT count(DISTINCT x) FROM (SELECT monotonically_increasing_id() AS x FROM %s)".formatted(from),
+                """
+                WITH n AS (SELECT *, uuid() AS u FROM %s)
+                SELECT least(l.id, r.id) AS id, greatest(l.id, r.id) AS x FROM n l JOIN n r ON l.k = r.k AND l.u < r.u""".formatted(side(0)),
+                "SELECT l.id, x FROM (SELECT *, %s AS x FROM t0 l) l JOIN t1 r ON l.k = r.k"
+                        .formatted(conditions.fallibleNumber().replace("r.", "l.")));
+    }
+
+    /** A function that looks at a null argument itself. */
+    private String callOnNulls() {
+        return dice.pick(
+                        "concat_ws(@.s, l.kind, r.v)",
+                        "hash(@.m, @.w, @.s, @.bin)",
+                        "to_json(struct(@.m, @.s, @.dt))",
+                        "format_string('%s %s', @.s, @.m)",
+                        "string(array(@.w, @.m))",
+                        "greatest(l.s, r.s, @.v)",
+                        "nvl2(@.m, l.s, r.s)")
+                .replace("@", dice.pick("l", "r"));
+    }
+
     private String aggregate() {
         // A group, a minimum or a maximum shows any one of the values that are equal: 0.0 or -0.0, 'a' or 'A'.
         String groups = IntStream.range(0, dice.pick(0, 1, 1, 2))

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -156,6 +157,13 @@ final class Sessions {
         events.clear();
         planText = "";
         return attempt(() -> written ? write(ours.sql(query)) : collect(ours.sql(query)));
+    }
+
+    /** @param reading makes the query's rows some other way than by collecting it */
+    Outcome ofOurs(String query, Function<Dataset<Row>, List<Row>> reading) {
+        events.clear();
+        planText = "";
+        return attempt(() -> reading.apply(ours.sql(query)));
     }
 
     /** Of the last query that the extension ran to its end. */

@@ -1,8 +1,11 @@
 package io.evenjoin.spark.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.differential.Sessions.Event;
+import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.SparkSession;
@@ -11,8 +14,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Queries on which we still meet a bad value that Spark happens to skip. The last row of r has it. */
+/** Queries with a bad value that Spark happens to skip, and that our join would meet. The last row of r has it. */
 class SkippedErrorsTest {
     private static SparkSession context;
     private Sessions sessions;
@@ -40,7 +45,6 @@ class SkippedErrorsTest {
 
     /** Spark finishes only if the empty side's stage ends first, so there is nothing steady to compare with. */
     @Test
-    @KnownBug("Q14")
     void aSideBesideAnEmptyOneIsNotRead() {
         String query = "SELECT r.k FROM (SELECT * FROM l WHERE k % 2 = 2) l JOIN r ON l.k = CAST(text AS INT)";
         sessions.set("spark.sql.adaptive.enabled", "true");
@@ -49,7 +53,6 @@ class SkippedErrorsTest {
     }
 
     @Test
-    @KnownBug("Q14")
     void aColumnUnderTwoBroadcastJoinsIsComputedOnlyWhereItIsUsed() {
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
         sessions.set("spark.sql.adaptive.enabled", "false");
@@ -60,19 +63,106 @@ class SkippedErrorsTest {
     }
 
     @Test
-    @KnownBug("Q14")
     void aWrittenChainOfJoinsStopsWhereAMergeJoinWould() {
         assertFinishesAsSparkDoes(
                 "SELECT l.k FROM l JOIN r ON l.k = r.k AND l.n > CAST(text AS INT) JOIN first ON first.k = l.k", true);
     }
 
     @Test
-    @KnownBug("Q14")
     void aUdfUnderABroadcastJoinIsCalledOnlyWhereItIsUsed() {
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
 
         assertFinishesAsSparkDoes(
                 "SELECT number FROM (SELECT k, parse_int(text) AS number FROM r) JOIN first USING (k)", false);
+    }
+
+    @Test
+    void aWriteBesideAnEmptySideIsStillOurs() {
+        String query = "SELECT r.k FROM (SELECT * FROM l WHERE k % 2 = 2) l JOIN r ON l.k = CAST(text AS INT)";
+        assertThat(sessions.ofOurs(query, true).lines()).isEmpty();
+        assertThat(sessions.events()).contains(Event.COMMITTED);
+    }
+
+    @Test
+    void soIsOneWhoseRowsSparkHasJoined() {
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
+        assertFinishesAsSparkDoes(
+                "SELECT k, number, number AS again FROM (SELECT k, parse_int(text) AS number FROM r) JOIN first USING (k)",
+                true);
+        assertThat(sessions.events()).contains(Event.COMMITTED);
+    }
+
+    @Test
+    void anErrorThatSparkMeetsTooLeavesTheOldResult(@TempDir Path folder) {
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "1m");
+        String query = "SELECT l.k, number FROM (SELECT k, %s AS number FROM r) r JOIN l ON l.k = r.k";
+        String out = folder.resolve("out").toString();
+        sessions.planned(query.formatted("1")).write().parquet(out);
+        assertThatThrownBy(() -> sessions.planned(query.formatted("parse_int(text)"))
+                        .write()
+                        .mode("overwrite")
+                        .parquet(out))
+                .hasStackTraceContaining("n/a");
+        assertThat(context.read().parquet(out).count()).isEqualTo(1000);
+    }
+
+    /** The lower join is skewed. The upper one has no reason of its own to be ours. */
+    @Test
+    void aChainWhoseConditionOverflowsStopsWhereAMergeJoinWould() {
+        declareSkewedTable();
+        assertFinishesAsSparkDoes(
+                "SELECT a.k FROM hot a JOIN hot b ON a.k = b.k AND a.n + b.n > 3 JOIN first ON first.k = a.k", false);
+        assertThat(sessions.plan()).contains("EvenJoin INNER");
+    }
+
+    /** Only what is above the join drops the bad row. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT number FROM (@) j JOIN first ON first.k = greatest(j.k, j.other)",
+                "SELECT IF(k = 0, number, 0) FROM (@)"
+            })
+    void aUdfIsCalledOnlyWhereAnOperatorAboveUsesIt(String query) {
+        declareSkewedTable();
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "1m");
+        sessions.table("few", "SELECT k FROM hot");
+        assertFinishesAsSparkDoes(query.replace("@", """
+                SELECT h.k, few.k AS other, number FROM (SELECT k, parse_int(text) AS number FROM hot) h
+                LEFT JOIN few ON h.k = few.k"""), false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CAST(text AS INT)", "parse_int(text)"})
+    void anAggregateReadsOnlyTheRowsThatABroadcastJoinKeeps(String number) {
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
+        assertFinishesAsSparkDoes(
+                "SELECT sum(number) FROM (SELECT k, %s AS number FROM r) JOIN first USING (k)".formatted(number),
+                false);
+    }
+
+    @Test
+    void anAggregateBesideAnEmptySideReadsNothing() {
+        String query = "SELECT count(*) FROM (SELECT * FROM l WHERE k % 2 = 2) l JOIN r ON l.k = CAST(text AS INT)";
+        assertThat(sessions.ofOurs(query, false).lines()).containsExactly("0");
+    }
+
+    @Test
+    @KnownBug("Q14")
+    void evenInASideThatIsUsedTwice() {
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
+        assertFinishesAsSparkDoes("""
+                WITH parsed AS (SELECT k, parse_int(text) AS number FROM r)
+                SELECT number FROM parsed JOIN first USING (k)
+                UNION ALL SELECT number + 1 FROM parsed JOIN first USING (k)""", false);
+    }
+
+    /** The key 0 is hot. The last row has a bad text and the greatest number. */
+    private void declareSkewedTable() {
+        sessions.set(Setting.MODE.key(), "auto");
+        sessions.set("spark.sql.adaptive.enabled", "false");
+        sessions.table("hot", """
+                SELECT IF(id < 200, 0, id) AS k, IF(id < 249, 2, 2147483647) AS n, IF(id < 249, '1', 'n/a') AS text
+                FROM range(0, 250, 1, 1)""");
     }
 
     private void assertFinishesAsSparkDoes(String query, boolean written) {

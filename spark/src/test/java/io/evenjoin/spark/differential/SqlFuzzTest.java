@@ -70,7 +70,7 @@ class SqlFuzzTest {
             tables.add("table t" + number + "\n" + query);
         }
         assertAll(IntStream.range(0, QUERIES_PER_CASE)
-                .mapToObj(number -> () -> runQuery(dice.seed() + "-" + number, tables, sessions, dice)));
+                .mapToObj(number -> () -> runQuery(number, tables, sessions, dice)));
     }
 
     /** A table is sampled only if it is a source of the older kind. Otherwise all evidence comes from Spark's shuffle. */
@@ -84,13 +84,22 @@ class SqlFuzzTest {
                 sampled ? "parquet" : "csv");
     }
 
-    private void runQuery(String name, List<String> tables, Sessions sessions, Dice dice) throws IOException {
-        List<String> settings = applySettings(sessions, dice);
-        boolean written = dice.oneIn(5);
-        String marked = written ? new RandomQuery(dice).selection() : new RandomQuery(dice).any();
+    /** A case's last query has an unusual form, in a session with unusual settings, and may be read as an RDD. */
+    private void runQuery(int number, List<String> tables, Sessions sessions, Dice dice) throws IOException {
+        String name = dice.seed() + "-" + number;
+        boolean unusual = number == QUERIES_PER_CASE - 1;
+        List<String> settings = new ArrayList<>(applySettings(sessions, dice));
+        if (unusual) {
+            settings.addAll(apply(sessions, unusualSettings(dice)));
+        }
+        boolean written = dice.oneIn(unusual ? 3 : 5);
+        RandomQuery queries = new RandomQuery(dice);
+        String marked = unusual ? queries.unusual() : written ? queries.selection() : queries.any();
         String query = Fallible.RAISING.spell(marked);
         Outcome stock = sessions.ofStock(query);
-        Outcome ours = sessions.ofOurs(query, written);
+        Outcome ours = unusual && !written && dice.oneIn(2)
+                ? sessions.ofOurs(query, rows -> rows.javaRDD().collect())
+                : sessions.ofOurs(query, written);
         count("all");
         sessions.events().forEach(event -> count(event.name()));
         Optional<String> difference = difference(stock, ours, marked, sessions);
@@ -148,6 +157,18 @@ class SqlFuzzTest {
         settings.put(Setting.MAX_FAN_OUT.key(), dice.pick(2, 64));
         settings.put(Setting.SAMPLE_STRIDE.key(), dice.pick(1, 4, 1000));
         settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
+        return apply(sessions, settings);
+    }
+
+    private static Map<String, Object> unusualSettings(Dice dice) {
+        Map<String, Object> settings = new TreeMap<>();
+        settings.put("spark.sql.autoBroadcastJoinThreshold", dice.pick("-1", "1m"));
+        settings.put("spark.sql.session.timeZone", dice.pick("Asia/Tokyo", "America/Sao_Paulo"));
+        settings.put("spark.sql.legacy.sizeOfNull", dice.oneIn(2));
+        return settings;
+    }
+
+    private static List<String> apply(Sessions sessions, Map<String, Object> settings) {
         settings.forEach((key, value) -> sessions.set(key, value.toString()));
         return settings.entrySet().stream().map(setting -> "set " + setting).toList();
     }

@@ -19,12 +19,14 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.storage.RDDBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,16 @@ class LostShuffleTest {
                FROM (SELECT id %% %d k, salt(id) salt FROM range(0, %d, 1, 6)))
              GROUP BY k) l
             JOIN range(0, %d, 1, 2) r ON at('key', l.k) = r.id AND at('join', l.m + r.id) >= 0""".formatted(KEYS, 5 * KEYS, KEYS);
+    private static final String SALTED = """
+            SELECT k, at('window', m) m FROM (
+              SELECT k, count(*) OVER (PARTITION BY salt) m
+              FROM (SELECT id %% %d k, salt(id) salt FROM range(0, %d, 1, 6)))""".formatted(KEYS, 5 * KEYS);
+    private static final String OVER_BROADCAST = """
+            SELECT k, m FROM (SELECT /*+ BROADCAST(s) */ k, m FROM range(120) a JOIN (%s) s ON a.id = k)
+            FULL JOIN range(120) r ON k = r.id""".formatted(SALTED);
+    private static final List<String> CHECKSUMS = List.of(
+            "spark.sql.shuffle.orderIndependentChecksum.enabled",
+            "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch");
     private static final AtomicReference<String> LOSS = new AtomicReference<>();
     private static SparkSession spark;
 
@@ -98,6 +110,63 @@ class LostShuffleTest {
         assertExact(spark.sql("SELECT k, n FROM " + JOIN));
     }
 
+    /** Spark 4 notices a difference itself, and runs some stages again or gives the job up. */
+    @ParameterizedTest
+    @ValueSource(strings = {"profile", "route", "join"})
+    void soItDoesWithSparksOwnChecksums(String stage) {
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            assertExact(written(stage, "SELECT k, n FROM " + JOIN));
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    /** The loss strikes in a stage of Spark's that reads the salted shuffle and writes another. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneOfAStageUnderTheSide(boolean checksums) {
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, checksums));
+        try {
+            assertExact(written("window", """
+                    SELECT k, n FROM (SELECT k, count(m) n FROM (%s) GROUP BY k) JOIN range(120) r ON k = r.id""".formatted(SALTED)));
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    /** The loss strikes while the cache is filled, or while it is read. */
+    @ParameterizedTest
+    @CsvSource({"window, true", "window, false", "profile, true"})
+    void andOneOfACacheUnderTheSide(String stage, boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            spark.sql(SALTED).cache().createOrReplaceTempView("cached");
+            assertExact(counts(written(stage, "SELECT k, m FROM cached JOIN range(120) r ON at('key', k) = r.id")));
+        } finally {
+            spark.catalog().clearCache();
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andOneOfABroadcastUnderTheSide(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            assertExact(counts(written("window", OVER_BROADCAST)));
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @Test
+    @KnownBug("Q1")
+    void aLazyJoinReadsOneComputationOfABroadcast() {
+        LOSS.set("window");
+        assertExact(counts(spark.sql(OVER_BROADCAST).where("m > 0")));
+    }
+
     @Test
     void ourWriteStartsOverWhenAJoinUnderItDiffers() {
         assertExact(
@@ -131,6 +200,10 @@ class LostShuffleTest {
         return spark.read().parquet(out.toString());
     }
 
+    private static Dataset<Row> counts(Dataset<Row> rows) {
+        return rows.groupBy("k").count();
+    }
+
     private static void assertExact(Dataset<Row> counts) {
         assertThat(counts.collectAsList().stream().map(row -> row.mkString(" ")))
                 .containsExactlyInAnyOrderElementsOf(
@@ -146,9 +219,17 @@ class LostShuffleTest {
             if (lossIn.equals(place.equals("key") ? (routing ? "route" : "profile") : place)) {
                 LOSS.set(null);
                 loseEveryOtherMapOutput();
+                loseLastCachedPartitions();
             }
         }
         return value;
+    }
+
+    private static void loseLastCachedPartitions() {
+        for (int cache :
+                new JavaSparkContext(spark.sparkContext()).getPersistentRDDs().keySet()) {
+            SparkEnv.get().blockManager().removeBlock(new RDDBlockId(cache, 5), true);
+        }
     }
 
     private static void loseEveryOtherMapOutput() {

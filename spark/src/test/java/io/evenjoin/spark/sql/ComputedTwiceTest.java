@@ -6,7 +6,6 @@ import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.storage.commit.Manifest;
@@ -106,6 +105,17 @@ class ComputedTwiceTest {
         assertThat(spark.read().parquet(path("out")).where("p = q").count()).isEqualTo(2000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"always, BROADCAST(y)", "auto, EVENJOIN(x)"})
+    void evenIfTheModeOrAHintAsksForOneOfThem(String mode, String hint) {
+        spark.conf().set(Setting.MODE.key(), mode);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 1000);
+        spark.sql("SELECT id day, next_id(id) id FROM range(3)").createOrReplaceTempView("days");
+        Dataset<Row> ids = spark.sql("""
+                SELECT /*+ %s */ x.id p, y.id q FROM l LEFT JOIN days x USING (day) LEFT JOIN days y ON a %% 3 = y.day""".formatted(hint));
+        assertThat(ids.collectAsList()).hasSize(2000).allMatch(row -> row.get(0).equals(row.get(1)));
+    }
+
     @Test
     void aLimitThatIsJoinedWithItselfIsTakenOnce() {
         spark.conf().set(Setting.MODE.key(), "always");
@@ -175,9 +185,21 @@ class ComputedTwiceTest {
     }
 
     @Test
-    @KnownBug("Q5")
     void evenIfTheConditionMightThrow() {
         assertFirstRowsAreWritten("a = b AND a + b >= 0");
+    }
+
+    /** The bad pair has the last key, which Spark's merge join does not reach. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b <= a + 1 DIV (1999 - a)", "1 / (3998 - a - b) > 0"})
+    void aLimitStillStopsBeforeThePairThatThrows(String condition) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        Dataset<Row> first = spark.sql(
+                        "SELECT a, b, monotonically_increasing_id() FROM l JOIN r ON a + 1 = b + 1 AND " + condition)
+                .limit(1500);
+        spark.conf().set("spark.sql.shuffle.partitions", 1);
+        assertThat(first.collectAsList()).hasSize(1500);
+        assertThat(first.queryExecution().executedPlan().toString()).contains("EvenJoin INNER");
     }
 
     /** Spark never runs the shuffle under a product that has no partitions, so that shuffle has not been lost. */

@@ -6,14 +6,19 @@ import static org.apache.spark.sql.functions.when;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import io.evenjoin.spark.operator.ForcedJoin;
+import io.evenjoin.spark.operator.TagLimitedPlans;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,5 +87,37 @@ class OptimizerRulesTest {
 
         assertThat(spark.read().parquet(out).count()).isEqualTo(FilteredSource.ROWS);
         assertThat(spark.sql("SELECT count(*) " + join).first().getLong(0)).isEqualTo(FilteredSource.ROWS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "/*+ EVENJOIN */, true"})
+    void underTheModeNeverOnlyAHintMakesThemTagAPlan(String hint, boolean isTagged) {
+        spark.conf().set(Setting.MODE.key(), "never");
+        LogicalPlan limit = spark.sql("SELECT %s * FROM l JOIN r ON a = b LIMIT 5".formatted(hint))
+                .queryExecution()
+                .optimizedPlan();
+        LogicalPlan join = limit.find(Join.class::isInstance).get();
+        assertThat(TagLimitedPlans.isTagged(join)).isEqualTo(isTagged);
+    }
+
+    /** Spark copies a cached relation without its tags. */
+    @Test
+    void aRandomSplitOfCachedTablesStaysSparks() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> left = spark.table("l").cache();
+        Dataset<Row> right = spark.table("r").cache();
+        try {
+            Dataset<Row> part = left.join(right, "k", "full").randomSplit(new double[] {1, 1}, 1)[0];
+            assertThat(part.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin FULL");
+        } finally {
+            spark.catalog().clearCache();
+        }
+    }
+
+    @Test
+    void aForcedJoinUnderAFilterThatIsNeverTrueHasNoRows() {
+        Dataset<Row> none = spark.sql("SELECT a, b FROM l JOIN r ON a = b WHERE 1 = 2");
+        assertThat(ForcedJoin.of(none.queryExecution()).plan().execute().count())
+                .isZero();
     }
 }

@@ -1,0 +1,36 @@
+package io.evenjoin.spark.shim;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.RDDBlockId;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** The blocks of a persisted RDD. */
+public final class CachedBlocks {
+    private CachedBlocks() {}
+
+    /** For each partition, the executors that have it. */
+    public static List<Set<String>> holders(RDD<?> cache) {
+        BlockId[] blocks = IntStream.range(0, cache.getNumPartitions())
+                .mapToObj(partition -> new RDDBlockId(cache.id(), partition))
+                .toArray(BlockId[]::new);
+        return CollectionConverters.asJava(
+                        SparkEnv.get().blockManager().master().getLocations(blocks))
+                .stream()
+                .map(places -> CollectionConverters.asJava(places).stream()
+                        .map(BlockManagerId::executorId)
+                        .collect(Collectors.toSet()))
+                .toList();
+    }
+
+    /** Makes the next job that reads the RDD compute all of it again. It stays persisted. */
+    public static void discard(RDD<?> cache) {
+        SparkEnv.get().blockManager().master().removeRdd(cache.id(), /* blocking= */ true);
+    }
+}

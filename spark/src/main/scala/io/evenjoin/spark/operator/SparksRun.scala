@@ -1,0 +1,67 @@
+package io.evenjoin.spark.operator
+
+import io.evenjoin.core.error.ErrorCode
+import io.evenjoin.spark.failure.JobFailures
+import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.shim.SessionScope
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import org.apache.spark.internal.Logging
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
+import org.apache.spark.sql.catalyst.optimizer.PropagateEmptyRelation
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project}
+import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
+import scala.util.control.NonFatal
+
+/**
+ * Lets Spark's own joins run a plan on which ours has met a bad value, before any row was released. We read all of both
+ * sides and test all pairs, and Spark often does less. Which values it skips follows from its generated code, so only
+ * its own run can tell.
+ *
+ * {{{
+ *   our join --+-- no error ----------------------------------------------------------------> our rows
+ *              +-- an expression fails --+-- Spark would evaluate it too -------------------> the error
+ *                                        +-- a limit, a broadcast, a chain, an empty side --> Spark's rows, or its error
+ * }}}
+ */
+private[spark] object SparksRun extends Logging {
+  private val planning = ThreadLocal.withInitial[Boolean](() => false)
+
+  /** Whether this thread is making such a plan, in which no join may be ours. */
+  def isBeingPlanned: Boolean = planning.get
+
+  /** Whether Spark may compute the join's sides anew. Not if the rest of the query counts on seeing the same rows. */
+  def mayReplace(join: Join): Boolean = !TagSharedSides.mayShareRows(join)
+
+  /**
+   * Spark's plan for the query, or else throws the failure again.
+   *
+   * @param join ours, in that query
+   */
+  def after(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan = SessionScope.run(spark) {
+    if (!isOfExpression(failure)) throw failure
+    val empty = join.children.map(ScannedFiles.withoutStages).filter(isEmpty(spark, _))
+    if (empty.isEmpty && !JoinPolicy.sparkMaySkipRows(join, query)) throw failure
+    logWarning(s"Spark runs the join again, with its own skew, as it may skip the value that failed: ${JobFailures.gist(failure)}")
+    val whole = ScannedFiles.withoutStages(query)
+    planned(spark, if (empty.isEmpty) whole else PropagateEmptyRelation(whole.transformDown {
+      case side if empty.contains(side) => LocalRelation(side.output)
+    }))
+  }
+
+  private def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
+
+  /** Adaptive execution drops a side once the other has proved empty, if it has not failed by then. We do not race. */
+  private def isEmpty(spark: SparkSession, side: LogicalPlan): Boolean = spark.sessionState.conf.adaptiveExecutionEnabled && {
+    try planned(spark, Project(Seq(Alias(Literal(1), "any")()), side)).executeTake(1).isEmpty
+    catch {
+      case NonFatal(failure) if isOfExpression(failure) => false
+    }
+  }
+
+  private def planned(spark: SparkSession, plan: LogicalPlan): SparkPlan = {
+    planning.set(true)
+    try QueryExecution.prepareExecutedPlan(spark, plan)
+    finally planning.remove()
+  }
+}
