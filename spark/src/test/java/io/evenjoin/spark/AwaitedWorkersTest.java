@@ -120,7 +120,10 @@ class AwaitedWorkersTest {
             }
         });
 
-        assertThat(report.workers()).hasSize(WORKERS).filteredOn(each -> each.load() > 0).hasSize(WORKERS / 2);
+        assertThat(report.workers())
+                .hasSize(WORKERS)
+                .filteredOn(each -> each.load() > 0)
+                .hasSize(WORKERS / 2);
     }
 
     /** All executors die in the join. One machine then routes far faster than the others, and Spark would give it nearly all. */
@@ -205,7 +208,8 @@ class AwaitedWorkersTest {
             }
         };
         spark.sparkContext().addSparkListener(listener);
-        CompletableFuture<JoinReport> report = CompletableFuture.supplyAsync(this::join, work -> new Thread(work).start())
+        CompletableFuture<JoinReport> report = CompletableFuture.supplyAsync(
+                        this::join, work -> new Thread(work).start())
                 .whenComplete((result, failure) -> waiting.countDown());
         waiting.await();
         spark.sparkContext().removeSparkListener(listener);
@@ -237,7 +241,9 @@ class AwaitedWorkersTest {
 
     private void signalHolders(String signal) throws Exception {
         String processes = String.join(" ", folder.resolve("holders").toFile().list());
-        assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + processes).start().waitFor())
+        assertThat(new ProcessBuilder("sh", "-c", "kill " + signal + " " + processes)
+                        .start()
+                        .waitFor())
                 .isZero();
     }
 

@@ -86,7 +86,14 @@ class SharedClusterTest {
     @BeforeEach
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
-        List.of(Setting.PLACEMENT_WAIT_SECONDS, Setting.ACCEPT_UNEVEN_LOAD, Setting.TIMEOUT_SECONDS, Setting.MIN_TASK_ROWS, Setting.TASK_MEMORY_BYTES, Setting.CORES, Setting.BATCH_ROWS)
+        List.of(
+                        Setting.PLACEMENT_WAIT_SECONDS,
+                        Setting.ACCEPT_UNEVEN_LOAD,
+                        Setting.TIMEOUT_SECONDS,
+                        Setting.MIN_TASK_ROWS,
+                        Setting.TASK_MEMORY_BYTES,
+                        Setting.CORES,
+                        Setting.BATCH_ROWS)
                 .forEach(setting -> spark.conf().unset(setting.key()));
         spark.conf().set(Setting.MIN_TASK_ROWS.key(), 100);
     }
@@ -146,7 +153,8 @@ class SharedClusterTest {
 
         assertThatThrownBy(() -> whileHolding(WORKERS - 1, () -> join("out", any -> true)))
                 .isInstanceOfSatisfying(
-                        EvenJoinException.class, error -> assertThat(error.code()).isEqualTo(ErrorCode.WORKERS_BUSY))
+                        EvenJoinException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.WORKERS_BUSY))
                 .hasMessageContaining(Setting.PLACEMENT_WAIT_SECONDS.key())
                 .hasMessageContaining(Setting.ACCEPT_UNEVEN_LOAD.key());
         assertThat(folder.resolve("out")).doesNotExist();

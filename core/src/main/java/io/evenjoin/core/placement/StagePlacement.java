@@ -83,7 +83,9 @@ public final class StagePlacement {
         earlier.clear();
         earlierByExecutor.forEach((name, load) -> earlier.merge(pool.workerOf(name), load, Volume::plus));
         admitted.clear();
-        admittedByTask.values().forEach(attempts -> attempts.forEach(each -> attemptsOf(each).add(each)));
+        admittedByTask
+                .values()
+                .forEach(attempts -> attempts.forEach(each -> attemptsOf(each).add(each)));
         cap = LoadCap.of(costs, earlier.values(), pool.size());
     }
 

@@ -109,7 +109,9 @@ public final class WorkerPool {
     }
 
     synchronized List<Worker> available() {
-        return Stream.concat(live.stream().filter(worker -> !busy.contains(worker) && !givenUp.contains(worker)), offered.stream())
+        return Stream.concat(
+                        live.stream().filter(worker -> !busy.contains(worker) && !givenUp.contains(worker)),
+                        offered.stream())
                 .map(worker -> workerOf(worker.name()))
                 .distinct()
                 .toList();

@@ -201,7 +201,9 @@ final class Round {
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
         for (List<Task> remaining = placed; !remaining.isEmpty(); ) {
-            List<Task> tasks = stages.hasBareMajority() ? TaskPacker.packSmall(remaining, limits, planner.spec()) : TaskPacker.pack(remaining, limits, planner.spec());
+            List<Task> tasks = stages.hasBareMajority()
+                    ? TaskPacker.packSmall(remaining, limits, planner.spec())
+                    : TaskPacker.pack(remaining, limits, planner.spec());
             List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {

@@ -128,10 +128,8 @@ public final class TaskPacker {
                 Math.max(
                         all.bytes() / limits.taskLoad().bytes(),
                         units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
-        double wanted = cores
-                * Math.max(
-                        tasksPerCore,
-                        Math.floor(inputBytes / Math.max(TASK_INPUT_BYTES, unitBytes) / cores));
+        double wanted =
+                cores * Math.max(tasksPerCore, Math.floor(inputBytes / Math.max(TASK_INPUT_BYTES, unitBytes) / cores));
         return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
     }
 

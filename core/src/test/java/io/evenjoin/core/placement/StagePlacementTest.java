@@ -206,8 +206,8 @@ class StagePlacementTest {
             String[] all = IntStream.range(0, 1 + random.nextInt(9))
                     .mapToObj(worker -> worker + "@host" + worker)
                     .toArray(String[]::new);
-            List<TaskCost> tasks = Stream.generate(() ->
-                            new TaskCost(1L << random.nextInt(20), 1 << random.nextInt(20), 1 << random.nextInt(30), List.of()))
+            List<TaskCost> tasks = Stream.generate(() -> new TaskCost(
+                            1L << random.nextInt(20), 1 << random.nextInt(20), 1 << random.nextInt(30), List.of()))
                     .limit(1 + random.nextInt(30))
                     .toList();
             admitted.clear();
@@ -278,7 +278,9 @@ class StagePlacementTest {
     }
 
     private long tasksOn(String executor) {
-        return admitted.stream().filter(attempt -> attempt.executor.equals(executor)).count();
+        return admitted.stream()
+                .filter(attempt -> attempt.executor.equals(executor))
+                .count();
     }
 
     private int runAllItMay(String executor) {

@@ -112,7 +112,9 @@ final class Scheduler {
                 }
                 if (running.isEmpty()) {
                     cap.lessLoaded(idle.stream().distinct().toList(), this::loadOf).stream()
-.limit(1).filter(worker -> take(worker, (load, task) -> true)).forEach(idle::remove);
+                            .limit(1)
+                            .filter(worker -> take(worker, (load, task) -> true))
+                            .forEach(idle::remove);
                     assertThat(running)
                             .as("workers that ran any of %s", waiting)
                             .isNotEmpty();

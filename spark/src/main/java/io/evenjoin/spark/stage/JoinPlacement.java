@@ -163,7 +163,11 @@ final class JoinPlacement {
         List<Worker> held = workersOf(ExecutorState.answering(spark, occupied));
         if (pool.isShort()) {
             int live = update();
-            LOG.warn("Stage '{}' has waited {} s for more executors, and goes on with {}", stage, time.toSeconds(), live);
+            LOG.warn(
+                    "Stage '{}' has waited {} s for more executors, and goes on with {}",
+                    stage,
+                    time.toSeconds(),
+                    live);
             ExpectedWorkers.giveUp(spark, live);
             pool.expectNoMore();
             update();

@@ -52,7 +52,8 @@ final class PlacedRdd<T> extends RDD<T> {
     /** A partition on the driver. */
     private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
         private Object writeReplace() {
-            Optional<TaskAttempt> attempt = rdd.isCapped() ? LaunchedAttempt.of(rdd.context(), rdd.jobProperty, index) : Optional.empty();
+            Optional<TaskAttempt> attempt =
+                    rdd.isCapped() ? LaunchedAttempt.of(rdd.context(), rdd.jobProperty, index) : Optional.empty();
             boolean skipped = rdd.skipsAfterLoss
                     && attempt.filter(TaskAttempt::followsLoss).isPresent()
                     && !rdd.placement.isRunning(index);
@@ -61,7 +62,8 @@ final class PlacedRdd<T> extends RDD<T> {
                     : new Placed(
                             index,
                             parent,
-                            attempt.flatMap(launched -> rdd.placement.decline(launched)).orElse(null));
+                            attempt.flatMap(launched -> rdd.placement.decline(launched))
+                                    .orElse(null));
         }
     }
 
@@ -100,7 +102,9 @@ final class PlacedRdd<T> extends RDD<T> {
      * that has no room, so a stage that cannot be submitted again prefers none.
      */
     void prefer(List<List<String>> hostsByTask) {
-        hosts = isCapped() && Determinism.mayDiffer(this) ? Collections.nCopies(hostsByTask.size(), NO_HOST) : hostsByTask;
+        hosts = isCapped() && Determinism.mayDiffer(this)
+                ? Collections.nCopies(hostsByTask.size(), NO_HOST)
+                : hostsByTask;
     }
 
     boolean prefersHosts() {

@@ -63,7 +63,13 @@ public final class StageRunner {
     private final long joinStartNanos = System.nanoTime();
     private CompletableFuture<Void> lastJobEnded = CompletableFuture.completedFuture(null);
 
-    public StageRunner(SparkContext spark, SQLConf conf, LiveWorkers workers, int plannedWorkers, WorkerLoads loads, Timeline timeline) {
+    public StageRunner(
+            SparkContext spark,
+            SQLConf conf,
+            LiveWorkers workers,
+            int plannedWorkers,
+            WorkerLoads loads,
+            Timeline timeline) {
         this.spark = spark;
         this.workers = workers;
         this.timeline = timeline;
@@ -124,7 +130,8 @@ public final class StageRunner {
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
         PlacedRdd<T> placed = place(mappers, costs);
         S shuffle = dependency.apply(placed);
-        new Stage(name, placed, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle)).run(costs);
+        new Stage(name, placed, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
+                .run(costs);
         // A mapper runs again when its host is lost, and should then read one of its other replicas.
         placed.prefer(Locality.hostsWithInput(costs));
         return shuffle;
@@ -138,15 +145,15 @@ public final class StageRunner {
         var unused = lastJobEnded.thenRun(() -> ShuffleFiles.remove(spark, shuffleIds));
     }
 
-    private <T> TaskResults<T> collect(
-            String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough) {
+    private <T> TaskResults<T> collect(String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough) {
         TaskResults<T> results = new TaskResults<>(placed);
         new Stage(name, placed, enough, results::submitUnfinished, results::finished).run(costs);
         return results;
     }
 
     private <T> PlacedRdd<T> place(RDD<T> tasks, List<TaskCost> costs) {
-        return new PlacedRdd<>(tasks, new StagePlacement(costs, placement.pool()), placement.jobProperty(), clock(), settings);
+        return new PlacedRdd<>(
+                tasks, new StagePlacement(costs, placement.pool()), placement.jobProperty(), clock(), settings);
     }
 
     private <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
