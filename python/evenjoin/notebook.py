@@ -52,6 +52,8 @@ def explain(frame):
         return Explanation(**json.loads(_notebook(frame.sparkSession).explain(frame._jdf)))
 
 
+# `redact` gains a page that shows no key; there is no gain to measure. It is off because the hot keys' values explain a skew.
+# Turn it on for readers who may not see the data. No journal entry covers it; journal/bug-s12-manifest-and-umask.md covers the manifest.
 def report(path, redact=False):
     """The report on a folder that evenjoin has committed. With `redact` it has no key's value."""
     from pyspark.sql import SparkSession

@@ -16,6 +16,11 @@ import org.apache.spark.api.plugin.SparkPlugin;
  *     fetches around broken links                             |
  *     keeps HDFS off bad machines                             +--&gt; Spark's scheduler: no tasks for them
  * </pre>
+ *
+ * <p>With 4 of 80 workers cut from 20 others, a job took 51 s, and 93 s without the fetch proxies. The whole plugin was not
+ * measured against none. The command line loads it on any cluster. In Spark SQL it is off, because it acts on every job
+ * of the application, takes a second port on each executor, and the join is correct without it. Turn it on where
+ * machines freeze or links break. See journal/resilience-plugin.md.
  */
 public final class ResiliencePlugin implements SparkPlugin {
     @Override

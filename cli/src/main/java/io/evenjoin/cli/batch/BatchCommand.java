@@ -98,6 +98,11 @@ public final class BatchCommand implements Callable<Integer> {
             description = "Shows the expected finish against this local time.")
     private Optional<LocalTime> deadlineTime = Optional.empty();
 
+    /**
+     * Gains a second run that skips the lines that are done, and appends nothing twice; the time saved was not
+     * measured. It is off because only the user can say which runs are the same night. Give it, with a new folder each
+     * night, whenever a batch may be run again. See journal/statements-in-a-batch.md.
+     */
     @Option(
             names = "--checkpoint",
             paramLabel = "DIR",
@@ -105,9 +110,18 @@ public final class BatchCommand implements Callable<Integer> {
                     "Records there which lines are done, so that a second run skips them. Give each night a new folder.")
     private Optional<String> checkpoint = Optional.empty();
 
+    /**
+     * Gains jobs that do not wait for their group, and results up to 4% smaller. It is off because sharing is faster:
+     * 60 jobs took 48.8 s shared and 161.8 s apart. Turn it on to time a job by itself, or to rule sharing out as the
+     * cause of a fault. See journal/shared-joins.md.
+     */
     @Option(names = "--no-sharing", description = "Runs each job by itself, even if others join the same tables.")
     private boolean noSharing;
 
+    /**
+     * Gains a look at the groups before a night. Its saving is a guess: 3.2x where 2.7x was measured. It is off because
+     * it runs no job. Turn it on to learn why a job does not share. See journal/shared-joins.md.
+     */
     @Option(
             names = "--explain",
             description = "Shows which jobs would share a join, and the expected saving. Runs nothing.")

@@ -59,21 +59,40 @@ public final class JobOptions {
                     "Writes one partition of the table in --out or --out-table. Repeat it for each partition column, outermost first.")
     private Map<String, String> partition = new LinkedHashMap<>();
 
+    /**
+     * Gains the replacement of a result in one command; there is no gain to measure. It is off because it deletes the
+     * old result, and always joins again. Turn it on to refresh a result. See journal/commit.md.
+     */
     @Option(
             names = "--overwrite",
             description =
                     "Replaces an earlier result once the new one is ready. A folder is missing for a moment; a table is not.")
     private boolean overwrite;
 
+    /**
+     * Gains an error before a repeated key multiplies rows; no gain was measured. It is off because it costs a pass
+     * over the keys, and most joins here repeat theirs. Turn it on if a side must have unique keys. No journal entry
+     * covers it; see docs/command-line.md.
+     */
     @Option(
             names = "--validate",
             paramLabel = "1:1|1:m|m:1",
             description = "First checks that no key that could match occurs twice on a side marked 1.")
     private String cardinality = "m:m";
 
+    /**
+     * Gains a column that tells padded rows from pairs; there is no gain to measure. It is off because it changes the
+     * result's columns. Turn it on if nulls cannot tell them apart. No journal entry covers it; see
+     * docs/command-line.md.
+     */
     @Option(names = "--indicator", description = "Adds the column _merge: both, left_only or right_only.")
     private boolean indicator;
 
+    /**
+     * Gains a join that would be refused; there is no gain to measure. It is off because it stores protected rows in
+     * clear. Turn it on only if the output's place protects them otherwise. See
+     * journal/bug-s17-join-wrote-encrypted-rows-in-clear.md.
+     */
     @Option(
             names = "--allow-unencrypted",
             description = "Writes the result in clear even if an input or the site's Parquet is encrypted.")

@@ -70,6 +70,11 @@ public final class JoinOptions {
                             + " ones; a clashing right name gets _right.")
     private String select = "";
 
+    /**
+     * Gains the result that pandas gives; there is no gain to measure. It is off because SQL's nulls match nothing, and
+     * many null keys would make one giant product. Turn it on if null is a key like any other. No journal entry covers
+     * it; see docs/command-line.md.
+     */
     @Option(names = "--nulls-equal", description = "Null keys match each other. By default they match nothing.")
     private boolean nullsEqual;
 

@@ -22,6 +22,11 @@ final class SizeOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
+    /**
+     * Gains an early refusal at a limit of the user's choice; no gain was measured. It is off because no number suits
+     * every job, and it replaces the check of free space. Set it if the result's size is known roughly, or that check
+     * is wrong for the store. See journal/refusal.md.
+     */
     @Option(
             names = "--max-output-rows",
             paramLabel = "N",
@@ -29,6 +34,11 @@ final class SizeOptions {
                     + " the free space.")
     private Optional<BigDecimal> maxRows = Optional.empty();
 
+    /**
+     * Gains a result that grows with the rows and not with the pairs: in a simulation at full size, one key on 3% of
+     * both tables took 1.56 billion stored rows. It is off because a plain Parquet reader cannot read such a result.
+     * Turn it on if the pairs are too many to store. See journal/packed.md.
+     */
     @Option(
             names = "--packed",
             description = "Stores each giant key's rows once, and not their pairs. See docs/packed.md for reading it.")

@@ -37,6 +37,11 @@ public final class ReportCommand implements Callable<Integer> {
     @Option(names = "--out", paramLabel = "FILE", description = "By default, NAME-report.html in the current folder.")
     private Optional<Path> out = Optional.empty();
 
+    /**
+     * Gains a page that shows no key; there is no gain to measure. It is off because the hot keys' values are what
+     * explains a skew. Turn it on for readers who may not see the data. No journal entry covers it;
+     * journal/bug-s12-manifest-and-umask.md covers keys in the manifest.
+     */
     @Option(names = "--redact", description = "Leaves out key values, and the options that may hold some.")
     private boolean redact;
 

@@ -99,12 +99,22 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "For spills, and for copies of what is on HDFS or in Iceberg. By default, ${DEFAULT-VALUE}.")
     private Path scratch;
 
+    /**
+     * Gains a check of tables that one machine cannot hold: 77 s on 400 workers. It was not measured against one
+     * DuckDB. It is off because it needs Spark and a shuffle, and cannot read Iceberg. Turn it on for a large result on
+     * a cluster. See journal/verify-on-workers.md.
+     */
     @Option(
             names = "--on-workers",
             description =
                     "Runs a DuckDB on every worker instead of one here. Each table's files must have the same columns.")
     private boolean onWorkers;
 
+    /**
+     * Saves the reference join for a second result of the same join: 37 s instead of 49 s. It is off because it needs a
+     * folder that is kept, and gains nothing the first time. Turn it on to check one join's results repeatedly. See
+     * journal/verify-on-workers.md.
+     */
     @Option(
             names = "--references",
             paramLabel = "DIR",

@@ -28,6 +28,11 @@ final class BenchOptions extends RunOptions {
             description = "Stops a peer that takes this many times as long as the fastest peer so far.")
     double peerLimit = Double.POSITIVE_INFINITY;
 
+    /**
+     * Gains the cost of a result to its readers; there is no gain to measure. It is off because it reads each result
+     * twice more, for 11 to 17 s in Spark in journal/runs/benchmarks-0.1.md. Turn it on after a change to the writer.
+     * See journal/known-matches.md.
+     */
     @Option(names = "--read-back", description = "Also times Spark and DuckDB hashing every value of each result.")
     boolean readBack;
 

@@ -75,6 +75,11 @@ public final class QueriesCommand implements Callable<Integer> {
     @Option(names = "--worst", description = "How many of the worst queries run again, five times each.")
     private int worst = 3;
 
+    /**
+     * Gains the noise: single queries of a second stock Spark took 0.60 to 1.57 times as long as the first's. It is off
+     * because it runs everything once more. Turn it on before you believe a small difference. See
+     * journal/leave-it-on.md.
+     */
     @Option(names = "--twin", description = "Also runs a second control, whose ratio to the first is the noise.")
     private boolean twin;
 

@@ -21,6 +21,10 @@ public final class SweepCommand implements Callable<Integer> {
     @Option(names = "--csv", description = "Where the figures go. The chart goes beside them, as .svg.")
     private Path csv = Path.of("skew.csv");
 
+    /**
+     * Saves the whole sweep; the time was not measured. It is off because it measures nothing. Turn it on after a
+     * change to the charts. No journal entry covers it.
+     */
     @Option(names = "--redraw", description = "Runs nothing, and charts the figures that are already there.")
     private boolean redraw;
 

@@ -54,14 +54,26 @@ final class SqlCommand implements Callable<Integer> {
                     "By default, all but those of Delta, Iceberg and S3, and APPEND, REPLACE_TABLE, REPLACE_PARTITIONS and UPDATE.")
     private List<Sink> sinks = Sink.usual();
 
+    /**
+     * Gains faults in the projection and the lookups; no gain was measured. It is off so that the plain join is what a
+     * seed tests. Turn it on after a change to that code. See the run in journal/lost-machine.md.
+     */
     @Option(
             names = "--computed",
             description = "Put computed columns, a lookup and a filter between the join and its sink.")
     private boolean computed;
 
+    /**
+     * Gains faults in as-of joins; no gain was measured. It is off because it replaces the ordinary join. Turn it on
+     * after a change to as-of joins. See the run in journal/runs/audits-0.2.md.
+     */
     @Option(names = "--as-of", description = "Keep only each click's last impression, by row_number.")
     private boolean asOf;
 
+    /**
+     * Gains a test of the default choice of joins; no gain was measured. It is off because a join that stays Spark's
+     * tests nothing of ours. Turn it on after a change to that choice. See journal/runs/audits-0.2.md.
+     */
     @Option(names = "--auto", description = "Let evenjoin choose its joins, as it does by default.")
     private boolean auto;
 
@@ -77,6 +89,11 @@ final class SqlCommand implements Callable<Integer> {
             description = "Starts an object store, for the sink S3_APPEND. The README says how to fill the folder.")
     private Optional<Path> s3 = Optional.empty();
 
+    /**
+     * Saves one of each statement's two runs; the time was not measured. It is off because only the control shows that
+     * stock Spark fails too. Turn it on for faults that must never fail a statement. See
+     * journal/statements-under-faults.md.
+     */
     @Option(names = "--no-control", description = "Halves the time. No failure is then excused by the control's.")
     private boolean noControl;
 

@@ -32,17 +32,32 @@ public enum Setting {
             "true",
             "Whether a result may have Parquet's delta encodings; false keeps to plain values and dictionaries,"
                     + " for pyarrow's read_dictionary and for old readers."),
+    /**
+     * Any value but the default gains a rerun that goes on instead of failing; there is no gain to measure. It is off
+     * because only the user knows whether this is the same load or the next, and a wrong guess loses or doubles rows.
+     * Set it for the one run after that error. See journal/rerun-or-next-load.md.
+     */
     AMBIGUOUS_RERUN(
             "ambiguousRerun",
             "fail",
             "What a statement does about an interrupted run of itself that gave other rows:"
                     + " fail; complete that run instead; replace its rows; or keep them and go on."),
+    /**
+     * Gains the extension on a vendor's Spark; no gain was measured, as we have tried none. It is off because our check
+     * at start cannot see a method that behaves differently there. Turn it on for a trial whose results you compare
+     * with Spark's. See journal/spark-versions.md.
+     */
     ALLOW_VENDOR_SPARK(
             "allowVendorSpark",
             "false",
             "Whether the extension runs on a vendor's build of Spark, if that has all that we link against. Read when Spark starts."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a frame of the shuffle or a list of pairs."),
     MIN_TASK_ROWS("minTaskRows", "4096", "Work is never cut smaller than this, and no smaller key is hot."),
+    /**
+     * At 1,000,000, small joins beside a giant one took 2.4 to 3.4 s instead of 28 to 35 s. It is off because it makes
+     * more and smaller files; what it costs the giant was not measured. Turn it on where many users share one
+     * application. See journal/shared-joins.md.
+     */
     MAX_TASK_ROWS(
             "maxTaskRows",
             "0",
@@ -60,6 +75,12 @@ public enum Setting {
                     + " 0 is a 32nd of spark.driver.maxResultSize, and at most 32 MiB."),
     SAMPLE_STRIDE("sampleStride", "4", "The profile looks at one row in this many, or fewer in a large task."),
     MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
+    /**
+     * Gains an explicit error where a job would wait or crawl: without a majority, running jobs of the command line
+     * ended after 65 to 76 s. That was not measured in Spark SQL. It is off there because Spark's own jobs go on with
+     * any number of executors. Turn it on for a cluster of fixed size, if a failure is better than a late result. See
+     * journal/surviving-faults.md.
+     */
     MIN_WORKERS(
             "minWorkers",
             "none",
@@ -69,6 +90,12 @@ public enum Setting {
             "60",
             "How long a stage may go without progress, because other jobs hold the workers that have room for its tasks,"
                     + " before it fails. The command line's default is 3600, since all those jobs are its own."),
+    /**
+     * Gains a join that goes on after 3 s, where it would wait for busy workers and fail after a minute; the time saved
+     * was not measured. It is off because it gives up the bound on the load: ratios of 3.0 to 4.0 were seen. Turn it on
+     * where other jobs hold most workers for long, and the free ones can carry the join. See
+     * journal/bug-r12-cap-lifted-beside-other-jobs.md.
+     */
     ACCEPT_UNEVEN_LOAD(
             "acceptUnevenLoad",
             "false",
