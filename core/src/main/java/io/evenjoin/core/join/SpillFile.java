@@ -1,5 +1,6 @@
 package io.evenjoin.core.join;
 
+import java.util.zip.CRC32C;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -9,9 +10,11 @@ import java.nio.file.Files;
 
 /**
  * A temporary file of records that are read back in any order; it is made when the first is appended. Each record is
- * encrypted by itself, and follows its length.
+ * encrypted by itself, and follows its length and its checksum. A damaged one fails the task, which then runs again.
  */
 public final class SpillFile implements AutoCloseable {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
     private final Disk disk;
     private File file;
     private RandomAccessFile records;
@@ -52,10 +55,9 @@ public final class SpillFile implements AutoCloseable {
             byte[] stored = disk.encrypt(record);
             long position = sizeBytes;
             records.seek(position);
-            records.write(
-                    ByteBuffer.allocate(Integer.BYTES).putInt(stored.length).array());
+            records.write(ByteBuffer.allocate(HEADER_BYTES).putInt(stored.length).putInt(checksum(position, stored)).array());
             records.write(stored);
-            sizeBytes += Integer.BYTES + stored.length;
+            sizeBytes += HEADER_BYTES + stored.length;
             disk.spilled(record.length, sizeBytes - position);
             return position;
         } catch (IOException e) {
@@ -66,8 +68,15 @@ public final class SpillFile implements AutoCloseable {
     public byte[] read(long position) {
         try {
             records.seek(position);
-            return disk.decrypt(
-                    readBytes(ByteBuffer.wrap(readBytes(Integer.BYTES)).getInt()));
+            ByteBuffer header = ByteBuffer.wrap(readBytes(HEADER_BYTES));
+            int length = header.getInt();
+            if (length >= 0 && length <= sizeBytes - position - HEADER_BYTES) {
+                byte[] stored = readBytes(length);
+                if (header.getInt() == checksum(position, stored)) {
+                    return disk.decrypt(stored);
+                }
+            }
+            throw new IOException("The record at " + position + " of " + file + " is damaged");
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read back " + file, e);
         }
@@ -83,6 +92,14 @@ public final class SpillFile implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot remove " + file, e);
         }
+    }
+
+    /** With the position in it, neither zeros nor another record pass for this one. */
+    private static int checksum(long position, byte[] stored) {
+        CRC32C crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(Long.BYTES).putLong(0, position));
+        crc.update(stored);
+        return (int) crc.getValue();
     }
 
     private byte[] readBytes(int length) throws IOException {

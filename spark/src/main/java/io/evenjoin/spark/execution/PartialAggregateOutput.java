@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.spark.execution.DiskCache.Piece;
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.aggregate.PartialAggregator;
 import io.evenjoin.core.batch.Batch;
@@ -35,7 +36,7 @@ import scala.Option;
 
 /**
  * Aggregates each task's output, and leaves the groups in Spark's cache on that worker's disk. So the tiles are joined
- * once, and again only if the cache is lost.
+ * once, and again only if the cache is lost or damaged.
  *
  * <pre>
  *   tiles --> cached: groups, groups, ..., the Attempt --+--> the Attempt --> the driver's row accounting
@@ -47,30 +48,17 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     private static final long MAX_MEMORY_BYTES = 256 << 20;
 
     private final PartialAggregate aggregate;
-    private final List<RDD<Object>> stages = new ArrayList<>();
-
-    /** A serialised batch of groups. It is not a record, because Spark may be set to cache with Kryo. */
-    private static final class Groups implements Serializable {
-        private static final long serialVersionUID = 1;
-
-        private final byte[] serialized;
-
-        Groups(Batch batch) {
-            serialized = BatchSerializer.serialize(batch);
-        }
-    }
+    private final List<RDD<Piece>> stages = new ArrayList<>();
 
     PartialAggregateOutput(PartialAggregate aggregate) {
         this.aggregate = aggregate;
     }
 
     @Override
-    public MappedRdd<Object, Attempt<Boolean>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
+    public MappedRdd<Piece, Attempt<Boolean>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         PartialAggregate shipped = aggregate;
-        RDD<Object> cached = new MappedRdd<WorkUnit, Object>(
-                        tasks, (tiles, context) -> aggregate(shipped, work, tiles, context))
-                .persist(StorageLevel.DISK_ONLY());
-        stages.add(cached);
+        DiskCache cached = DiskCache.of(new MappedRdd<>(tasks, (tiles, context) -> aggregate(shipped, work, tiles, context)));
+        stages.add(cached.again());
         return new MappedRdd<>(
                 cached, (values, context) -> Iterators.flatMap(values, PartialAggregateOutput::attemptIn));
     }
@@ -79,7 +67,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
      * The groups, coalesced to few partitions: the next operator merges those of each partition, and shuffles the rest.
      */
     RDD<InternalRow> rows(SparkContext spark, List<Attribute> output, int partitions) {
-        RDD<Object> all = new UnionRDD<>(spark, Expressions.seq(stages), MappedRdd.anyTag());
+        RDD<Piece> all = new UnionRDD<>(spark, Expressions.seq(stages), MappedRdd.anyTag());
         return new MappedRdd<>(all.coalesce(partitions, false, Option.empty(), null), (values, context) -> {
             RowView view = new RowView(output, column -> true);
             UnsafeProjection projection = Expressions.projection(output.stream()
@@ -95,7 +83,7 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
         });
     }
 
-    private static Iterator<Object> aggregate(
+    private static Iterator<Piece> aggregate(
             PartialAggregate aggregate, TaskWork work, Iterator<WorkUnit> tiles, TaskContext context) {
 
         List<TileOutcome> outcomes = new ArrayList<>();
@@ -105,28 +93,28 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
             TaskKill.throwIfKilled(context);
             return outputs.next();
         };
-        List<Supplier<Iterator<Object>>> parts = List.of(
+        List<Supplier<Iterator<Piece>>> parts = List.of(
                 () -> Iterators.map(
-                        new PartialAggregator(aggregate, work.spec(), killable, memory.getUsed()), Groups::new),
+                        new PartialAggregator(aggregate, work.spec(), killable, memory.getUsed()), groups -> new Piece(BatchSerializer.serialize(groups), false)),
                 () -> {
                     memory.close();
-                    return List.<Object>of(new JavaSerialized<>(Attempt.ended(outcomes, true, context)))
+                    return List.of(new Piece(new JavaSerialized<>(Attempt.ended(outcomes, true, context)).bytes(), true))
                             .iterator();
                 });
         return Iterators.flatMap(parts.iterator(), Supplier::get);
     }
 
     @SuppressWarnings("unchecked")
-    private static Iterator<Attempt<Boolean>> attemptIn(Object value) {
-        return value instanceof JavaSerialized<?> attempt
-                ? List.of((Attempt<Boolean>) attempt.deserialize()).iterator()
+    private static Iterator<Attempt<Boolean>> attemptIn(Piece piece) {
+        return piece.isLast
+                ? List.of((Attempt<Boolean>) JavaSerialized.deserialize(piece.bytes)).iterator()
                 : Collections.emptyIterator();
     }
 
-    private static Batch groupsIn(Object value, List<Attribute> output) {
+    private static Batch groupsIn(Piece piece, List<Attribute> output) {
         BatchBuilder builder = new BatchBuilder(ValueEncoding.columnTypes(output), 0);
-        if (value instanceof Groups groups) {
-            builder.deserialize(groups.serialized);
+        if (!piece.isLast) {
+            builder.deserialize(piece.bytes);
         }
         return builder.build();
     }

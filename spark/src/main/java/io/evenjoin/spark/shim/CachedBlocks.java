@@ -29,6 +29,11 @@ public final class CachedBlocks {
                 .toList();
     }
 
+    /** Removes one partition in the background, wherever it is. A task may call this. */
+    public static void discard(RDD<?> cache, int partition) {
+        SparkEnv.get().blockManager().master().removeBlock(new RDDBlockId(cache.id(), partition));
+    }
+
     /** Makes the next job that reads the RDD compute all of it again. It stays persisted. */
     public static void discard(RDD<?> cache) {
         SparkEnv.get().blockManager().master().removeRdd(cache.id(), /* blocking= */ true);

@@ -55,6 +55,8 @@ public final class CommittedJoin {
     /** Null until it is given, or until the first attempt notes it. */
     private volatile Baseline baseline;
 
+    private volatile boolean countsBadValues = true;
+
     public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
         this(spark, inputs, output, request, () -> {});
     }
@@ -98,6 +100,12 @@ public final class CommittedJoin {
     /** Lets an overwrite replace only this, which the command noted when it was submitted. */
     public CommittedJoin replacing(Baseline submitted) {
         baseline = submitted;
+        return this;
+    }
+
+    /** For a caller that may write again after an expression has failed, and counts only the last outcome in the metrics. */
+    public CommittedJoin notCountingBadValues() {
+        countsBadValues = false;
         return this;
     }
 
@@ -178,7 +186,9 @@ public final class CommittedJoin {
             });
         } catch (EvenJoinException failure) {
             LOG.info("The write to {} ended with {}", output, failure.code());
-            metrics.writeFailed(failure.code().kind());
+            if (countsBadValues || failure.code() != ErrorCode.BAD_CONDITION) {
+                metrics.writeFailed(failure.code().kind());
+            }
             throw failure;
         }
         metrics.committed(committed.alreadyThere());

@@ -49,7 +49,7 @@ private[spark] object SparksRun extends Logging {
     }))
   }
 
-  private def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
+  def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
 
   /** Adaptive execution drops a side once the other has proved empty, if it has not failed by then. We do not race. */
   private def isEmpty(spark: SparkSession, side: LogicalPlan): Boolean = spark.sessionState.conf.adaptiveExecutionEnabled && {

@@ -38,7 +38,7 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
 
   def run(spark: SparkSession, join: ProjectedJoin): Committed = {
     val schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
-    try target.finishInterrupted().getOrElse(job(spark).run(() => PlannedJoin.of(schema, join), JoinProgress.NONE))
+    try target.finishInterrupted().getOrElse(job(spark).notCountingBadValues().run(() => PlannedJoin.of(schema, join), JoinProgress.NONE))
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
       // The query's own error reaches the user as it would without us.

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{JoinMetrics, ProjectedJoin}
+import io.evenjoin.core.error.ErrorKind
+import io.evenjoin.spark.metrics.ApplicationMetrics
+import io.evenjoin.spark.operator.{JoinMetrics, ProjectedJoin, SparksRun}
 import io.evenjoin.storage.commit.Manifest
 import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.rdd.RDD
@@ -38,6 +40,14 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
   private def write(): Manifest =
+    try writeOursOrSparks()
+    catch {
+      case NonFatal(failure) if SparksRun.isOfExpression(failure) =>
+        ApplicationMetrics.of(sparkContext).writeFailed(ErrorKind.USER)
+        throw failure
+    }
+
+  private def writeOursOrSparks(): Manifest =
     try write(ProjectedJoin.of(child))
     catch {
       case NonFatal(failure) => write(direct.bySparkAfter(failure, session))
