@@ -24,7 +24,7 @@ private final case class SparkAfterErrorExec(child: SparkPlan) extends UnaryExec
       case NonFatal(failure) =>
         val node = logicalLink.getOrElse(throw failure)
         val join = node.collectFirst { case join: Join => join }.filter(SparksRun.mayReplace).getOrElse(throw failure)
-        SparksRun.after(failure, session, node, join).execute()
+        SparksRun.orAnewAfter(failure, session, node, join).execute()
     })
 
   override protected def withNewChildInternal(newChild: SparkPlan): SparkAfterErrorExec = copy(child = newChild)

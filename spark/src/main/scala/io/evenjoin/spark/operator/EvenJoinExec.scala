@@ -137,7 +137,7 @@ case class EvenJoinExec(
     catch {
       case NonFatal(failure) =>
         val join = getTagValue(EvenJoinExec.Logical).filter(SparksRun.mayReplace).getOrElse(throw failure)
-        Left(SparksRun.after(failure, session, join, join))
+        Left(SparksRun.orAnewAfter(failure, session, join, join))
     })
 
   private def lazily(): RDD[OutputBatches] = {

@@ -3,12 +3,12 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.error.ErrorCode
 import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.shim.SessionScope
+import io.evenjoin.spark.shim.{FixedPointRules, SessionScope}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
-import org.apache.spark.sql.catalyst.optimizer.PropagateEmptyRelation
+import org.apache.spark.sql.catalyst.optimizer.{PropagateEmptyRelation, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project}
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import scala.util.control.NonFatal
@@ -25,6 +25,7 @@ import scala.util.control.NonFatal
  * }}}
  */
 private[spark] object SparksRun extends Logging {
+  private val MovesOfSemiJoins = Seq(PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
   private val planning = ThreadLocal.withInitial[Boolean](() => false)
 
   /** Whether this thread is making such a plan, in which no join may be ours. */
@@ -41,13 +42,20 @@ private[spark] object SparksRun extends Logging {
   def after(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan = SessionScope.run(spark) {
     if (!isOfExpression(failure)) throw failure
     val empty = join.children.map(ScannedFiles.withoutStages).filter(isEmpty(spark, _))
-    if (empty.isEmpty && !JoinPolicy.sparkMaySkipRows(join, query)) throw failure
-    logWarning(s"Spark runs the join again, with its own skew, as it may skip the value that failed: ${JobFailures.gist(failure)}")
     val whole = ScannedFiles.withoutStages(query)
-    planned(spark, if (empty.isEmpty) whole else PropagateEmptyRelation(whole.transformDown {
+    // A semi or anti join is kept under its write, where Spark would first move it below an aggregate or a window.
+    val moved = FixedPointRules("Move semi joins", spark.sessionState.conf.optimizerMaxIterations, MovesOfSemiJoins).execute(whole)
+    if (empty.isEmpty && moved.fastEquals(whole) && !JoinPolicy.sparkMaySkipRows(join, query)) throw failure
+    logWarning(s"Spark runs the join again, with its own skew, as it may skip the value that failed: ${JobFailures.gist(failure)}")
+    planned(spark, if (empty.isEmpty) moved else PropagateEmptyRelation(whole.transformDown {
       case side if empty.contains(side) => LocalRelation(side.output)
     }))
   }
+
+  /** The same for a query whose rows go to Spark's operators. After [[StaleBroadcasts]] it is only planned anew. */
+  def orAnewAfter(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan =
+    if (!StaleBroadcasts.caused(failure)) after(failure, spark, query, join)
+    else SessionScope.run(spark)(QueryExecution.prepareExecutedPlan(spark, ScannedFiles.withoutStages(query)))
 
   def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
 

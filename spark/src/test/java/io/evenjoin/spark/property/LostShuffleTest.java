@@ -160,11 +160,16 @@ class LostShuffleTest {
         }
     }
 
-    @Test
-    @KnownBug("Q1")
-    void aLazyJoinReadsOneComputationOfABroadcast() {
-        LOSS.set("window");
-        assertExact(counts(spark.sql(OVER_BROADCAST).where("m > 0")));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLazyJoinReadsOneComputationOfABroadcast(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            LOSS.set("window");
+            assertExact(counts(spark.sql(OVER_BROADCAST).where("m > 0")));
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
     }
 
     @Test

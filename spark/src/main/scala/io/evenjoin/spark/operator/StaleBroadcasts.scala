@@ -1,7 +1,6 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.operator
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.operator.TagSharedSides
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.MapOutputs
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
@@ -11,9 +10,13 @@ import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExc
 /**
  * Finds a broadcast or a subquery of Spark's that may hold a mixture of two computations, because a shuffle under it was
  * lost while it was collected. The ages of the collecting tasks are unknown, so any loss counts, but only of a shuffle
- * that may come out differently. Such a result cannot be discarded, so the write must be planned anew.
+ * that may come out differently. Such a result cannot be discarded, so the join must be planned anew.
  */
-private object StaleBroadcasts extends AdaptiveSparkPlanHelper {
+private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
+  private final class Found extends RuntimeException
+
+  def caused(failure: Throwable): Boolean =
+    Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).exists(_.isInstanceOf[Found])
 
   /** Waits for those results, and throws `NOT_REPEATABLE` if one is in doubt. */
   def check(plan: SparkPlan): Unit = nodes(plan).foreach {
@@ -28,7 +31,8 @@ private object StaleBroadcasts extends AdaptiveSparkPlanHelper {
       throw new EvenJoinException(
         ErrorCode.NOT_REPEATABLE,
         "A shuffle under a broadcast or a subquery was lost, and may have come out differently again.",
-        "Run the query again.")
+        "Run the query again.",
+        new Found)
   }
 
   private def differing(result: SparkPlan): Seq[ShuffleExchangeExec] = nodes(result).collect {
