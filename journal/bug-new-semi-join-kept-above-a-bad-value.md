@@ -4,8 +4,11 @@
 
 **Cause.** Spark moves a semi or anti join below an aggregate or a window. Since the fix of W18 we keep it directly under its write, so the side is computed for all keys.
 
-**Fix.** After such an error, [Spark's second run](bug-q14-fails-where-spark-finishes.md) gets the join where Spark's rules move it. The write keeps our commit.
+**Fix.** If the side casts a text, divides by a column or calls a UDF, a copy of the join moves as in Spark. The join under the write stays, and finds nothing more to remove, so the write keeps our commit.
+After any other error, such as an overflow, [Spark's second run](bug-q14-fails-where-spark-finishes.md) gets the join where Spark's rules move it.
+
+The second run alone was tried first. It comes too late for a cast under the side's shuffle, which adaptive execution runs before our write. That still holds for an overflow there, and where the right side may come out differently.
 
 **Test.** `SkippedErrorsTest.aSemiJoinThatSparkMovesBelowTheBadValue` and `orBelowAnAggregateIfItBroadcasts`.
 
-**Cost.** None without an error.
+**Cost.** Such a write runs its join twice, and reads the right side twice. The time was not measured.

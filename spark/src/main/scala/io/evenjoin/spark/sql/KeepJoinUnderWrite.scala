@@ -1,6 +1,8 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.UnbuiltScans
+import io.evenjoin.spark.operator.TagSharedSides
+import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.FixedPointRules
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -68,8 +70,29 @@ object KeepJoinUnderWrite {
       case write: InsertIntoHadoopFsRelationCommand if write.exists(_.isInstanceOf[Barrier]) =>
         val kept = optimized(write.transformUp { case Barrier(side) => side })
         val moved = optimized(kept, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
-        Seq(moved, kept).find(each => WritePolicy.plan(UnbuiltScans.hiddenIn(each)).exists(_.isRight)).getOrElse(moved)
+        Seq(moved, alsoMoved(kept)).find(each => WritePolicy.plan(UnbuiltScans.hiddenIn(each)).exists(_.isRight)).getOrElse(moved)
       case _ => plan
+    }
+
+    /**
+     * If the left side may fail on everyday values, a copy of the join moves as in Spark, and removes their rows first.
+     * The join under the write then keeps all rows, provided that its right side comes out the same both times.
+     */
+    private def alsoMoved(plan: LogicalPlan): LogicalPlan = plan match {
+      case join: Join if mayRefuse(join.left) && join.deterministic && !TagSharedSides.mayDiffer(join.right) =>
+        val moved = optimized(join, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
+        if (hasAtTop(moved, join)) join else join.withNewChildren(Seq(moved, join.right))
+      case _: Join => plan
+      case _ => plan.mapChildren(alsoMoved)
+    }
+
+    private def mayRefuse(side: LogicalPlan): Boolean =
+      side.exists(_.expressions.exists(each => Infallible.refusesValues(each) || Expressions.callsUdf(each)))
+
+    private def hasAtTop(plan: LogicalPlan, join: Join): Boolean = plan match {
+      case _: Project | _: Filter => hasAtTop(plan.children.head, join)
+      case top: Join => top.joinType == join.joinType
+      case _ => false
     }
 
     /** Applies the rules that the barrier has held up. */

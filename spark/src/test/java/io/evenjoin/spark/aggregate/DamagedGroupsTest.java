@@ -1,5 +1,6 @@
 package io.evenjoin.spark.aggregate;
 
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
@@ -49,14 +50,25 @@ class DamagedGroupsTest {
         spark.stop();
     }
 
+    @AfterEach
+    void removeBlocks() throws IOException {
+        for (File block : blocks()) {
+            Files.deleteIfExists(block.toPath());
+        }
+    }
+
+    private static List<File> blocks() {
+        return asJava(SparkEnv.get().blockManager().diskBlockManager().getAllFiles()).stream()
+                .filter(file -> file.getName().startsWith("rdd_"))
+                .toList();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"halved", "emptied", "flipped"})
     void theyAreComputedAgainIfTheirFilesAre(String damage) throws IOException {
         Dataset<Row> report = spark.sql(QUERY);
         report.queryExecution().toRdd(); // This joins the tiles, and leaves their groups on disk.
-        List<File> blocks = asJava(SparkEnv.get().blockManager().diskBlockManager().getAllFiles()).stream()
-                .filter(file -> file.getName().startsWith("rdd_"))
-                .toList();
+        List<File> blocks = blocks();
         assertThat(blocks).isNotEmpty();
         for (File block : blocks) {
             byte[] bytes = Files.readAllBytes(block.toPath());
@@ -66,8 +78,5 @@ class DamagedGroupsTest {
         }
 
         assertThat(report.collectAsList()).containsExactlyInAnyOrderElementsOf(expected);
-        for (File block : blocks) {
-            Files.deleteIfExists(block.toPath());
-        }
     }
 }

@@ -150,7 +150,7 @@ class SkippedErrorsTest {
     @Test
     void aSemiJoinThatSparkMovesBelowTheBadValue() {
         assertFinishesAsSparkDoes(
-                "SELECT * FROM (SELECT k, sum(CAST(text AS INT)) OVER (PARTITION BY k) total FROM (SELECT /*+ REPARTITION(2) */ * FROM r)) SEMI JOIN first USING (k)",
+                "SELECT * FROM (SELECT k, 2147483647 + int(max(k) OVER (PARTITION BY k)) total FROM r) SEMI JOIN first USING (k)",
                 true);
         assertThat(sessions.events()).contains(Event.COMMITTED);
     }
