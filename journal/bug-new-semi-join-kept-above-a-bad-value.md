@@ -9,6 +9,6 @@ After any other error, such as an overflow, [Spark's second run](bug-q14-fails-w
 
 The second run alone was tried first. It comes too late for a cast under the side's shuffle, which adaptive execution runs before our write. That still holds for an overflow there, and where the right side may come out differently.
 
-**Test.** `SkippedErrorsTest.aSemiJoinThatSparkMovesBelowTheBadValue` and `orBelowAnAggregateIfItBroadcasts`.
+**Test.** `SkippedErrorsTest.aSemiJoinThatSparkMovesBelowTheBadValue`.
 
 **Cost.** Such a write runs its join twice, and reads the right side twice. The time was not measured.

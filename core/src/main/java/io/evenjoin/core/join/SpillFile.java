@@ -1,12 +1,12 @@
 package io.evenjoin.core.join;
 
-import java.util.zip.CRC32C;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.util.zip.CRC32C;
 
 /**
  * A temporary file of records that are read back in any order; it is made when the first is appended. Each record is
@@ -55,7 +55,10 @@ public final class SpillFile implements AutoCloseable {
             byte[] stored = disk.encrypt(record);
             long position = sizeBytes;
             records.seek(position);
-            records.write(ByteBuffer.allocate(HEADER_BYTES).putInt(stored.length).putInt(checksum(position, stored)).array());
+            records.write(ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(stored.length)
+                    .putInt(checksum(position, stored))
+                    .array());
             records.write(stored);
             sizeBytes += HEADER_BYTES + stored.length;
             disk.spilled(record.length, sizeBytes - position);

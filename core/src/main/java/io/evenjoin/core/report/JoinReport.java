@@ -73,7 +73,8 @@ public record JoinReport(
                 ? Optional.of(
                         "The load was uneven: the busiest worker had %s times the average in rows and %s in bytes, where the bound is 2. This affects the time only, not the result."
                                         .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio()))
-                                + undividedScan() + absentWorkers())
+                                + undividedScan()
+                                + absentWorkers())
                 : Optional.empty();
     }
 

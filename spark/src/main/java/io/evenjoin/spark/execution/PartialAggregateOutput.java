@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.execution.DiskCache.Piece;
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.aggregate.PartialAggregator;
 import io.evenjoin.core.batch.Batch;
@@ -9,6 +8,7 @@ import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.spark.execution.DiskCache.Piece;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.JavaSerialized;
@@ -17,7 +17,6 @@ import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.stage.MappedRdd;
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -31,7 +30,6 @@ import org.apache.spark.rdd.UnionRDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
-import org.apache.spark.storage.StorageLevel;
 import scala.Option;
 
 /**
@@ -57,7 +55,8 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     @Override
     public MappedRdd<Piece, Attempt<Boolean>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         PartialAggregate shipped = aggregate;
-        DiskCache cached = DiskCache.of(new MappedRdd<>(tasks, (tiles, context) -> aggregate(shipped, work, tiles, context)));
+        DiskCache cached =
+                DiskCache.of(new MappedRdd<>(tasks, (tiles, context) -> aggregate(shipped, work, tiles, context)));
         stages.add(cached.again());
         return new MappedRdd<>(
                 cached, (values, context) -> Iterators.flatMap(values, PartialAggregateOutput::attemptIn));
@@ -95,10 +94,12 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
         };
         List<Supplier<Iterator<Piece>>> parts = List.of(
                 () -> Iterators.map(
-                        new PartialAggregator(aggregate, work.spec(), killable, memory.getUsed()), groups -> new Piece(BatchSerializer.serialize(groups), false)),
+                        new PartialAggregator(aggregate, work.spec(), killable, memory.getUsed()),
+                        groups -> new Piece(BatchSerializer.serialize(groups), false)),
                 () -> {
                     memory.close();
-                    return List.of(new Piece(new JavaSerialized<>(Attempt.ended(outcomes, true, context)).bytes(), true))
+                    return List.of(new Piece(
+                                    new JavaSerialized<>(Attempt.ended(outcomes, true, context)).bytes(), true))
                             .iterator();
                 });
         return Iterators.flatMap(parts.iterator(), Supplier::get);
@@ -107,7 +108,8 @@ final class PartialAggregateOutput implements TaskOutput<Boolean> {
     @SuppressWarnings("unchecked")
     private static Iterator<Attempt<Boolean>> attemptIn(Piece piece) {
         return piece.isLast
-                ? List.of((Attempt<Boolean>) JavaSerialized.deserialize(piece.bytes)).iterator()
+                ? List.of((Attempt<Boolean>) JavaSerialized.deserialize(piece.bytes))
+                        .iterator()
                 : Collections.emptyIterator();
     }
 

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.UnbuiltScans
-import io.evenjoin.spark.operator.TagSharedSides
+import io.evenjoin.spark.operator.{TagSharedSides, UnbuiltScans}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.FixedPointRules

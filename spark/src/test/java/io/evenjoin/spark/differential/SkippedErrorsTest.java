@@ -146,20 +146,17 @@ class SkippedErrorsTest {
         assertThat(sessions.ofOurs(query, false).lines()).containsExactly("0");
     }
 
-    /** Spark moves a semi join below a window even if it broadcasts nothing. */
-    @Test
-    void aSemiJoinThatSparkMovesBelowTheBadValue() {
-        assertFinishesAsSparkDoes(
-                "SELECT * FROM (SELECT k, 2147483647 + int(max(k) OVER (PARTITION BY k)) total FROM r) SEMI JOIN first USING (k)",
-                true);
-        assertThat(sessions.events()).contains(Event.COMMITTED);
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"DISTINCT k, CAST(text AS INT) FROM r", "k, 1 / sum(999 - k) FROM r GROUP BY k"})
-    void orBelowAnAggregateIfItBroadcasts(String side) {
+    @ValueSource(
+            strings = {
+                "DISTINCT k, CAST(text AS INT) FROM r",
+                "k, 1 / sum(999 - k) FROM r GROUP BY k",
+                "k, 2147483647 + int(max(k) + count(text) - 1) FROM r GROUP BY k"
+            })
+    void aSemiJoinThatSparkMovesBelowTheBadValue(String side) {
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
-        assertFinishesAsSparkDoes("SELECT * FROM (SELECT %s) AS x(k, v) SEMI JOIN first USING (k)".formatted(side), true);
+        assertFinishesAsSparkDoes(
+                "SELECT * FROM (SELECT %s) AS x(k, v) SEMI JOIN first USING (k)".formatted(side), true);
         assertThat(sessions.events()).contains(Event.COMMITTED);
     }
 
