@@ -83,6 +83,8 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   /** How many statements so far have the text of the one with this key. */
   private[script] def copiesOf(key: String): Int = statements.count(_.key.startsWith(key.takeWhile(_ != '-')))
 
+  private[script] def hasLine(identity: String): Boolean = statements.exists(_.record.identity == identity)
+
   private[script] def settingsOf(session: SparkSession): String = resultSettings(session)
 
   /**

@@ -31,7 +31,7 @@ final class StatementRun private[script] (statement: Statement) {
 
   private val spark: ClassicSession = Script.explainingMistakes(statement.script.sessionFor(statement))
   private val analysed = inSession(() => if (kind.hasQuery) Some(new AnalysedWrite(spark, statement)) else None)
-  private val once = FolderTarget.Once(() => record.identity, () => markDone())
+  private val once = FolderTarget.Once(() => record.identity, () => markDone(), statement.script.hasLine)
 
   /** The write, unless the statement has no query, or finds that it has nothing to write. */
   private lazy val write = analysed.map(_.write).filterNot(found => (kind == CreateAs && tableExists) || keepsPartition(found))

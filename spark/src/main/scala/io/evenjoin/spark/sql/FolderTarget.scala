@@ -154,7 +154,8 @@ final class FolderTarget private (
 
   private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
-    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write))
+    val appends = write.mode != SaveMode.Overwrite
+    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, id => once.exists(_.isOfBatch(id)))
     new Statement(
       replaced(_).asJava,
       folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,
@@ -174,7 +175,7 @@ final class FolderTarget private (
    */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
     if (effect.overwrites && ownInputs.isEmpty) None
-    else if (once.nonEmpty) once.map(_.id()).map(id => new Statement.Digest(id, id, id, Statement.Reads.FILES))
+    else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
       def isReplaced(file: Path) = replaced.exists(folder => isIn(file, Location.child(root, folder)))
@@ -223,8 +224,9 @@ object FolderTarget extends SQLConfHelper {
    *
    * @param id is equal for the runs of which only one may take effect
    * @param record is called once the files are in place, before the commit counts as complete
+   * @param isOfBatch whether an id is that of one of the caller's writes, each of which settles its own interrupted run
    */
-  final case class Once(id: () => String, record: () => Unit)
+  final case class Once(id: () => String, record: () => Unit, isOfBatch: String => Boolean)
 
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 

@@ -213,6 +213,25 @@ class InterruptedAppendTest {
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows("SELECT a, b, 2, day FROM l JOIN r USING (k)"));
     }
 
+    /** Version 0.2 hashed some plans otherwise, and recorded no shape. A batch records its line's id, and no plan. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"shape\": \"line1\","})
+    void aRecordThatDescribesNoPlanMayBeOfAnyAppend(String shape) throws IOException {
+        List<String> seen = interrupt(JOIN);
+        try (Stream<Path> files = Files.walk(out())) {
+            Files.writeString(
+                    files.filter(file -> file.endsWith("moves.json")).findAny().orElseThrow(),
+                    "{" + shape + "\"statement\": \"1\", \"form\": \"1\", \"inputs\": \"1\", \"replaced\": []}");
+        }
+
+        assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(sorted(table())).isEqualTo(seen);
+        choice = "replace";
+        append(JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
     @Test
     void aLoadOfOtherRowsWithAnotherIdAsksWhatToDo() throws IOException {
         String query = "SELECT a, b, '%s' run, day FROM l JOIN r USING (k) WHERE a %% 2 = %d";

@@ -91,6 +91,11 @@ record ConcurrentWriters(JobFolder own) {
         return outlast(other -> other.runningMoves().filter(such).isPresent());
     }
 
+    /** Waits for the same jobs, but only for as long as it takes to see that they are alive. */
+    void awaitMoves(Predicate<Moves> such) throws IOException {
+        await(other -> other.runningMoves().filter(such).isPresent());
+    }
+
     /** The jobs that are replacing a partition which these moves change, or are changing one which they replace. */
     List<JobFolder> overlapping(Moves moves, List<DataFile> files) throws IOException {
         return filter(all(), other -> overlaps(other, moves, files));

@@ -43,14 +43,14 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     /**
      * Runs before the join. If an interrupted commit of the same statement has the rows that the join would give,
      * completes it and returns its result, so that no join is needed. An interrupted overwrite must be decided now,
-     * since it has changed the join's input.
+     * since it has changed the join's input, and so can a run whose rows will not be compared.
      */
     static Optional<Committed> finishInterrupted(InPlaceOutput output, Statement statement) throws IOException {
         FolderOutput staging = output.stagingOutput();
         new DeadJobCleaner(staging.store()).cleanUp();
         for (InterruptedRun run : InterruptedRun.of(statement, staging.writers())) {
             Action action = statement.reruns().byPlan(run.own(), run.facts());
-            if (run.moves().replacesPartitions()) {
+            if (run.moves().replacesPartitions() || !run.isRecognised()) {
                 action = statement.reruns().settle(action, run.facts(), output);
             }
             if (action == Action.COMPLETE) {

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -16,44 +17,56 @@ import java.util.stream.Stream;
  *
  * @param own the running statement's digest, without the partitions that this run replaces
  * @param isForeign whether it is another user's, and may be forged or still running. Nothing is done to it.
+ * @param isRecognised if not, it may as well be another statement's; see {@link RerunPolicy#cannotTellFrom}
  */
 record InterruptedRun(
-        JobFolder folder, Moves moves, Manifest manifest, Digest own, Interrupted facts, boolean isForeign) {
+        JobFolder folder, Moves moves, Manifest manifest, Digest own, boolean isForeign, boolean isRecognised, Interrupted facts) {
+    /** Finds the interrupted runs that are the statement's, and then those that may be. */
+    static List<InterruptedRun> of(Statement statement, ConcurrentWriters writers) throws IOException {
+        List<InterruptedRun> runs = recognised(statement, writers);
+        writers.awaitMoves(moves -> statement.digestIfUnclear(moves).isPresent());
+        for (JobFolder dead : writers.interrupted()) {
+            read(dead, statement::digestIfUnclear, !dead.isTrusted(), false).ifPresent(runs::add);
+        }
+        return runs;
+    }
+
     /**
      * Finds the statement's interrupted runs. It first waits for those that are still moving files, since one may be
      * dead though its lease has not expired.
      */
-    static List<InterruptedRun> of(Statement statement, ConcurrentWriters writers) throws IOException {
+    static List<InterruptedRun> recognised(Statement statement, ConcurrentWriters writers) throws IOException {
         List<JobFolder> stuck =
                 writers.outlastMoves(moves -> statement.digestIfSame(moves).isPresent());
         List<InterruptedRun> runs = new ArrayList<>();
         for (JobFolder dead : Stream.concat(stuck.stream(), writers.interrupted().stream())
                 .distinct()
                 .toList()) {
-            Optional<Moves> moves = dead.moves();
-            Optional<Digest> own = moves.flatMap(statement::digestIfSame);
-            Optional<Manifest> manifest = own.isPresent() ? dead.manifest() : Optional.empty();
-            if (manifest.isPresent()) {
-                boolean isForeign = stuck.contains(dead) || !dead.isTrusted();
-                Interrupted facts = factsOf(dead, moves.get(), manifest.get(), isForeign);
-                runs.add(new InterruptedRun(dead, moves.get(), manifest.get(), own.get(), facts, isForeign));
-            }
+            read(dead, statement::digestIfSame, stuck.contains(dead) || !dead.isTrusted(), true).ifPresent(runs::add);
         }
         return runs;
     }
 
-    private static Interrupted factsOf(JobFolder dead, Moves moves, Manifest manifest, boolean isForeign)
-            throws IOException {
-        return new Interrupted(
+    private static Optional<InterruptedRun> read(
+            JobFolder dead, Function<Moves, Optional<Digest>> digest, boolean isForeign, boolean isRecognised) throws IOException {
+        Optional<Moves> recorded = dead.moves();
+        Optional<Digest> own = recorded.flatMap(digest);
+        Optional<Manifest> result = own.isPresent() ? dead.manifest() : Optional.empty();
+        if (result.isEmpty()) {
+            return Optional.empty();
+        }
+        Moves moves = recorded.get();
+        Interrupted facts = new Interrupted(
                 moves.statement(),
                 moves.form(),
                 moves.inputs(),
-                Instant.parse(manifest.committedAt()),
+                Instant.parse(result.get().committedAt()),
                 isForeign && dead.store().exists(dead.result())
                         ? dead.result() + "/" + Manifest.FILE_NAME
                         : dead.manifestFile(),
-                !isForeign && dead.isAsItWasLeft(moves, manifest),
+                !isForeign && isRecognised && dead.isAsItWasLeft(moves, result.get()),
                 !isForeign && !moves.replacesPartitions());
+        return Optional.of(new InterruptedRun(dead, moves, result.get(), own.get(), isForeign, isRecognised, facts));
     }
 
     /**
@@ -62,7 +75,7 @@ record InterruptedRun(
      */
     Action judge(RerunPolicy policy, JobFolder other, List<DataFile> othersFiles) throws IOException {
         Action action = policy.byPlan(own, facts);
-        if (action != Action.AMBIGUOUS || isForeign) {
+        if (action != Action.AMBIGUOUS || isForeign || !isRecognised) {
             return action;
         }
         return policy.byRows(

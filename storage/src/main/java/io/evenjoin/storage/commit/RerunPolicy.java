@@ -6,6 +6,7 @@ import io.evenjoin.storage.commit.RowComparison.Overlap;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.commit.Statement.Reads;
 import java.time.Instant;
+import java.util.function.Predicate;
 
 /**
  * Decides what a run does about an interrupted run of the same statement. It may be the rerun, which must not add the
@@ -22,13 +23,20 @@ import java.time.Instant;
  * <p>Other rows prove no new load. Any column may hold the id or the time of a run, and any change of the inputs, the
  * constants or the clock may have given it another value. So a statement with other constants counts as the same, though it
  * never completes the interrupted run unasked. Nor does a run whose rows record another time, however soon it follows.
+ *
+ * @param appends whether this run only adds rows
+ * @param isOtherLine gets an interrupted run's {@link Digest#text}, and says whether it is another line of this run's batch
  */
-public record RerunPolicy(Choice choice, RowComparison comparison) {
+public record RerunPolicy(Choice choice, RowComparison comparison, boolean appends, Predicate<String> isOtherLine) {
     public static final String SETTING = "spark.evenjoin.ambiguousRerun";
 
     /** For a write that has no digest, or whose rows cannot be compared. */
     static final RerunPolicy BY_PLAN =
             new RerunPolicy(Choice.FAIL, (files, inputs, constants) -> RowComparison.UNKNOWN);
+
+    RerunPolicy(Choice choice, RowComparison comparison) {
+        this(choice, comparison, true, text -> false);
+    }
 
     /** The values of {@link #SETTING}. */
     public enum Choice {
@@ -66,6 +74,18 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
             String list,
             boolean canComplete,
             boolean canReplace) {}
+
+    /**
+     * Whether this run may repeat an interrupted one although their digests differ. They say nothing if either run is a
+     * batch's line, which may come again with another checkpoint or text or in Spark SQL, or if version 0.2 wrote the record.
+     * Such a run is never compared or completed, since it may be any other statement.
+     */
+    boolean cannotTellFrom(Digest own, String shape, String text, boolean replacesPartitions) {
+        return appends != replacesPartitions
+                && !text.isEmpty()
+                && !(Digest.describesAPlan(own.shape()) && Digest.describesAPlan(shape))
+                && !isOtherLine.test(text);
+    }
 
     /** Decides without a join, from the two runs' digests. */
     Action byPlan(Digest own, Interrupted run) {
@@ -110,10 +130,10 @@ public record RerunPolicy(Choice choice, RowComparison comparison) {
         }
         throw new EvenJoinException(
                 ErrorCode.AMBIGUOUS_RERUN,
-                ("A run of this statement was interrupted at %s, and may have left only some of the files that %s in %s "
+                ("A write like this one was interrupted at %s, and may have left only some of the files that %s in %s "
                                 + "lists. This run may give other rows, so it could be its rerun or a new load. It has written nothing.")
                         .formatted(run.at(), run.list(), out),
-                "Run it once with " + SETTING + " set to "
+                "Repeat that write as it was, and in a batch with its checkpoint. Or run this one once with " + SETTING + " set to "
                         + (run.canComplete()
                                 ? "complete, to finish that run in place of this one (a new load must then run again); or to "
                                 : "")

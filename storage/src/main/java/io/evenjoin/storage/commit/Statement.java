@@ -35,6 +35,13 @@ public record Statement(
                         || own.text().equals(moves.statement()));
     }
 
+    /** The same for moves of which the digests cannot tell; see {@link RerunPolicy#cannotTellFrom}. */
+    Optional<Digest> digestIfUnclear(Moves moves) {
+        return digest.apply(moves.replaced())
+                .filter(own -> reruns.cannotTellFrom(own, moves.shape(), moves.statement(), moves.replacesPartitions()))
+                .filter(own -> digestIfSame(moves).isEmpty());
+    }
+
     /**
      * Four hashes of a statement, by which a run recognises an interrupted one.
      *
@@ -44,6 +51,18 @@ public record Statement(
      * @param text equal only for runs whose rows can differ in nothing but what {@code reads} allows
      */
     public record Digest(String shape, String form, String inputs, String text, Reads reads) {
+        private static final String LINE = "line";
+
+        /** For a line of a batch, which is known by its checkpoint and its text, and not by its plan. */
+        public static Digest ofLine(String id) {
+            return new Digest(LINE + id, id, id, id, Reads.FILES);
+        }
+
+        /** Version 0.2 recorded no shape. */
+        static boolean describesAPlan(String shape) {
+            return shape != null && !shape.startsWith(LINE);
+        }
+
         /** For a statement that has the same constants in every run. */
         public Digest(String form, String inputs, String text, Reads reads) {
             this(form, form, inputs, text, reads);

@@ -126,6 +126,30 @@ class CommitterCommitTest {
         assertThat(partial).isPositive();
     }
 
+    @Test
+    void aLineOfABatchMayRepeatAnyAppend() throws IOException {
+        int changes = 0;
+        while (failsAfter(changes, line("first", Choice.FAIL)) != null && visible().equals(OLD)) {
+            changes++;
+        }
+        List<String> seen = visible();
+
+        assertThat(catchThrowable(() -> commit(line("second", Choice.FAIL), NEW))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(catchThrowable(() -> commit(appending("other"), NEW))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(visible()).isEqualTo(seen);
+        commit(line("second", Choice.REPLACE), NEW);
+
+        assertThat(visible()).isEqualTo(Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
+    }
+
+    private static Statement line(String id, Choice choice) {
+        return new Statement(
+                files -> List.of(),
+                folders -> Optional.of(Statement.Digest.ofLine(id)),
+                Optional.empty(),
+                new RerunPolicy(choice, RerunPolicy.BY_PLAN.comparison()));
+    }
+
     private static Statement withFunction(Choice choice) {
         return new Statement(
                 files -> List.of(),
@@ -181,6 +205,7 @@ class CommitterCommitTest {
     private void commit(Statement statement, List<String> contents) throws IOException {
         Configuration hadoop = new Configuration();
         hadoop.set("fs.bucket.impl", Bucket.class.getName());
+        hadoop.set(CommitterFolder.PATIENCE, "1ms");
         Output output = new CommitterOutput(hadoop, new Path("bucket://" + out), statement, "");
         try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job("any"), IfExists.OVERWRITE)) {
             write(commit, "00000-99", "day=2 loser");

@@ -1,0 +1,54 @@
+package io.evenjoin.cli.batch;
+
+import static io.evenjoin.cli.batch.Night.all;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An append has stopped halfway, because a file had the name of its third partition. */
+class InterruptedLineTest {
+    private static final String TABLES = Night.TABLES
+            + "CREATE TABLE t (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 'DIR/t';\n";
+    private static final String APPEND = "INSERT INTO t SELECT v, v % 3 FROM l JOIN r USING (k);\n";
+    private static final String SUMS = "SELECT count(*), sum(v) FROM 'DIR/t/day=*/*.parquet'";
+
+    private Night night;
+
+    @BeforeEach
+    void interrupt(@TempDir Path folder) throws Exception {
+        night = Night.in(folder);
+        Path obstacle = Files.createFile(Files.createDirectories(night.work().path("t")).resolve("day=2"));
+        assertThat(all(night.run(TABLES + APPEND), "error")).isEqualTo("COMMIT_UNKNOWN");
+        Files.delete(obstacle);
+    }
+
+    /** Completing would be wrong if it were another statement, so that choice is not taken. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunWithAnotherCheckpointOrTextAsksWhatToDo(boolean isEdited) throws Exception {
+        String arrived = night.rows(SUMS);
+        String lines = TABLES + (isEdited ? APPEND.replace("SELECT", "SELECT /* tonight */") : APPEND);
+        String checkpoint = "--checkpoint=file:DIR/" + (isEdited ? "checkpoint" : "another");
+        String choice = "--conf=spark.evenjoin.ambiguousRerun=";
+
+        assertThat(all(night.runWithoutCheckpoint(lines, checkpoint, choice + (isEdited ? "complete" : "fail")), "error"))
+                .isEqualTo("AMBIGUOUS_RERUN");
+        assertThat(night.rows(SUMS)).isEqualTo(arrived);
+        night.runWithoutCheckpoint(lines, checkpoint, choice + "replace").succeeded();
+
+        assertThat(night.rows(SUMS)).isEqualTo("100 4950");
+    }
+
+    @Test
+    void anotherLineOfItsBatchLeavesItToItsRerun() throws Exception {
+        night.run(TABLES + "INSERT INTO t SELECT 50, 7;\n" + APPEND, "--jobs=1").succeeded();
+
+        assertThat(night.rows(SUMS)).isEqualTo("101 5000");
+    }
+}
