@@ -109,6 +109,11 @@ final class FolderTarget private (
     if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
   }
 
+  override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {
+    case taken: EvenJoinException => taken.code == ErrorCode.OUTPUT_EXISTS && effect == Create(false) && command.overwritesDynamically
+    case _ => false
+  }
+
   override def beforeCommit(): Unit = if (write.ifPartitionNotExists && catalog.exists(_.has(write.staticPartitions))) {
     throw new EvenJoinException(
       ErrorCode.OUTPUT_EXISTS,

@@ -11,6 +11,7 @@ import scala.util.control.NonFatal
 /**
  * Runs our write anew if one of its input files was touched meanwhile, or if a join under it came out differently after
  * a loss. It is planned anew too, because the plan holds the files' old versions, and stages that have read them.
+ * An overwrite of dynamic partitions also starts over if another job has created its folder meanwhile.
  *
  * Only the write's own command runs again, and only if it has committed nothing. The statement around it may have
  * committed already, or may commit the files afterwards, as Iceberg's does.
@@ -21,11 +22,13 @@ private object StartOver extends Logging {
   def ifNeeded[T](write: EvenJoinWriteExec, restarts: Int = 0)(run: EvenJoinWriteExec => T): T =
     try run(write)
     catch {
-      case NonFatal(failure)
-          if restarts < FileVersion.MAX_RESTARTS && (FileVersion.mayBeOnlyTouched(failure) || JobFailures.isNotRepeatable(failure)) =>
+      case NonFatal(failure) if restarts < FileVersion.MAX_RESTARTS && mayHelp(write, failure) =>
         logWarning(s"Starting the write over: ${failure.getMessage}")
         ifNeeded(plannedAnew(write).getOrElse(throw failure), restarts + 1)(run)
     }
+
+  private def mayHelp(write: EvenJoinWriteExec, failure: Throwable): Boolean =
+    FileVersion.mayBeOnlyTouched(failure) || JobFailures.isNotRepeatable(failure) || write.direct.target.hasLostItsNewFolder(failure)
 
   /** None if the write would no longer be ours: Spark's own would replace whatever it finds. */
   private def plannedAnew(write: EvenJoinWriteExec): Option[EvenJoinWriteExec] = SessionScope.run(write.session) {

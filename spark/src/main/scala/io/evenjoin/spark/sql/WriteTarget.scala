@@ -44,6 +44,9 @@ trait WriteTarget {
   /** Finishes the commit of an interrupted run of this very statement, if that must take the place of the join. */
   def finishInterrupted(): Option[Committed] = None
 
+  /** Whether it has failed only because another job was first to create its folder, and could go on inside that. */
+  def hasLostItsNewFolder(failure: Throwable): Boolean = false
+
   /** Throws if the write may no longer take effect. It is called just before the commit changes what a reader sees. */
   def beforeCommit(): Unit = ()
 

@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Files;
@@ -110,6 +111,32 @@ class LateRowsTest {
         assertThatThrownBy(() -> spark.sql("INSERT OVERWRITE t SELECT a, 1 FROM l" + FROM))
                 .hasStackTraceContaining("[OUTPUT_EXISTS]");
         assertThat(rowsOnDisk()).isEqualTo(11);
+    }
+
+    /** As in a backfill that loads several days at once. The other writer has the day 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anOverwriteOfDynamicPartitionsGoesOnInAFolderThatAnotherHasCreated(int day) {
+        spark.sql("SELECT -1L a").write().parquet(folder.resolve("row").toString());
+        MEANWHILE.set(() -> {
+            Files.createDirectories(folder.resolve("t/day=1"));
+            return commitRow(1);
+        });
+        String query = "SELECT a, " + day + " day FROM l" + FROM;
+
+        Throwable failure = catchThrowable(() -> spark.sql(query)
+                .write()
+                .mode("overwrite")
+                .option("partitionOverwriteMode", "dynamic")
+                .partitionBy("day")
+                .parquet(folder.resolve("t").toString()));
+
+        if (day == 1) {
+            assertThat(failure).hasStackTraceContaining("[OUTPUT_EXISTS]");
+        } else {
+            assertThat(failure).isNull();
+        }
+        assertThat(rowsOnDisk()).isEqualTo(1 + (day == 1 ? 0 : spark.sql(query).count()));
     }
 
     private void createTable(String scheme, String mode) {
