@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An append has stopped halfway, because a file had the name of its third partition. */
 class InterruptedLineTest {
-    private static final String TABLES = Night.TABLES
-            + "CREATE TABLE t (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 'DIR/t';\n";
+    private static final String TABLES =
+            Night.TABLES + "CREATE TABLE t (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 'DIR/t';\n";
     private static final String APPEND = "INSERT INTO t SELECT v, v % 3 FROM l JOIN r USING (k);\n";
     private static final String SUMS = "SELECT count(*), sum(v) FROM 'DIR/t/day=*/*.parquet'";
 
@@ -23,7 +23,8 @@ class InterruptedLineTest {
     @BeforeEach
     void interrupt(@TempDir Path folder) throws Exception {
         night = Night.in(folder);
-        Path obstacle = Files.createFile(Files.createDirectories(night.work().path("t")).resolve("day=2"));
+        Path obstacle =
+                Files.createFile(Files.createDirectories(night.work().path("t")).resolve("day=2"));
         assertThat(all(night.run(TABLES + APPEND), "error")).isEqualTo("COMMIT_UNKNOWN");
         Files.delete(obstacle);
     }
@@ -37,7 +38,9 @@ class InterruptedLineTest {
         String checkpoint = "--checkpoint=file:DIR/" + (isEdited ? "checkpoint" : "another");
         String choice = "--conf=spark.evenjoin.ambiguousRerun=";
 
-        assertThat(all(night.runWithoutCheckpoint(lines, checkpoint, choice + (isEdited ? "complete" : "fail")), "error"))
+        assertThat(all(
+                        night.runWithoutCheckpoint(lines, checkpoint, choice + (isEdited ? "complete" : "fail")),
+                        "error"))
                 .isEqualTo("AMBIGUOUS_RERUN");
         assertThat(night.rows(SUMS)).isEqualTo(arrived);
         night.runWithoutCheckpoint(lines, checkpoint, choice + "replace").succeeded();

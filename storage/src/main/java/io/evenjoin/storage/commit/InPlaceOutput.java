@@ -138,7 +138,8 @@ public final class InPlaceOutput implements Output {
 
     public boolean hasInterruptedRun() {
         try {
-            return !InterruptedRun.recognised(statement, stagingOutput.writers()).isEmpty();
+            return !InterruptedRun.recognised(statement, stagingOutput.writers())
+                    .isEmpty();
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

@@ -20,7 +20,13 @@ import java.util.stream.Stream;
  * @param isRecognised if not, it may as well be another statement's; see {@link RerunPolicy#cannotTellFrom}
  */
 record InterruptedRun(
-        JobFolder folder, Moves moves, Manifest manifest, Digest own, boolean isForeign, boolean isRecognised, Interrupted facts) {
+        JobFolder folder,
+        Moves moves,
+        Manifest manifest,
+        Digest own,
+        boolean isForeign,
+        boolean isRecognised,
+        Interrupted facts) {
     /** Finds the interrupted runs that are the statement's, and then those that may be. */
     static List<InterruptedRun> of(Statement statement, ConcurrentWriters writers) throws IOException {
         List<InterruptedRun> runs = recognised(statement, writers);
@@ -42,13 +48,15 @@ record InterruptedRun(
         for (JobFolder dead : Stream.concat(stuck.stream(), writers.interrupted().stream())
                 .distinct()
                 .toList()) {
-            read(dead, statement::digestIfSame, stuck.contains(dead) || !dead.isTrusted(), true).ifPresent(runs::add);
+            read(dead, statement::digestIfSame, stuck.contains(dead) || !dead.isTrusted(), true)
+                    .ifPresent(runs::add);
         }
         return runs;
     }
 
     private static Optional<InterruptedRun> read(
-            JobFolder dead, Function<Moves, Optional<Digest>> digest, boolean isForeign, boolean isRecognised) throws IOException {
+            JobFolder dead, Function<Moves, Optional<Digest>> digest, boolean isForeign, boolean isRecognised)
+            throws IOException {
         Optional<Moves> recorded = dead.moves();
         Optional<Digest> own = recorded.flatMap(digest);
         Optional<Manifest> result = own.isPresent() ? dead.manifest() : Optional.empty();

@@ -133,7 +133,8 @@ public record RerunPolicy(Choice choice, RowComparison comparison, boolean appen
                 ("A write like this one was interrupted at %s, and may have left only some of the files that %s in %s "
                                 + "lists. This run may give other rows, so it could be its rerun or a new load. It has written nothing.")
                         .formatted(run.at(), run.list(), out),
-                "Repeat that write as it was, and in a batch with its checkpoint. Or run this one once with " + SETTING + " set to "
+                "Repeat that write as it was, and in a batch with its checkpoint. Or run this one once with " + SETTING
+                        + " set to "
                         + (run.canComplete()
                                 ? "complete, to finish that run in place of this one (a new load must then run again); or to "
                                 : "")

@@ -129,17 +129,20 @@ class CommitterCommitTest {
     @Test
     void aLineOfABatchMayRepeatAnyAppend() throws IOException {
         int changes = 0;
-        while (failsAfter(changes, line("first", Choice.FAIL)) != null && visible().equals(OLD)) {
+        while (failsAfter(changes, line("first", Choice.FAIL)) != null
+                && visible().equals(OLD)) {
             changes++;
         }
         List<String> seen = visible();
 
-        assertThat(catchThrowable(() -> commit(line("second", Choice.FAIL), NEW))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(catchThrowable(() -> commit(line("second", Choice.FAIL), NEW)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(catchThrowable(() -> commit(appending("other"), NEW))).hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(visible()).isEqualTo(seen);
         commit(line("second", Choice.REPLACE), NEW);
 
-        assertThat(visible()).isEqualTo(Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
+        assertThat(visible())
+                .isEqualTo(Stream.concat(OLD.stream(), NEW.stream()).sorted().toList());
     }
 
     private static Statement line(String id, Choice choice) {
