@@ -26,12 +26,22 @@ class CopiesTest {
         assertThat(LocalCluster.copiesFor(9)).isGreaterThan(largestMinority(9));
     }
 
-    @Test
-    @KnownBug("S15")
-    void aCommitWaitsForThatMany() {
-        Cluster ofSeven = new Cluster(List.of("a"), Cluster.DEFAULT_FIRST_PORT, LocalCluster.copiesFor(7), null);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void aCommitWaitsForThatManyAndNeverForAMinority(int workers) {
+        assertThat(keeping(LocalCluster.copiesFor(workers)).copiesAtCommit(workers))
+                .isGreaterThan(largestMinority(workers))
+                .isLessThanOrEqualTo(workers - largestMinority(workers));
+    }
 
-        assertThat(ofSeven.minCopies()).isGreaterThan(largestMinority(7));
+    @Test
+    void aLargeClusterWaitsForTwoCopiesUnlessItKeepsEnough() {
+        assertThat(keeping(3).copiesAtCommit(400)).isEqualTo(2);
+        assertThat(keeping(6).copiesAtCommit(11)).isEqualTo(6);
+    }
+
+    private static Cluster keeping(int copies) {
+        return new Cluster(List.of("a"), Cluster.DEFAULT_FIRST_PORT, copies, null);
     }
 
     private static int largestMinority(int workers) {

@@ -1,26 +1,31 @@
 package io.evenjoin.cluster.client;
 
+import io.evenjoin.cluster.daemon.SparkPageFilter;
 import io.evenjoin.cluster.daemon.WorkerDaemons;
 import io.evenjoin.cluster.kerberos.ClientLogin;
 import io.evenjoin.cluster.kerberos.ClusterFileSystem;
 import io.evenjoin.cluster.layout.ClusterSettings;
 import io.evenjoin.cluster.layout.Leaders.Master;
+import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.storage.store.DaemonThreads;
+import io.evenjoin.storage.store.ReplicaCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkContext;
 
 /**
@@ -30,6 +35,7 @@ import org.apache.spark.SparkContext;
 public final class ClusterClient {
     private final ClusterFolder folder;
     private final QuorumWait quorumWait;
+    private final OptionalLong minWorkers;
 
     public ClusterClient(Path folder) throws IOException {
         this(folder, Map.of());
@@ -38,6 +44,7 @@ public final class ClusterClient {
     public ClusterClient(Path folder, Map<String, String> userSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
         this.quorumWait = QuorumWait.of(this.folder, userSettings);
+        this.minWorkers = QuorumWait.minWorkers(userSettings);
     }
 
     /**
@@ -45,8 +52,13 @@ public final class ClusterClient {
      * a scheme are in the cluster's HDFS. The workers have our jars already.
      */
     public Map<String, String> settings() {
-        quorumWait.awaitNameNode();
-        return clientSettings();
+        NameNode nameNode = quorumWait.awaitNameNode();
+        int copies = Failable.call(() -> folder.copiesAtCommit(nameNode));
+        Map<String, String> settings = clientSettings();
+        settings.put(
+                "spark.hadoop." + ReplicaCheck.SPREAD_SETTING,
+                Long.toString(Math.min(copies, minWorkers.orElse(copies))));
+        return settings;
     }
 
     /** Like {@link #settings}, for a command that only reads files. HDFS allows that in safe mode too. */
@@ -59,6 +71,8 @@ public final class ClusterClient {
         ClientLogin.to(folder.client().cluster());
         Map<String, String> settings = ClusterSettings.ofSparkClient(folder.client());
         settings.putAll(ClusterFileSystem.settings(folder.client().cluster()));
+        // The driver has no page unless the user turns it on.
+        settings.put("spark.ui.filters", SparkPageFilter.class.getName());
         settings.put("spark.executor.defaultJavaOptions", WorkerDaemons.EXECUTOR_OPTIONS);
         return settings;
     }

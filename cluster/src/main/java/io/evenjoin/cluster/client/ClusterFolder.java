@@ -1,6 +1,7 @@
 package io.evenjoin.cluster.client;
 
 import io.evenjoin.cluster.layout.AtomicFiles;
+import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.DaemonKind;
 import io.evenjoin.cluster.layout.Leaders;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
@@ -71,6 +72,20 @@ public record ClusterFolder(Path path, Node client, List<LocalNode> localNodes) 
                         "Stop that one with `evenjoin cluster down`, or give its folder.");
             }
         }
+    }
+
+    /**
+     * On how many workers a commit wants each block. A local cluster knows its size. Any other counts the workers that
+     * the name node knows, but never waits for one that is silent already, since it may have been retired.
+     */
+    int copiesAtCommit(NameNode nameNode) throws IOException {
+        Cluster cluster = client.cluster();
+        Optional<LocalCluster> local = LocalCluster.in(wholeCluster().path());
+        return local.isPresent()
+                ? cluster.copiesAtCommit(local.get().workers())
+                : Math.min(
+                        nameNode.dataNodes(),
+                        cluster.copiesAtCommit(nameNode.dataNodes() + nameNode.silentDataNodes()));
     }
 
     /** The local cluster, if this is the folder of one of its nodes. */

@@ -10,6 +10,7 @@ import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.commons.lang3.function.Failable;
 
 /**
@@ -28,19 +29,25 @@ record QuorumWait(ClusterFolder folder, Quorum quorum, Duration timeout) {
         Duration timeout = Duration.ofSeconds(Setting.TIMEOUT_SECONDS.number(userSettings));
         // A job that asks for only part of the cluster does not need a majority of the workers.
         long fewest = userSettings.containsKey("spark.cores.max") ? 1 : 0;
-        long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(userSettings).orElse(Quorum.MAJORITY));
-        Quorum quorum = new Quorum(Math.max(fewest, asked), timeout);
+        Quorum quorum = new Quorum(minWorkers(userSettings).orElse(fewest), timeout);
         quorum.expect(folder.client().cluster().minCopies());
         return new QuorumWait(folder, quorum, timeout);
     }
 
     /** Waits for a name node that takes writes. */
-    void awaitNameNode() {
+    NameNode awaitNameNode() {
         NameNode nameNode = awaitSettledNameNode();
         folder.requireCurrent(nameNode);
         if (!nameNode.takesWrites()) {
             throw unavailable("no active name node with enough data nodes");
         }
+        return nameNode;
+    }
+
+    /** The number of workers with which the user lets a command go on, if that is not a majority. */
+    static OptionalLong minWorkers(Map<String, String> userSettings) {
+        long asked = Quorum.minWorkers(Setting.MIN_WORKERS.given(userSettings).orElse(Quorum.MAJORITY));
+        return asked > 0 ? OptionalLong.of(asked) : OptionalLong.empty();
     }
 
     /** Waits until the name node takes writes, or for as long as it may come to. If it does not, it still serves reads. */

@@ -45,6 +45,15 @@ public record Cluster(List<String> coordinators, int firstPort, int copies, Stri
         return Math.min(2, copies);
     }
 
+    /**
+     * On how many of so many workers a commit wants each block: on more than any minority. A cluster that keeps too few
+     * copies for that would gain no promise by waiting for them all.
+     */
+    public int copiesAtCommit(int workers) {
+        int moreThanAMinority = (workers + 1) / 2;
+        return moreThanAMinority <= copies ? Math.max(minCopies(), moreThanAMinority) : minCopies();
+    }
+
     public int port(Port port) {
         return firstPort + port.ordinal();
     }

@@ -52,8 +52,11 @@ public record Leaders(Cluster cluster) {
         }
     }
 
-    /** @param isOutdated the data nodes have blocks that are newer than all it knows, as after a restore from a backup */
-    public record NameNode(String host, int dataNodes, boolean takesWrites, boolean isOutdated) {}
+    /**
+     * @param silentDataNodes the others that it has heard from since it started
+     * @param isOutdated the data nodes have blocks that are newer than all it knows, as after a restore from a backup
+     */
+    public record NameNode(String host, int dataNodes, int silentDataNodes, boolean takesWrites, boolean isOutdated) {}
 
     public Optional<Master> master() {
         return firstOfCoordinators(host -> Optional.of(new Http(cluster).readJson(host, Port.MASTER_WEB, "/json/"))
@@ -72,10 +75,11 @@ public record Leaders(Cluster cluster) {
 
     private static NameNode nameNode(String host, JsonNode status, JsonNode state) {
         boolean takesWrites = state.path("FSState").asText().equals("Operational");
+        int stale = state.path("NumStaleDataNodes").asInt();
         return new NameNode(
                 host,
-                state.path("NumLiveDataNodes").asInt()
-                        - state.path("NumStaleDataNodes").asInt(),
+                state.path("NumLiveDataNodes").asInt() - stale,
+                state.path("NumDeadDataNodes").asInt() + stale,
                 takesWrites,
                 !takesWrites && status.path("BytesWithFutureGenerationStamps").asLong() > 0);
     }

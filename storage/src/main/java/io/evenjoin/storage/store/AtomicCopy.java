@@ -39,12 +39,14 @@ public final class AtomicCopy {
 
     private record FileCopy(Path source, Path target) {}
 
+    private final Configuration configuration;
     private final Path source;
     private final Path target;
     private final FileSystem from;
     private final FileSystem to;
 
     public AtomicCopy(Configuration configuration, String source, String target) throws IOException {
+        this.configuration = configuration;
         this.from = withoutChecksumFiles(new Path(source).getFileSystem(configuration));
         this.to = withoutChecksumFiles(new Path(target).getFileSystem(configuration));
         this.source = from.makeQualified(new Path(source));
@@ -174,6 +176,7 @@ public final class AtomicCopy {
 
     private void publish(Path staged) throws IOException {
         if (to instanceof DistributedFileSystem hdfs) {
+            new ReplicaCheck(hdfs, configuration).awaitSpread(staged);
             // The plain rename would move it into a folder that has appeared meanwhile.
             hdfs.rename(staged, target, Rename.NONE);
         } else {

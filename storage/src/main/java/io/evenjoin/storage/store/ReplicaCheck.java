@@ -31,10 +31,16 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * The last check before a commit on HDFS: every HDFS block must still have enough replicas on live data nodes. The name
  * node lists a dead data node for up to ten minutes before it adds replicas, so under-replicated files are written
  * again. If they are too large for that, it waits a while for the node to return or to be replaced.
+ *
+ * <p>A small cluster may ask for more copies than a write must reach, so that no minority of its machines has them all.
+ * A copy on a silent data node counts for that, since the node either returns with it or is one of that minority.
  */
 public final class ReplicaCheck {
     /** The Hadoop setting for the required number of replicas. An HDFS of one data node needs 1. */
     public static final String SETTING = "evenjoin.commit.copies";
+
+    /** The Hadoop setting for how many replicas must exist, on live data nodes or not. By default, no more. */
+    public static final String SPREAD_SETTING = "evenjoin.commit.spread";
 
     /** Matches the message of {@link #tooFew}, to recognise it among an executor's exceptions. */
     public static final Pattern TOO_FEW = Pattern.compile("data nodes that a commit needs");
@@ -55,20 +61,29 @@ public final class ReplicaCheck {
 
     private final DistributedFileSystem hdfs;
     private final int required;
+    private final int spread;
     private final long deadAfterMillis;
     private final long maxRewrittenBytes;
+    private final Duration replicationTimeout;
 
     /** A file, and the lowest number of live replicas among its HDFS blocks. */
-    private record FileReplicas(FileStatus file, long replicas) {}
+    private record FileReplicas(LocatedFileStatus file, long replicas) {}
 
     ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop) {
         this(hdfs, hadoop, MAX_REWRITTEN_BYTES);
     }
 
     ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes) {
+        this(hdfs, hadoop, maxRewrittenBytes, REPLICATION_TIMEOUT);
+    }
+
+    ReplicaCheck(
+            DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes, Duration replicationTimeout) {
+        this.replicationTimeout = replicationTimeout;
         this.maxRewrittenBytes = maxRewrittenBytes;
         this.hdfs = hdfs;
         this.required = Math.max(1, hadoop.getInt(SETTING, DEFAULT_REPLICAS));
+        this.spread = hadoop.getInt(SPREAD_SETTING, 0);
         this.deadAfterMillis = MISSED_HEARTBEATS
                 * hadoop.getTimeDuration("dfs.heartbeat.interval", 3, TimeUnit.SECONDS, TimeUnit.MILLISECONDS);
     }
@@ -88,8 +103,47 @@ public final class ReplicaCheck {
 
     /** Lists the folder's files recursively, once all have enough replicas. Throws if that cannot be achieved. */
     List<FileStatus> ensure(Path folder) throws IOException {
+        List<FileReplicas> files = ensureLive(folder);
+        if (spread > required && missingCopies(files) > 0) {
+            awaitSpread(folder);
+            files = ensureLive(folder);
+        }
+        return files.stream().<FileStatus>map(FileReplicas::file).toList();
+    }
+
+    /** HDFS adds the copies by itself, for example after a write has lost a data node. Waits as long as it adds any. */
+    void awaitSpread(Path folder) throws IOException {
+        Polling polling = new Polling(replicationTimeout);
+        for (long fewest = Long.MAX_VALUE; spread > required && fewest > 0; ) {
+            long missing = missingCopies(count(folder));
+            if (missing < fewest) {
+                fewest = missing;
+                polling = new Polling(replicationTimeout);
+            } else if (!polling.pause()) {
+                throw new EvenJoinException(
+                        ErrorCode.TOO_FEW_MACHINES,
+                        "Each block must be on %d data nodes to outlive a minority of them, and HDFS adds no copies."
+                                .formatted(spread),
+                        "Start the workers that are down, or free their disks. Or lower --min-workers.");
+            }
+        }
+    }
+
+    private long missingCopies(List<FileReplicas> files) {
+        return files.stream().mapToLong(file -> missingCopies(file.file())).sum();
+    }
+
+    /** The user may have lowered {@code dfs.replication}, and HDFS would never add more. */
+    private long missingCopies(LocatedFileStatus file) {
+        int wanted = Math.min(spread, file.getReplication());
+        return blocksOf(file)
+                .mapToLong(block -> Math.max(0, wanted - (block.isCorrupt() ? 0 : block.getLocations().length)))
+                .sum();
+    }
+
+    private List<FileReplicas> ensureLive(Path folder) throws IOException {
         List<FileReplicas> files = awaitReports(folder);
-        for (Polling polling = new Polling(REPLICATION_TIMEOUT); isTooMuchToRewrite(files) && polling.pause(); ) {
+        for (Polling polling = new Polling(replicationTimeout); isTooMuchToRewrite(files) && polling.pause(); ) {
             files = count(folder);
         }
         List<FileReplicas> underReplicated = underReplicated(files);
@@ -106,7 +160,7 @@ public final class ReplicaCheck {
                     underReplicated.get(0).replicas(),
                     required);
         }
-        return files.stream().map(FileReplicas::file).toList();
+        return files;
     }
 
     private boolean isTooMuchToRewrite(List<FileReplicas> files) {

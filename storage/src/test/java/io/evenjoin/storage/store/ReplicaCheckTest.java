@@ -49,4 +49,41 @@ class ReplicaCheckTest {
             assertThat(checked.get()).hasSize(1);
         }
     }
+
+    /** As in a cluster of five workers, whose write has reached only two. */
+    @Test
+    void aCommitAndACopyWaitForMoreReplicasThanAMinorityHas(@TempDir File scratch) throws Exception {
+        Configuration hadoop = new Configuration();
+        hadoop.set("dfs.heartbeat.interval", "1s");
+        hadoop.set("dfs.namenode.redundancy.interval.seconds", "1s");
+        hadoop.setInt(ReplicaCheck.SPREAD_SETTING, 3);
+        try (MiniDFSCluster cluster =
+                new MiniDFSCluster.Builder(hadoop, scratch).numDataNodes(2).build()) {
+            DistributedFileSystem hdfs = cluster.getFileSystem();
+            hadoop.setInt("dfs.replication", 3);
+            Path file = new Path("/result/part");
+            try (OutputStream onBoth = hdfs.create(file, (short) 3)) {
+                onBoth.write(1);
+            }
+            hadoop.setBoolean("fs.hdfs.impl.disable.cache", true);
+            FutureTask<Long> copied = new FutureTask<>(new AtomicCopy(hadoop, "/result", "/copy")::run);
+            new Thread(copied).start();
+
+            assertThatThrownBy(() -> new ReplicaCheck(hdfs, hadoop, 0, Duration.ofSeconds(2)).ensure(file.getParent()))
+                    .hasMessageContaining("must be on 3 data nodes");
+            assertThat(hdfs.exists(new Path("/copy"))).isFalse();
+            try (OutputStream asTheUserAsked = hdfs.create(new Path("/fewer/part"), (short) 2)) {
+                asTheUserAsked.write(1);
+            }
+            assertThat(new ReplicaCheck(hdfs, hadoop, 0, Duration.ofSeconds(2)).ensure(new Path("/fewer")))
+                    .hasSize(1);
+
+            cluster.startDataNodes(hadoop, 1, true, null, null);
+            assertThat(new ReplicaCheck(hdfs, hadoop).ensure(file.getParent())).hasSize(1);
+            assertThat(hdfs.getFileBlockLocations(file, 0, 1)[0].getHosts()).hasSize(3);
+            assertThat(copied.get()).isEqualTo(1);
+            assertThat(hdfs.getFileBlockLocations(new Path("/copy/part"), 0, 1)[0].getHosts())
+                    .hasSize(3);
+        }
+    }
 }
