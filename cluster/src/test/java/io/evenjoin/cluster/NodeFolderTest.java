@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +75,33 @@ class NodeFolderTest {
 
         assertThat(bystander.info().command()).isPresent();
         assertThat(refusal).hasMessageContaining("container");
+    }
+
+    @Test
+    void aCopyByHardLinksDoesNotPassForTheOriginal(@TempDir Path copy) throws IOException {
+        Files.createLink(copy.resolve("node.pid"), root.resolve("node.pid"));
+
+        assertThat(new NodeFolder(copy).isClaimed()).isFalse();
+        assertThat(new NodeFolder(root).isClaimed()).isTrue();
+    }
+
+    @Test
+    void othersMayNoLongerWriteInAClaimedFolder(@TempDir Path open) throws IOException {
+        Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rwxrwxrwx"));
+
+        new NodeFolder(open).claim().close();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(open)))
+                .isEqualTo("rwxr-xr-x");
+    }
+
+    @Test
+    void aFolderOfAllUsersIsRefusedAndStaysOpen(@TempDir Path shared) throws IOException {
+        Files.setAttribute(shared, "unix:mode", 01777);
+
+        assertThat(catchThrowable(new NodeFolder(shared)::claim)).hasMessageContaining("shared by all users");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(shared)))
+                .isEqualTo("rwxrwxrwx");
     }
 
     private void down() throws IOException {

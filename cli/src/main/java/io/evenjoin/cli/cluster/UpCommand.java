@@ -13,6 +13,7 @@ import io.evenjoin.cluster.client.Replication;
 import io.evenjoin.cluster.layout.AtomicFiles;
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.LocalCluster;
+import io.evenjoin.cluster.layout.PrivateFiles;
 import io.evenjoin.cluster.layout.WorkerSize;
 import io.evenjoin.cluster.store.MetadataStore;
 import io.evenjoin.core.error.EvenJoinException;
@@ -63,6 +64,9 @@ final class UpCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Path path = folder.path().toAbsolutePath();
         Optional<LocalCluster> existing = LocalCluster.in(path);
+        if (existing.isPresent()) {
+            PrivateFiles.ownFolder(path);
+        }
         LocalCluster cluster = existing.isPresent() ? grown(existing.get()) : created(path);
         if (existing.filter(smaller -> smaller.copies() < cluster.copies()).isPresent()) {
             AtomicFiles.write(path.resolve(RAISING_COPIES), "");
@@ -101,7 +105,7 @@ final class UpCommand implements Callable<Integer> {
                 LocalCluster.copiesFor(workerCount));
         MetadataStore store = new MetadataStore(
                 ClusterFolder.of(cluster, path).localNodes().get(0).folder());
-        Files.write(Files.createDirectories(path).resolve(CREATING), new byte[0]);
+        Files.write(PrivateFiles.ownFolder(path).resolve(CREATING), new byte[0]);
         if (!store.exists()) {
             store.create();
         }

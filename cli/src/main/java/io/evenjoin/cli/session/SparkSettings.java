@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cluster.client.ClusterClient;
+import io.evenjoin.cluster.daemon.ClosedPageFilter;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.shim.StaleExecutorCheck;
 import io.evenjoin.core.error.ErrorCode;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     private static final String EXTENSIONS = "spark.sql.extensions";
     private static final String WAREHOUSE = "spark.sql.warehouse.dir";
     private static final String STANDALONE = "spark://";
+    private static final String LOCAL_CLUSTER = "local-cluster";
     static final String HADOOP_PREFIX = "spark.hadoop.";
 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
@@ -132,6 +135,13 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             return settings.with(EMBEDDED);
         }
         SparkSettings onCluster = settings.with(FaultSettings.OF_CLUSTER).with(PLUGINS);
+        if (master.startsWith(LOCAL_CLUSTER)) {
+            // Its master and workers run in this process, but Spark makes up no secret for them.
+            onCluster = onCluster.with(Map.of(
+                    "spark.authenticate", "true",
+                    "spark.authenticate.secret", UUID.randomUUID().toString(),
+                    "spark.ui.filters", ClosedPageFilter.class.getName()));
+        }
         return master.equals(YARN)
                 ? onCluster.with(ON_YARN).with(Map.of("spark.yarn.jars", ShippedJars.all()))
                 : onCluster.with(Map.of("spark.jars", ShippedJars.notInSpark()));

@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +19,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BadOptionsTest {
     @TempDir
     private Path folder;
+
+    private final String home = System.getProperty("user.home");
+
+    /** A node on loopback makes its secret there. */
+    @BeforeEach
+    void useAnotherHome(@TempDir Path another) {
+        System.setProperty("user.home", another.toString());
+    }
+
+    @AfterEach
+    void restoreHome() {
+        System.setProperty("user.home", home);
+    }
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -59,6 +75,20 @@ class BadOptionsTest {
                         "--secret-file",
                         secret)
                 .failed(2, "BAD_OPTION", "Other users may read or change", "chmod 600");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cluster up --workers=1", "node init", "node client --host=127.0.0.1 --coordinators=127.0.0.1"})
+    @EnabledIfSystemProperty(
+            named = "user.name",
+            matches = "root",
+            disabledReason = "Only root can give a folder away.")
+    void anotherUsersFolderIsRefused(String command) throws IOException {
+        Files.setAttribute(folder, "unix:uid", 12_345);
+
+        Run.of(List.of(command.split(" ", -1)), "--dir", folder).failed(2, "BAD_OPTION", "belongs to another user");
+
+        assertThat(folder).isEmptyDirectory();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,6 +28,10 @@ public record NodeFolder(Path root) {
     // #isClaimed} probes, so that a probe can never make a start fail.
     private static final long CLAIMED_BYTE = 0;
     private static final long RUNNING_BYTE = 1;
+    // A copy of the folder that was made by hard links has the same node.pid. So a third byte is locked, somewhere in
+    // this range, whose place tells which folder the node runs in. A node of 0.2.0 locks none.
+    private static final long FIRST_FOLDER_BYTE = 2;
+    private static final long FOLDER_BYTES = 1L << 30;
 
     public NodeFolder {
         root = root.toAbsolutePath().normalize();
@@ -65,7 +70,7 @@ public record NodeFolder(Path root) {
 
     /** Locks the folder for this process, until it closes the result or exits. */
     public Closeable claim() throws IOException {
-        Files.createDirectories(root);
+        PrivateFiles.ownFolder(root);
         FileChannel pidFile = FileChannel.open(pidFile(), CREATE, WRITE);
         if (pidFile.tryLock(CLAIMED_BYTE, 1, false) == null) {
             pidFile.close();
@@ -77,6 +82,7 @@ public record NodeFolder(Path root) {
         // The pid is written in place and at a fixed width, which works on a full disk too.
         pidFile.write(ByteBuffer.wrap(
                 "%-12d\n".formatted(ProcessHandle.current().pid()).getBytes(US_ASCII)));
+        pidFile.lock(folderByte(), 1, false);
         pidFile.lock(RUNNING_BYTE, 1, false);
         return pidFile;
     }
@@ -86,7 +92,7 @@ public record NodeFolder(Path root) {
         // Two threads of one process may not even probe the same lock at once.
         synchronized (NodeFolder.class) {
             try (FileChannel pidFile = FileChannel.open(pidFile(), READ)) {
-                return pidFile.tryLock(RUNNING_BYTE, 1, true) == null;
+                return isLocked(pidFile, RUNNING_BYTE, 1) && !isLockedForAnotherFolder(pidFile);
             } catch (NoSuchFileException neverStarted) {
                 return false;
             }
@@ -105,6 +111,23 @@ public record NodeFolder(Path root) {
                             .filter(this::holdsPidFile)
                     : Optional.empty();
         }
+    }
+
+    /** Only a file with links is asked, since another machine that mounts the folder may see other inode numbers. */
+    private boolean isLockedForAnotherFolder(FileChannel pidFile) throws IOException {
+        return (Integer) Files.getAttribute(pidFile(), "unix:nlink") > 1
+                && isLocked(pidFile, FIRST_FOLDER_BYTE, FOLDER_BYTES)
+                && !isLocked(pidFile, folderByte(), 1);
+    }
+
+    private static boolean isLocked(FileChannel file, long position, long bytes) throws IOException {
+        try (FileLock probe = file.tryLock(position, bytes, true)) {
+            return probe == null;
+        }
+    }
+
+    private long folderByte() throws IOException {
+        return FIRST_FOLDER_BYTE + Math.floorMod((Long) Files.getAttribute(root, "unix:ino"), FOLDER_BYTES);
     }
 
     private boolean holdsPidFile(ProcessHandle process) {

@@ -13,7 +13,7 @@ public final class BlockFolders {
     public static void makePrivate(SparkContext spark) {
         for (File folder : spark.env().blockManager().diskBlockManager().localDirs()) {
             try {
-                PrivateFiles.folder(folder.toPath());
+                PrivateFiles.close(folder.toPath());
             } catch (IOException | UnsupportedOperationException noModes) {
                 // On a file system without modes, such as FAT, the mount says who may read.
             }
