@@ -16,8 +16,8 @@
 
 Nothing in the store changes, so an existing cluster keeps its files: a result that 0.2.0 had written with three coordinators passed `verify` after the upgrade. [The guide](../docs/cluster.md#other-programs) says how other programs get in, and the fault runs' readers and stock Spark come in that way.
 
-What remains is in [the guide](../docs/cluster.md#what-is-protected-and-what-is-not) too: blocks, ZooKeeper and HTTP are not encrypted, and Hadoop's HTTP servers do not prove the secret to their clients.
+This fix left the clients open to [an impostor at a stopped daemon's port](bug-new-impostor-at-a-stopped-port.md), which has its own entry.
 
-**Test.** `StrangersIT` lists every port of a cluster that runs a job, and is refused at each in its own protocol. It also reads with Hadoop's shell, and waits for a standby's checkpoint. `StoreServerTest` and `HttpDigestTest` try a wrong secret, an impostor and a replay.
+**Test.** `StrangersIT` lists every port of a cluster that runs a job, and is refused at each in its own protocol. It also reads with Hadoop's shell, and waits for a standby's checkpoint. It tries Spark's handshake with a wrong secret too: `SecuredClusterIT` had done so through a worker, which is now refused earlier, at the master's page. `StoreServerTest` and `HttpDigestTest` try a wrong secret, an impostor and a replay.
 
 **Cost.** Programs that read the cluster's HDFS or its pages need the files in `access`. All nodes and clients must be upgraded together. Each node has one more port, 7017 or 7018. Each connection to a name node or a data node takes a handshake, and each request for a page two round trips; that was not timed. The installation has ten more jars, of Apache Kerby.

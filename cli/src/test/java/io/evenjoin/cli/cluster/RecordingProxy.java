@@ -6,6 +6,7 @@ import io.evenjoin.storage.store.DaemonThreads;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -29,8 +30,8 @@ final class RecordingProxy implements AutoCloseable {
     RecordingProxy(String subnet) throws IOException {
         driver = subnet + ".200";
         proxy = subnet + ".201";
-        calls = listen(CALLS_PORT, recordedCalls);
-        blocks = listen(BLOCKS_PORT, recordedBlocks);
+        calls = relay(proxy, CALLS_PORT, new InetSocketAddress(driver, CALLS_PORT), recordedCalls);
+        blocks = relay(proxy, BLOCKS_PORT, new InetSocketAddress(driver, BLOCKS_PORT), recordedBlocks);
     }
 
     /** Options that make a driver advertise the proxy's address as its own, and not compress its broadcasts. */
@@ -52,12 +53,14 @@ final class RecordingProxy implements AutoCloseable {
         IOUtils.close(calls, blocks);
     }
 
-    private ServerSocket listen(int port, ByteArrayOutputStream recorded) throws IOException {
-        ServerSocket server = new ServerSocket(port, 0, InetAddress.getByName(proxy));
+    /** Passes every connection on to the target, until the result is closed. */
+    static ServerSocket relay(String host, int port, InetSocketAddress target, ByteArrayOutputStream recorded)
+            throws IOException {
+        ServerSocket server = new ServerSocket(port, 0, InetAddress.getByName(host));
         inBackground(() -> {
             while (true) {
                 Socket caller = server.accept();
-                Socket callee = new Socket(driver, port);
+                Socket callee = new Socket(target.getAddress(), target.getPort());
                 inBackground(() -> forward(caller, callee, recorded));
                 inBackground(() -> forward(callee, caller, recorded));
             }

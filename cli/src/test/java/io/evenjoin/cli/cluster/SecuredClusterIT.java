@@ -6,18 +6,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.cli.cluster.TestCluster.Started;
+import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.LocalCluster;
 import io.evenjoin.cluster.layout.Port;
+import io.evenjoin.storage.store.ReplicaCheck;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.net.Peer;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
+import org.apache.hadoop.hdfs.server.datanode.CachingStrategy;
+import org.apache.hadoop.net.NetUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +47,9 @@ class SecuredClusterIT {
     private static final int FIRST_PORT = 9000;
     private static final int SPARKS_REST_PORT = 6066;
     private static final List<String> JOIN = List.of("join", "/left", "/right", "--on=device_id");
+    private static final int DRIVERS_PAGE_PORT = 9500;
+    private static final List<String> DRIVERS_PAGE =
+            List.of("--conf=spark.ui.enabled=true", "--conf=spark.ui.port=" + DRIVERS_PAGE_PORT);
 
     private final String secret = UUID.randomUUID().toString();
 
@@ -61,17 +83,22 @@ class SecuredClusterIT {
         cluster.run("generate", "nightly", "--scale=0.01", "--out=/").succeeded();
         Started stranger = cluster.start(JOIN, "--out=/strangers", "--cluster", scratch.resolve("4"));
         try (RecordingProxy proxy = new RecordingProxy(LocalCluster.subnetFor(scratch))) {
-            Started join = cluster.startHeld(JOIN, "--out=/joined", proxy.options());
+            Started join = cluster.startHeld(JOIN, "--out=/joined", proxy.options(), DRIVERS_PAGE);
             eventually("an executor", () -> cluster.node(host(2)).get("pids").size() > 3);
             eventually("its command line", () -> shownToOthers().contains("CoarseGrainedExecutorBackend"));
             assertThat(shownToOthers()).contains("CoarseGrainedExecutorBackend").doesNotContain(secret);
             assertNoJobIsSubmittedOrKilledThroughTheWeb();
+            new Stranger(new InetSocketAddress(host(200), DRIVERS_PAGE_PORT)).isRefusedPages("http");
 
             assertThat(join.finish().succeeded().get("workers")).hasSize(2);
             assertThat(proxy.recordedOnEachPort())
                     .allMatch(heard -> heard.length() > 10_000 && !heard.contains("org.apache.spark"));
         }
         cluster.run("verify", "/joined").succeeded();
+        Configuration hadoop =
+                SparkSettings.defaultsFor(new ClusterClient(cluster.folder())).hadoop();
+        assertThat(hadoop.get(ReplicaCheck.SPREAD_SETTING)).isEqualTo("2");
+        assertARelayLearnsNothingOfABlock(hadoop);
         stranger.finish().failed(2, "BAD_OPTION", "refuses the secret");
         Path strangersLog = scratch.resolve("4/logs/node.log");
         eventually("a refusal", () -> read(strangersLog).contains("refuses the secret"));
@@ -80,6 +107,37 @@ class SecuredClusterIT {
         assertThat(cluster.status().get("workers").asInt()).isEqualTo(2);
         assertThat(cluster.status().get("data_nodes").asInt()).isEqualTo(2);
         assertNoFileHoldsTheSecret();
+    }
+
+    /** Whoever has taken a stopped data node's port can pass its callers on to another that has the same block. */
+    private void assertARelayLearnsNothingOfABlock(Configuration hadoop) throws IOException {
+        DFSClient hdfs = ((DistributedFileSystem) FileSystem.get(hadoop)).getClient();
+        LocatedBlock block = hdfs.getLocatedBlocks("/joined/_manifest.json", 0).get(0);
+        DatanodeInfo holder = block.getLocations()[0];
+        InetSocketAddress target = NetUtils.createSocketAddr(holder.getXferAddr());
+        ByteArrayOutputStream recorded = new ByteArrayOutputStream();
+        try (ServerSocket relay = RecordingProxy.relay(host(202), 0, target, recorded);
+                Peer peer = hdfs.newConnectedPeer(
+                        (InetSocketAddress) relay.getLocalSocketAddress(), block.getBlockToken(), holder)) {
+            int bytes = (int) block.getBlockSize();
+            new Sender(new DataOutputStream(peer.getOutputStream()))
+                    .readBlock(
+                            block.getBlock(),
+                            block.getBlockToken(),
+                            "reader",
+                            0,
+                            bytes,
+                            false,
+                            CachingStrategy.newDefaultStrategy());
+
+            assertThat(peer.getInputStream().readNBytes(bytes))
+                    .asString(ISO_8859_1)
+                    .contains("device_id");
+            assertThat(recorded.toString(ISO_8859_1)).hasSizeGreaterThan(bytes).doesNotContain("device_id");
+        }
+        // A data node whose clock is a year ahead would still take it.
+        assertThat(block.getBlockToken().decodeIdentifier().getExpiryDate())
+                .isGreaterThan(Instant.now().plus(Duration.ofDays(365)).toEpochMilli());
     }
 
     private void assertNoJobIsSubmittedOrKilledThroughTheWeb() throws IOException {

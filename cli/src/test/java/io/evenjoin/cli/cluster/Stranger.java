@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.cluster.layout.ClusterSettings;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -15,8 +16,11 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -38,7 +42,11 @@ import org.apache.kerby.kerberos.kerb.type.pa.PaDataEntry;
 import org.apache.kerby.kerberos.kerb.type.pa.PaDataType;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.client.TransportClient;
+import org.apache.spark.network.client.TransportClientBootstrap;
 import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.crypto.AuthClientBootstrap;
+import org.apache.spark.network.sasl.SaslClientBootstrap;
+import org.apache.spark.network.sasl.SecretKeyHolder;
 import org.apache.spark.network.server.NoOpRpcHandler;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
@@ -66,6 +74,12 @@ record Stranger(InetSocketAddress address) {
             "/NAMES",
             "/webhdfs/v1/tables/left/1.parquet?op=OPEN&offset=0&user.name=root&namenoderpcaddress=evenjoin");
 
+    /** Spark's two. An embedded join has the first, and a cluster the second. */
+    enum Handshake {
+        SASL,
+        ENCRYPTED
+    }
+
     /** A port without a secret would try to read the message, and fail with other words. */
     void isRefusedBySpark() throws IOException, InterruptedException {
         TransportConf conf = new TransportConf("rpc", new MapConfigProvider(Map.of("spark.rpc.io.threads", "1")));
@@ -77,12 +91,54 @@ record Stranger(InetSocketAddress address) {
         }
     }
 
+    void isRefusedWithAnotherSecret(Handshake handshake) {
+        assertThatThrownBy(() -> logInToSpark(handshake, "a secret of another cluster"), "%s", address)
+                .hasStackTraceContaining(handshake == Handshake.SASL ? "Mismatched response" : "Authentication failed");
+    }
+
+    void logInToSpark(Handshake handshake, String secret) throws IOException, InterruptedException {
+        Map<String, String> settings = new HashMap<>(ClusterSettings.ofSpark());
+        settings.put("spark.rpc.io.threads", "1");
+        TransportConf conf = new TransportConf("rpc", new MapConfigProvider(settings));
+        SecretKeyHolder holder = new SecretKeyHolder() {
+            @Override
+            public String getSaslUser(String application) {
+                return "sparkSaslUser";
+            }
+
+            @Override
+            public String getSecretKey(String application) {
+                return secret;
+            }
+        };
+        TransportClientBootstrap login = handshake == Handshake.SASL
+                ? new SaslClientBootstrap(conf, "stranger", holder)
+                : new AuthClientBootstrap(conf, "stranger", holder);
+        try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler());
+                TransportClientFactory clients = context.createClientFactory(List.of(login))) {
+            clients.createUnmanagedClient(host(), address.getPort()).close();
+        }
+    }
+
+    /** A server that takes the certificate waits for a request. One that does not sends an alert, or hangs up. */
+    void isRefusedItsCertificate() throws IOException {
+        try (Socket plain = connect();
+                Socket socket = ForeignTls.SOCKETS.createSocket(plain, host(), address.getPort(), true)) {
+            assertThat(socket.getInputStream().read()).as("%s", address).isNegative();
+        } catch (SSLException | SocketException refused) {
+            assertThat(refused)
+                    .as("%s", address)
+                    .hasMessageFindingMatch("(?i)alert|broken pipe|reset|closed|terminated");
+        }
+    }
+
     /** ZooKeeper closes the connection as it refuses, so the refusal itself may be lost. */
     void isRefusedByZooKeeper() throws IOException, InterruptedException {
         try (ZooKeeper client = new ZooKeeper(host() + ":" + address.getPort(), TIMEOUT_MILLIS, event -> {})) {
             assertThatThrownBy(() -> client.getChildren("/", false), "%s", address)
                     .isInstanceOfAny(SessionClosedRequireAuthException.class, ConnectionLossException.class);
         }
+        isRefusedItsCertificate();
     }
 
     /** Sends a vote, which a peer would answer with its own. */
@@ -144,10 +200,14 @@ record Stranger(InetSocketAddress address) {
         }
     }
 
-    void isRefusedPages() throws IOException {
+    void isRefusedPages(String scheme) throws IOException {
         for (String page : PAGES) {
-            URI uri = URI.create("http://" + host() + ":" + address.getPort() + page);
+            URI uri = URI.create(scheme + "://" + host() + ":" + address.getPort() + page);
             HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            if (request instanceof HttpsURLConnection secure) {
+                secure.setSSLSocketFactory(ForeignTls.SOCKETS);
+                secure.setHostnameVerifier((name, session) -> true);
+            }
             request.setReadTimeout(TIMEOUT_MILLIS);
             assertThat(request.getResponseCode()).as("%s", uri).isIn(401, 403, 404);
             request.disconnect();
@@ -181,6 +241,7 @@ record Stranger(InetSocketAddress address) {
             Channels.newChannel(socket.getOutputStream()).write(request.clear());
             assertThat(firstBytes(socket)).as("%s", address).isIn("", ofRefusal);
         }
+        isRefusedItsCertificate();
     }
 
     private static String firstBytes(Socket socket) throws IOException {

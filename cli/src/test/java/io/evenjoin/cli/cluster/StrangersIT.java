@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.cli.cluster.Stranger.Handshake;
 import io.evenjoin.cli.cluster.TestCluster.Started;
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.Port;
@@ -21,14 +22,19 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.function.FailableRunnable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Lists every port of a cluster that runs a job, and of an embedded join, and tries each without the secret. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StrangersIT {
     private static final String OWNER_ONLY = "rwx------";
+    private static final List<String> COORDINATORS = List.of("coordinator-0", "coordinator-1", "coordinator-2");
 
     @TempDir
     private static Path scratch;
@@ -68,8 +74,16 @@ class StrangersIT {
 
         assertThat(others).hasSize(4);
         for (InetSocketAddress address : others) {
-            new Stranger(address).isRefusedBySpark();
+            assertRefusedBySpark(address, Handshake.ENCRYPTED);
         }
+    }
+
+    /** So the refusals above are due to the secret alone. */
+    @Test
+    void theSameHandshakeOfSparksPassesWithTheSecret() throws Exception {
+        String secret = Files.readString(cluster.folder().resolve("secret")).strip();
+
+        new Stranger(listeningAt(Port.MASTER).get(0)).logInToSpark(Handshake.ENCRYPTED, secret);
     }
 
     @Test
@@ -101,15 +115,10 @@ class StrangersIT {
     /** A standby reads the journal and sends its checkpoint by HTTP, usually only after ten minutes. */
     @Test
     void theNameNodesStillGetInAtEachOther() throws Exception {
-        List<String> coordinators = List.of("coordinator-0", "coordinator-1", "coordinator-2");
-        for (String coordinator : coordinators) {
-            Path settings = cluster.folderOf(coordinator).resolve("conf/hdfs-site.xml");
-            Files.writeString(settings, Files.readString(settings).replace(">600s<", ">5s<"));
-            signal("KILL", cluster.daemon(coordinator, "name-node"));
-        }
+        checkpointOften();
 
         eventually("a checkpoint that has arrived", () -> {
-            for (String coordinator : coordinators) {
+            for (String coordinator : COORDINATORS) {
                 Path log = cluster.folderOf(coordinator).resolve("logs/name-node.log");
                 if (Files.readString(log).contains("Downloaded file fsimage.ckpt")) {
                     return true;
@@ -120,6 +129,33 @@ class StrangersIT {
         cluster.run("cluster", "up").succeeded();
     }
 
+    /** It comes last, since it leaves the cluster without one coordinator. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void whoeverTakesThePortsOfAStoppedCoordinatorIsToldNothing() throws Exception {
+        checkpointOften();
+        eventually("an active name node", () -> cluster.status().get("ready").asBoolean());
+        // The active name node and the other standby stay.
+        List<String> staying = new ArrayList<>(COORDINATORS);
+        String stopped = staying.remove(cluster.nodeWithActive("name-node").equals(staying.get(2)) ? 1 : 2);
+        String host = cluster.node(stopped).get("host").asText();
+        cluster.kill(stopped);
+
+        try (Impostor nameNode = new Impostor(host, portOf(Port.NAME_NODE_WEB));
+                Impostor zooKeeper = new Impostor(host, portOf(Port.ZOOKEEPER));
+                Impostor voter = new Impostor(host, portOf(Port.ZOOKEEPER_ELECTION))) {
+            eventually("a checkpoint for it", () -> !nameNode.heard().isEmpty());
+            // Without a majority, ZooKeeper's clients and voters try every address.
+            signal("KILL", cluster.daemon(staying.get(0), "zookeeper"));
+            eventually(
+                    "a client and a voter",
+                    () -> !zooKeeper.heard().isEmpty() && !voter.heard().isEmpty());
+
+            assertThat(List.of(nameNode.heard(), zooKeeper.heard(), voter.heard()))
+                    .allSatisfy(heard -> assertThat(heard).containsOnly(""));
+        }
+    }
+
     @Test
     void anEmbeddedJoinRefusesThemOnEveryPort() throws Exception {
         Started join = startEmbedded("ports");
@@ -127,7 +163,7 @@ class StrangersIT {
 
         assertThat(ports).hasSize(2);
         for (InetSocketAddress address : ports) {
-            new Stranger(address).isRefusedBySpark();
+            assertRefusedBySpark(address, Handshake.SASL);
         }
         join.finish().succeeded();
     }
@@ -145,35 +181,51 @@ class StrangersIT {
         join.finish().succeeded();
     }
 
+    private static void checkpointOften() throws Exception {
+        for (String coordinator : COORDINATORS) {
+            Path file = cluster.folderOf(coordinator).resolve("conf/hdfs-site.xml");
+            String settings = Files.readString(file);
+            if (settings.contains(">600s<")) {
+                Files.writeString(file, settings.replace(">600s<", ">5s<"));
+                signal("KILL", cluster.daemon(coordinator, "name-node"));
+            }
+        }
+    }
+
     /** The switch has no default, so that a new port cannot go untried. */
     private static void assertRefusedAt(Port port) throws Exception {
         assertThat(listeningAt(port)).as("%s", port).isNotEmpty();
         for (InetSocketAddress address : listeningAt(port)) {
             Stranger stranger = new Stranger(address);
             FailableRunnable<Exception> attempt = switch (port) {
-                case MASTER, WORKER -> stranger::isRefusedBySpark;
+                case MASTER, WORKER -> () -> assertRefusedBySpark(address, Handshake.ENCRYPTED);
                 case ZOOKEEPER -> stranger::isRefusedByZooKeeper;
                 case ZOOKEEPER_QUORUM -> stranger::isRefusedAsFollower;
                 case ZOOKEEPER_ELECTION -> stranger::isRefusedAsVoter;
                 case NAME_NODE, JOURNAL_NODE, FAILOVER, DATA_NODE_CALLS -> stranger::isRefusedByHadoop;
                 case COORDINATOR_KDC, WORKER_KDC -> stranger::isRefusedTickets;
                 case DATA_NODE -> stranger::isRefusedBlocks;
-                case MASTER_WEB,
-                        WORKER_WEB,
-                        NAME_NODE_WEB,
-                        JOURNAL_NODE_WEB,
-                        DATA_NODE_WEB,
-                        DATA_NODE_LOCAL_WEB,
-                        CATCH_UP -> stranger::isRefusedPages;
+                case DATA_NODE_WEB -> stranger::isRefusedItsCertificate;
+                case NAME_NODE_WEB, JOURNAL_NODE_WEB -> () -> stranger.isRefusedPages("https");
+                case MASTER_WEB, WORKER_WEB, DATA_NODE_LOCAL_WEB, CATCH_UP -> () -> stranger.isRefusedPages("http");
             };
             attempt.run();
         }
     }
 
+    private static void assertRefusedBySpark(InetSocketAddress address, Handshake handshake) throws Exception {
+        new Stranger(address).isRefusedBySpark();
+        new Stranger(address).isRefusedWithAnotherSecret(handshake);
+    }
+
     private static List<InetSocketAddress> listeningAt(Port port) {
         return LISTENING.stream()
-                .filter(address -> address.getPort() == Cluster.DEFAULT_FIRST_PORT + port.ordinal())
+                .filter(address -> address.getPort() == portOf(port))
                 .toList();
+    }
+
+    private static int portOf(Port port) {
+        return Cluster.DEFAULT_FIRST_PORT + port.ordinal();
     }
 
     private static Started startEmbedded(String name) throws IOException {

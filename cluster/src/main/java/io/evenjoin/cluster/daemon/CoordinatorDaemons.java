@@ -75,7 +75,7 @@ public final class CoordinatorDaemons {
             settings.put("ha.zookeeper.quorum", zooKeeper());
             settings.put("dfs.journalnode.edits.dir", folder.store(JOURNAL_NODE).toString());
             settings.put("dfs.journalnode.rpc-address", node.address(Port.JOURNAL_NODE));
-            settings.put("dfs.journalnode.http-address", node.address(Port.JOURNAL_NODE_WEB));
+            settings.put("dfs.journalnode.https-address", node.address(Port.JOURNAL_NODE_WEB));
         }
         return settings;
     }
@@ -111,13 +111,14 @@ public final class CoordinatorDaemons {
         AtomicFiles.write(folder.store(ZOOKEEPER).resolve("myid"), node.coordinatorIndex() + "\n");
         StringBuilder settings = new StringBuilder(
                 ZOOKEEPER_SETTINGS + ZooKeeperLogin.SERVER_SETTINGS + "dataDir=" + folder.store(ZOOKEEPER) + "\n");
+        settings.append(
+                "secureClientPortAddress=%s\nsecureClientPort=%s\n".formatted(node.host(), port(Port.ZOOKEEPER)));
         for (String host : cluster.coordinators()) {
-            settings.append("server.%d=%s:%s;%s\n"
+            settings.append("server.%d=%s:%s\n"
                     .formatted(
                             cluster.coordinators().indexOf(host),
                             cluster.address(host, Port.ZOOKEEPER_QUORUM),
-                            port(Port.ZOOKEEPER_ELECTION),
-                            cluster.address(host, Port.ZOOKEEPER)));
+                            port(Port.ZOOKEEPER_ELECTION)));
         }
         Path file = jvms.writeConf("zoo.cfg", settings.toString());
         // ZooKeeper does not fsync its first snapshot. If a power loss has destroyed it, the log

@@ -8,15 +8,22 @@ import io.evenjoin.cluster.layout.DaemonKind;
 import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Secret;
+import io.evenjoin.cluster.layout.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Sets up a node's JVMs with its address and its cluster's settings. */
 record NodeJvms(Node node, NodeFolder folder) {
     DaemonJvm plain(DaemonKind kind) {
-        return new DaemonJvm(folder, kind.toString())
+        DaemonJvm jvm = new DaemonJvm(folder, kind.toString())
                 .withProperty(Secret.FILE_PROPERTY, node.cluster().secretFile());
+        if (node.daemons().contains(DaemonKind.ZOOKEEPER)) {
+            ZooKeeperLogin.tlsProperties(new AccessFolder(folder).keyStore()).forEach(jvm::withProperty);
+        }
+        return jvm;
     }
 
     DaemonJvm spark(DaemonKind kind) {
@@ -43,6 +50,19 @@ record NodeJvms(Node node, NodeFolder folder) {
         // Hadoop's RPC layer and its HDFS daemons each read only their own file at first.
         writeConf("core-site.xml", xml);
         writeConf("hdfs-site.xml", xml);
+        writeTlsSettings("server");
+        writeTlsSettings("client");
+    }
+
+    private void writeTlsSettings(String side) throws IOException {
+        String store = new AccessFolder(folder).keyStore().toString();
+        Map<String, String> settings = new TreeMap<>();
+        for (String use : List.of("keystore", "truststore")) {
+            settings.put("ssl." + side + "." + use + ".location", store);
+            settings.put("ssl." + side + "." + use + ".password", Tls.STORE_PASSWORD);
+        }
+        settings.put("ssl." + side + ".keystore.keypassword", Tls.STORE_PASSWORD);
+        writeConf("ssl-" + side + ".xml", ClusterSettings.toXml(settings));
     }
 
     Path writeConf(String name, String text) throws IOException {

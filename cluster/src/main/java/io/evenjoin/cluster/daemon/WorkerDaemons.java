@@ -57,7 +57,9 @@ public final class WorkerDaemons {
                 "dfs.datanode.hostname", node.host(),
                 "dfs.datanode.address", node.address(Port.DATA_NODE),
                 "dfs.datanode.ipc.address", node.address(Port.DATA_NODE_CALLS),
-                "dfs.datanode.http.address", node.address(Port.DATA_NODE_WEB),
+                "dfs.datanode.https.address", node.address(Port.DATA_NODE_WEB),
+                // Its WebHDFS does not pass our filter, and would connect to any name node that a stranger names.
+                "hadoop.ssl.require.client.cert", "true",
                 "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
                 "hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName()));
         jvms.writeConf("executor-jvm.options", executorOptions());

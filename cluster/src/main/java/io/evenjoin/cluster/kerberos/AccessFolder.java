@@ -10,6 +10,7 @@ import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
 import io.evenjoin.cluster.layout.PrivateFiles;
 import io.evenjoin.cluster.layout.Role;
+import io.evenjoin.cluster.layout.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,10 @@ public record AccessFolder(NodeFolder folder) {
         return path().resolve("krb5.conf");
     }
 
+    public Path keyStore() {
+        return path().resolve("tls.jks");
+    }
+
     public void write(Node node) throws IOException {
         Cluster cluster = node.cluster();
         PrivateFiles.folder(path());
@@ -36,6 +41,10 @@ public record AccessFolder(NodeFolder folder) {
                 path().resolve("netrc"),
                 "default login %s password %s\n"
                         .formatted(HttpDigest.USER, new HttpDigest(cluster.secret()).password()));
+        Tls tls = Tls.of(cluster.secret());
+        tls.writeStore(keyStore(), node.host());
+        AtomicFiles.write(path().resolve("ca.pem"), tls.certificatePem());
+        AtomicFiles.write(path().resolve("client.pem"), tls.certificatePem() + tls.keyPem());
     }
 
     private Path path() {

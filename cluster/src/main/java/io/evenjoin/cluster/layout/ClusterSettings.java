@@ -34,7 +34,7 @@ public final class ClusterSettings {
             settings.putAll(ofNameService(cluster));
         } else {
             settings.put("fs.defaultFS", "hdfs://" + cluster.coordinatorsAt(Port.NAME_NODE, ""));
-            settings.put("dfs.namenode.http-address", cluster.coordinatorsAt(Port.NAME_NODE_WEB, ""));
+            settings.put("dfs.namenode.https-address", cluster.coordinatorsAt(Port.NAME_NODE_WEB, ""));
         }
         return settings;
     }
@@ -93,7 +93,7 @@ public final class ClusterSettings {
             String host = cluster.coordinators().get(index);
             String suffix = "." + NAME_SERVICE + "." + nameNodeId(index);
             settings.put("dfs.namenode.rpc-address" + suffix, cluster.address(host, Port.NAME_NODE));
-            settings.put("dfs.namenode.http-address" + suffix, cluster.address(host, Port.NAME_NODE_WEB));
+            settings.put("dfs.namenode.https-address" + suffix, cluster.address(host, Port.NAME_NODE_WEB));
         }
         return settings;
     }

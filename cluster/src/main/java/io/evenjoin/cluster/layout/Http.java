@@ -8,12 +8,19 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.util.Optional;
+import javax.net.ssl.HostnameVerifier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.IOUtils;
 
 /** HTTP requests with short timeouts, to a cluster's daemons, which may be dead, frozen or unreachable. */
 public record Http(Cluster cluster) {
     private static final int TIMEOUT_MILLIS = 3000;
+
+    /** Whoever has the key is one of us, by whichever name it was reached. */
+    private static final HostnameVerifier ANY_NAME = (name, session) -> true;
 
     /** The daemon has another secret. */
     public static final class RefusedException extends IOException {
@@ -26,10 +33,11 @@ public record Http(Cluster cluster) {
 
     public InputStream open(String host, Port port, String path) throws IOException {
         String address = cluster.address(host, port);
-        HttpURLConnection request = request(address, path);
+        URI uri = URI.create(port.scheme() + "://" + address + path);
+        HttpURLConnection request = request(uri);
         if (isRefused(request)) {
             String challenge = request.getHeaderField(HttpDigest.CHALLENGE_HEADER);
-            request = request(address, path);
+            request = request(uri);
             request.setRequestProperty(
                     HttpDigest.ANSWER_HEADER, new HttpDigest(cluster.secret()).answer(challenge, path));
             if (isRefused(request)) {
@@ -57,18 +65,27 @@ public record Http(Cluster cluster) {
         }
     }
 
-    private static HttpURLConnection request(String address, String path) throws IOException {
-        HttpURLConnection request = (HttpURLConnection)
-                URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
+    private HttpURLConnection request(URI uri) throws IOException {
+        HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (request instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(Tls.of(cluster.secret()).sockets());
+            secure.setHostnameVerifier(ANY_NAME);
+        }
         request.setConnectTimeout(TIMEOUT_MILLIS);
         request.setReadTimeout(TIMEOUT_MILLIS);
         request.setInstanceFollowRedirects(false);
         return request;
     }
 
-    private static boolean isRefused(HttpURLConnection request) throws IOException {
-        if (request.getResponseCode() != HTTP_UNAUTHORIZED) {
-            return false;
+    private boolean isRefused(HttpURLConnection request) throws IOException {
+        try {
+            if (request.getResponseCode() != HTTP_UNAUTHORIZED) {
+                return false;
+            }
+        } catch (SSLHandshakeException failure) {
+            throw failure.getCause() instanceof CertificateException
+                    ? new RefusedException(request.getURL().getAuthority(), cluster)
+                    : failure;
         }
         IOUtils.close(request.getErrorStream());
         return true;

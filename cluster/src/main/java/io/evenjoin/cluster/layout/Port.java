@@ -38,6 +38,11 @@ public enum Port {
     private static final int FIRST_DRIVER = 80;
     private static final int DRIVER_PORTS = 100;
 
+    /** The scheme of a port that speaks HTTP. */
+    public String scheme() {
+        return this == NAME_NODE_WEB || this == JOURNAL_NODE_WEB || this == DATA_NODE_WEB ? "https" : "http";
+    }
+
     /**
      * The offset at which a driver that starts now looks for a free port. It changes every two seconds, because the
      * master knows an application by its driver's address: when a connection of an earlier driver on the same port

@@ -39,7 +39,8 @@ public record HdfsLogin(Path folder) {
     public static final Map<String, String> SETTINGS = Map.of(
             "hadoop.security.authentication", "kerberos",
             "hadoop.rpc.protection", "authentication",
-            "dfs.data.transfer.protection", "authentication",
+            "dfs.data.transfer.protection", "privacy",
+            "dfs.encrypt.data.transfer.cipher.suites", "AES/CTR/NoPadding",
             "dfs.namenode.kerberos.principal", PRINCIPAL,
             "yarn.resourcemanager.principal", PRINCIPAL,
             "ipc.client.connect.max.retries.on.sasl", "0");
