@@ -4,6 +4,10 @@ import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.cluster.TestCluster.Started;
+import io.evenjoin.cluster.client.ClusterFolder;
+import io.evenjoin.cluster.layout.Leaders;
+import io.evenjoin.cluster.layout.Leaders.NameNode;
+import io.evenjoin.cluster.layout.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What happens to a cluster's folder over its life: it is created, grown, copied and restored. */
 class ClusterFolderIT {
+    private static final String COORDINATOR = "coordinator-0";
+    private static final String WORKER = "worker-0";
+
     @TempDir
     private Path scratch;
 
@@ -82,6 +89,12 @@ class ClusterFolderIT {
                     .finish()
                     .failed(2, "BAD_OPTION", "Another cluster");
             cluster.start("cluster", "up", "--dir", copy).finish().failed(2, "BAD_OPTION", "Another cluster");
+
+            // The original's worker would join the copy's coordinator.
+            cluster.kill("coordinator-0");
+            cluster.start("cluster", "up", "--dir", copy).finish().failed(2, "BAD_OPTION", "Another cluster");
+            assertThat(new NodeFolder(copy.resolve("coordinator-0")).isClaimed())
+                    .isFalse();
         } finally {
             cluster.start("cluster", "down", "--dir", copy).finish().succeeded();
         }
@@ -102,6 +115,63 @@ class ClusterFolderIT {
 
         cluster.assertHolds("/old");
         cluster.run("cluster", "put", store, "/more").failed(2, "BAD_OPTION", "older than the workers'");
+    }
+
+    /** HDFS leaves safe mode at once if it knows no block, and later takes the old ones for its own. */
+    @Test
+    void aCoordinatorFromABackupHarmsNoBlockThatItHearsOfLate() throws Exception {
+        up(1);
+        backUp(COORDINATOR, "empty");
+        cluster.save("/one");
+        down();
+        backUp(COORDINATOR, "newest");
+
+        restore(COORDINATOR, "empty");
+        assertTakesNoWrites();
+
+        // It meets a worker with an empty disk, and takes a write, before the disk with the blocks returns.
+        down();
+        restore(COORDINATOR, "empty");
+        Files.move(storeOf(WORKER), scratch.resolve("away"));
+        up(1);
+        cluster.save("/two");
+        down();
+        restore(WORKER, "away");
+        assertTakesNoWrites();
+
+        down();
+        restore(COORDINATOR, "newest");
+        up(1);
+        cluster.save("/three");
+        cluster.assertHolds("/one", "/three");
+    }
+
+    private void assertTakesNoWrites() throws Exception {
+        // It may be done a moment before the worker's report.
+        cluster.run("cluster", "up");
+        Leaders leaders = ClusterFolder.open(cluster.folder()).leaders();
+        eventually(
+                "the old disk to be noticed",
+                () -> leaders.nameNode().filter(NameNode::isOutdated).isPresent());
+        cluster.run("cluster", "put", cluster.folder().resolve("cluster.json"), "/more")
+                .failed(2, "BAD_OPTION", "older than the workers'");
+    }
+
+    private void backUp(String node, String name) throws Exception {
+        copyWithModes(storeOf(node), scratch.resolve(name));
+    }
+
+    private void restore(String node, String backup) throws Exception {
+        FileUtils.deleteDirectory(storeOf(node).toFile());
+        copyWithModes(scratch.resolve(backup), storeOf(node));
+    }
+
+    private Path storeOf(String node) {
+        return cluster.folderOf(node).resolve("store");
+    }
+
+    private void down() throws Exception {
+        cluster.run("cluster", "down").succeeded();
     }
 
     private void up(int workers) throws Exception {

@@ -54,16 +54,21 @@ public record ClusterFolder(Path path, Node client, List<LocalNode> localNodes) 
     }
 
     /**
-     * Fails if a name node listens at the address of one of this folder's coordinators, although none of them runs. A
-     * copy of a folder has the original's addresses and secret, and would otherwise pass for it.
+     * Fails if a name node listens at the address of one of this folder's coordinators, although none of them runs, and
+     * likewise for data nodes and workers. A copy of a folder has the original's addresses and secret, and would
+     * otherwise pass for it, or take over its workers.
      */
     void requireOwnAddresses() throws IOException {
-        List<LocalNode> coordinators = wholeCluster().localNodes().stream()
-                .filter(local -> local.node().role() == Role.COORDINATOR)
+        requireOwnAddresses(Role.COORDINATOR, DaemonKind.NAME_NODE);
+        requireOwnAddresses(Role.WORKER, DaemonKind.DATA_NODE);
+    }
+
+    private void requireOwnAddresses(Role role, DaemonKind daemon) throws IOException {
+        List<LocalNode> nodes = wholeCluster().localNodes().stream()
+                .filter(local -> local.node().role() == role)
                 .toList();
         PollTimer timer = new PollTimer(LAST_DAEMON_TIMEOUT);
-        while (!anyRuns(coordinators)
-                && coordinators.stream().anyMatch(local -> ClusterStatus.listens(local.node(), DaemonKind.NAME_NODE))) {
+        while (!anyRuns(nodes) && nodes.stream().anyMatch(local -> ClusterStatus.listens(local.node(), daemon))) {
             if (!timer.pauseUnlessExpired()) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,

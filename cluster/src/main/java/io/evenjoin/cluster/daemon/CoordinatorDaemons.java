@@ -27,6 +27,9 @@ import java.util.Map;
 public final class CoordinatorDaemons {
     public static final String NAME_NODE_CLASS = "org.apache.hadoop.hdfs.server.namenode.NameNode";
 
+    /** By name, since this process lacks the class that it extends. */
+    private static final String SOLE_NAME_NODE_CLASS = "io.evenjoin.cluster.daemon.SoleNameNode";
+
     /** {@code maxSessionTimeout} also bounds how long an unresponsive master stays active. */
     private static final String ZOOKEEPER_SETTINGS = """
             tickTime=1000
@@ -94,7 +97,9 @@ public final class CoordinatorDaemons {
     }
 
     private Process startNameNode() throws IOException {
-        return jvms.hdfs(NAME_NODE).withOptions("-XX:MaxRAMPercentage=25").start(NAME_NODE_CLASS);
+        return jvms.hdfs(NAME_NODE)
+                .withOptions("-XX:MaxRAMPercentage=25")
+                .start(cluster.hasStandbys() ? NAME_NODE_CLASS : SOLE_NAME_NODE_CLASS);
     }
 
     private Process startJournalNode() throws IOException {
