@@ -5,9 +5,13 @@ import static io.evenjoin.cli.cluster.TestCluster.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
+import io.evenjoin.cli.cluster.TestCluster.Started;
+import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.layout.Port;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -74,6 +78,39 @@ class RejoinIT {
 
         assertThat(cluster.daemon("coordinator-0", "master")).isNotEqualTo(master);
         cluster.assertHolds("/old");
+    }
+
+    /** Holds a folder as a node of 0.2.0 does. */
+    public static final class EarlierNode {
+        public static void main(String[] args) throws Exception {
+            Path pidFile = Files.writeString(
+                    Path.of(args[0], "node.pid"), ProcessHandle.current().pid() + "\n");
+            try (FileChannel channel = FileChannel.open(pidFile, StandardOpenOption.WRITE)) {
+                channel.lock(0, 2, false);
+                System.err.println("locked");
+                System.in.readAllBytes();
+            }
+        }
+
+        private EarlierNode() {}
+    }
+
+    @Test
+    void nodesOfAnEarlierVersionAreNamedAndThenRestarted() throws Exception {
+        cluster.kill("worker-0");
+        Started earlier = cluster.launch(new ProcessBuilder(
+                Installation.current().java().toString(),
+                "-cp",
+                Path.of("target/test-classes").toAbsolutePath().toString(),
+                EarlierNode.class.getName(),
+                cluster.folderOf("worker-0").toString()));
+        eventually("its lock", () -> earlier.errSoFar().contains("locked"));
+
+        cluster.run("cluster", "status").failed(2, "BAD_OPTION", "An earlier version", "cluster up");
+        cluster.run("cluster", "get", "/", scratch.resolve("none")).failed(2, "BAD_OPTION", "An earlier version");
+        cluster.run("cluster", "up").succeeded();
+
+        eventually("its end", () -> !earlier.process().isAlive());
     }
 
     @Test

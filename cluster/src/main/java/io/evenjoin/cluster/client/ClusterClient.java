@@ -43,6 +43,7 @@ public final class ClusterClient {
 
     public ClusterClient(Path folder, Map<String, String> userSettings) throws IOException {
         this.folder = ClusterFolder.open(folder);
+        this.folder.requireThisVersion();
         this.quorumWait = QuorumWait.of(this.folder, userSettings);
         this.minWorkers = QuorumWait.minWorkers(userSettings);
     }

@@ -79,6 +79,24 @@ public record ClusterFolder(Path path, Node client, List<LocalNode> localNodes) 
         }
     }
 
+    boolean runsEarlierVersion() throws IOException {
+        for (LocalNode node : localNodes) {
+            if (node.folder().runsEarlierVersion()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void requireThisVersion() throws IOException {
+        if (runsEarlierVersion()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "An earlier version of evenjoin still runs in " + path + ".",
+                    "Restart every node with this one, which keeps the files. On one machine, `evenjoin cluster up` does so.");
+        }
+    }
+
     /**
      * On how many workers a commit wants each block. A local cluster knows its size. Any other counts the workers that
      * the name node knows, but never waits for one that is silent already, since it may have been retired.

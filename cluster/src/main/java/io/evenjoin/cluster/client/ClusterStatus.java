@@ -23,6 +23,7 @@ public record ClusterStatus(
     public record NodeStatus(String name, Node node, boolean up, List<ProcessHandle> processes) {}
 
     public static ClusterStatus of(ClusterFolder folder) throws IOException {
+        folder.requireThisVersion();
         Cluster cluster = folder.client().cluster();
         Optional<Master> master = folder.leaders().master();
         List<NodeStatus> nodes = new ArrayList<>();

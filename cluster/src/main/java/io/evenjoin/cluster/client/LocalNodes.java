@@ -32,7 +32,12 @@ public record LocalNodes(ClusterFolder folder) {
     /** Starts the nodes that are down, and returns when all are up. */
     public ClusterStatus start(WorkerSize size, Consumer<String> tell) throws IOException {
         folder.requireOwnAddresses();
-        ensureSecret();
+        Path secret = LocalCluster.secretIn(folder.path());
+        // Those nodes would go on with another secret, or with none.
+        if (!Files.exists(secret) || folder.runsEarlierVersion()) {
+            stop();
+        }
+        Secret.createIfMissing(secret);
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         for (LocalNode node : folder.localNodes()) {
             if (!node.folder().isClaimed()) {
@@ -41,15 +46,6 @@ public record LocalNodes(ClusterFolder folder) {
         }
         tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
         return awaitAllUp(started, tell);
-    }
-
-    /** A node that runs from before the secret, as one of 0.2.0 may, would go on without it. */
-    private void ensureSecret() throws IOException {
-        Path file = LocalCluster.secretIn(folder.path());
-        if (!Files.exists(file)) {
-            stop();
-        }
-        Secret.createIfMissing(file);
     }
 
     private ClusterStatus awaitAllUp(Map<LocalNode, Process> started, Consumer<String> tell) throws IOException {

@@ -113,6 +113,20 @@ public record NodeFolder(Path root) {
         }
     }
 
+    /** Whether a node of 0.2.0 runs here, whose ports are open to anybody, and whose protocols differ. */
+    public boolean runsEarlierVersion() throws IOException {
+        synchronized (NodeFolder.class) {
+            try (FileChannel pidFile = FileChannel.open(pidFile(), READ)) {
+                // Asked twice, since the node may start or end in between.
+                return isLocked(pidFile, RUNNING_BYTE, 1)
+                        && !isLocked(pidFile, FIRST_FOLDER_BYTE, FOLDER_BYTES)
+                        && isLocked(pidFile, RUNNING_BYTE, 1);
+            } catch (NoSuchFileException neverStarted) {
+                return false;
+            }
+        }
+    }
+
     /** Only a file with links is asked, since another machine that mounts the folder may see other inode numbers. */
     private boolean isLockedForAnotherFolder(FileChannel pidFile) throws IOException {
         return (Integer) Files.getAttribute(pidFile(), "unix:nlink") > 1
