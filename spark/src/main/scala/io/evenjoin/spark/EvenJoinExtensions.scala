@@ -12,7 +12,7 @@ import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
-  EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, PinInputVersions, ReplaceTableStrategy,
+  EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, KeepWriteSafe, PinInputVersions, ReplaceTableStrategy,
   ResolveHints, RestoreOutput}
 import io.evenjoin.spark.sql.{KeepJoinUnderWrite, RelistFolders, RestoreTables}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
@@ -89,6 +89,7 @@ private object EvenJoinRules {
     extensions.injectPlannerStrategy(_ => AsOfJoins)
     SparksAsOfJoin.inject(extensions)
     extensions.injectColumnar(_ => VersionedScans)
+    extensions.injectQueryStagePrepRule(_ => KeepWriteSafe)
     extensions.injectQueryStageOptimizerRule(_ => FillCaches.BeforeStage)
     extensions.injectColumnar(_ => FillCaches)
     extensions.injectColumnar(_ => OrderPartialResults)

@@ -24,13 +24,13 @@ public record MatchStore(SharedBlocks blocks) implements Serializable {
             return outcome;
         }
         long checksum = BlockMatches.checksum(matches);
-        blocks.put(idOf(checksum), matches);
+        blocks.put(checksum, matches);
         return outcome.withKeptMatches(checksum);
     }
 
     public Optional<byte[]> find(long checksum) {
         try {
-            return blocks.get(idOf(checksum)).filter(matches -> BlockMatches.checksum(matches) == checksum);
+            return blocks.get(checksum).filter(matches -> BlockMatches.checksum(matches) == checksum);
         } catch (Exception damage) { // Scala throws checked exceptions without declaring them.
             LoggerFactory.getLogger(MatchStore.class).warn("The matches of a tile cannot be read", damage);
             return Optional.empty();
@@ -40,9 +40,5 @@ public record MatchStore(SharedBlocks blocks) implements Serializable {
     /** Runs in the background. */
     public void removeAll(SparkContext spark) {
         blocks.removeAll(spark);
-    }
-
-    private static int idOf(long checksum) {
-        return (int) (checksum >>> (Integer.SIZE + 1));
     }
 }

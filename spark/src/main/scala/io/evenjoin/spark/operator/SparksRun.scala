@@ -11,6 +11,9 @@ import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
 import org.apache.spark.sql.catalyst.optimizer.{PropagateEmptyRelation, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project}
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ShuffleExchangeExec}
+import scala.concurrent.Await
+import scala.concurrent.duration.Duration
 import scala.util.control.NonFatal
 
 /**
@@ -54,8 +57,20 @@ private[spark] object SparksRun extends Logging {
 
   /** The same for a query whose rows go to Spark's operators. After [[StaleBroadcasts]] it is only planned anew. */
   def orAnewAfter(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan =
-    if (!StaleBroadcasts.caused(failure)) after(failure, spark, query, join)
-    else SessionScope.run(spark)(QueryExecution.prepareExecutedPlan(spark, ScannedFiles.withoutStages(query)))
+    SessionScope.run(spark) {
+      val plan =
+        if (StaleBroadcasts.caused(failure)) QueryExecution.prepareExecutedPlan(spark, ScannedFiles.withoutStages(query))
+        else after(failure, spark, query, join)
+      runStages(plan)
+      plan
+    }
+
+  /** Does what adaptive execution would have done by now. An overwrite of Spark's deletes its old files next. */
+  private def runStages(plan: SparkPlan): Unit = plan match {
+    case shuffle: ShuffleExchangeExec => Await.result(shuffle.mapOutputStatisticsFuture, Duration.Inf): Unit
+    case broadcast: BroadcastExchangeLike => broadcast.executeBroadcast[Any](): Unit
+    case _ => plan.children.foreach(runStages)
+  }
 
   def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
 

@@ -78,4 +78,7 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
 
 object DirectWrite {
   private val Submitted = TreeNodeTag[Baseline]("evenjoin.baseline")
+
+  /** Whether an earlier plan of the command was our write. */
+  private[sql] def wasOurs(command: LogicalPlan): Boolean = command.getTagValue(Submitted).nonEmpty
 }

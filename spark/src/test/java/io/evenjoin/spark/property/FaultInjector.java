@@ -49,7 +49,7 @@ public final class FaultInjector implements SparkPlugin {
 
     /** Likewise, and also deletes the blocks that are cached on disk, as a lost executor would. */
     static JoinProgress losingAllBefore(String stagePattern) {
-        return before(stagePattern, () -> delete("shuffle_.*\\.data|rdd_.*"));
+        return before(stagePattern, () -> delete("shuffle_.*\\.data|rdd_.*|broadcast_.*_shared.*"));
     }
 
     private static JoinProgress before(String stagePattern, Runnable fault) {

@@ -8,6 +8,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -99,8 +102,26 @@ class KeptMatchesTest {
         hotKey(type, KEEPS_ALL).underSql();
     }
 
+    /** Dynamic allocation keeps a bit for every number up to an RDD's greatest, for each executor. */
     @Test
-    void soDoesABroadcastJoin() {
+    void noBlockIsAPartitionWithAGreatNumber() {
+        List<String> blocks = new CopyOnWriteArrayList<>();
+
+        hotKey(JoinType.FULL, KEEPS_ALL).committed((stage, fraction) -> {
+            if (stage.startsWith("gather") && blocks.isEmpty()) {
+                Expressions.list(
+                                SparkEnv.get().blockManager().diskBlockManager().getAllFiles())
+                        .forEach(file -> blocks.add(file.getName()));
+            }
+        });
+
+        assertThat(blocks)
+                .anyMatch(name -> name.startsWith("rdd_"))
+                .noneMatch(name -> name.matches("rdd_\\d+_\\d{5,}"));
+    }
+
+    @Test
+    void aBroadcastJoinPadsFromKeptMatches() {
         Tables tables = new Tables(
                         folder,
                         List.of(KeyType.TEXT),

@@ -154,6 +154,50 @@ class WriteTest {
         }
     }
 
+    /** The other side is estimated large, and comes out of its shuffle small or empty. */
+    @ParameterizedTest
+    @CsvSource({"ANTI, 0, snappy", "FULL, 2000, snappy", "ANTI, 2000, gzip", "LEFT, 2000, gzip"})
+    void andMayStillIfAdaptiveExecutionFindsASideSmall(String type, int remainder, String compression) {
+        spark.table("l").write().parquet(out.toString());
+        written().createOrReplaceTempView("own");
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 0);
+        spark.conf().set(Setting.MIN_PAIRS.key(), 1);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set("spark.sql.adaptive.autoBroadcastJoinThreshold", "1m");
+        boolean sparkWrites = compression.equals("gzip");
+        String query = "SELECT %s * FROM %%s %s JOIN (SELECT DISTINCT k, b FROM r WHERE b %%%% 1000 = %d) s USING (k)"
+                .formatted(sparkWrites ? "/*+ EVENJOIN(s) */" : "", type, remainder);
+
+        spark.sql(query.formatted("own"))
+                .write()
+                .options(sparkWrites ? Map.of("compression", compression) : Map.of())
+                .mode("overwrite")
+                .parquet(out.toString());
+
+        assertThat(isOurs()).isEqualTo(!sparkWrites);
+        assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query.formatted("l")));
+    }
+
+    /** Spark runs the chain again after our error, and meets the same one in a side that it shuffles. */
+    @Test
+    void sparksOwnOverwriteKeepsTheOldResultIfASideFails() {
+        spark.range(5).write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        Dataset<Row> failing = spark.sql("""
+                SELECT x.*, r.b, s.b c FROM (SELECT k, if(a >= 0, raise_error('bad'), a) a FROM l) x
+                JOIN r ON x.k = r.k JOIN r s ON s.k = r.k""");
+
+        assertThatThrownBy(() -> failing.write()
+                        .option("compression", "gzip")
+                        .mode("overwrite")
+                        .parquet(out.toString()))
+                .hasStackTraceContaining("bad");
+
+        assertThat(written().count()).isEqualTo(5);
+    }
+
     @Test
     void aCachedJoinMayOverwriteItsOwnInputToo() {
         spark.table("l").write().parquet(out.toString());
