@@ -14,7 +14,7 @@ import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
   EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, KeepWriteSafe, PinInputVersions, ReplaceTableStrategy,
   ResolveHints, RestoreOutput}
-import io.evenjoin.spark.sql.{KeepJoinUnderWrite, RelistFolders, RestoreTables}
+import io.evenjoin.spark.sql.{KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestoreTables}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap
@@ -56,6 +56,9 @@ private object EvenJoinRules {
     extensions.injectPlanNormalizationRule(_ => KeepJoinUnderWrite.Before)
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(new RestoreTables(_))
+    extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)
+    extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
+    extensions.injectPreCBORule(new ReadWholeCommits(_))
     extensions.injectPreCBORule(_ => KeepJoinUnderWrite.After)
     extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
     extensions.injectPreCBORule(_ => CopySubquery)

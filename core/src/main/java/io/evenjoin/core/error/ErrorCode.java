@@ -12,6 +12,7 @@ public enum ErrorCode {
     NOT_AUTHENTICATED(USER, "A cluster or an object store got no credentials, or does not accept them."),
     MISSING_INPUT(USER, "An input path does not exist, may not be read, or holds no Parquet file."),
     CORRUPT_INPUT(USER, "An input file is truncated or corrupt."),
+    INCOMPLETE_INPUT(USER, "An input folder holds only a part of a write that was interrupted, or is slow to commit."),
     UNREADABLE_COLUMN(
             USER, "A column has a type, codec or encoding that cannot be read, or different types in different files."),
     UNKNOWN_COLUMN(USER, "A column is in neither table."),

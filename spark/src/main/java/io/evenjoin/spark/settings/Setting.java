@@ -43,6 +43,15 @@ public enum Setting {
             "What a statement does about an interrupted run of itself that gave other rows:"
                     + " fail; complete that run instead; replace its rows; or keep them and go on."),
     /**
+     * Gains about 0.4 s of listing for 1,000 local partitions. It is off because a query may then get a part of a write
+     * without an error. Turn it on to look at what an interrupted write has left. See
+     * journal/bug-w21-reader-sees-part-of-a-write.md.
+     */
+    READ_INCOMPLETE(
+            "readIncomplete",
+            "false",
+            "Whether a query reads a plain folder as Spark lists it, even if that has only a part of one of our writes."),
+    /**
      * Gains the extension on a vendor's Spark; no gain was measured, as we have tried none. It is off because our check
      * at start cannot see a method that behaves differently there. Turn it on for a trial whose results you compare
      * with Spark's. See journal/spark-versions.md.

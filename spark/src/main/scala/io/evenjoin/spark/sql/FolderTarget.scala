@@ -262,5 +262,5 @@ object FolderTarget extends SQLConfHelper {
   private def foldersOf(files: java.util.List[DataFile]): Seq[String] = files.asScala.map(_.folder).toSeq.distinct.sorted
 
   /** Authorities are not compared, because one name node may have many names. */
-  private def isIn(path: Path, folder: Path): Boolean = s"${path.toUri.getPath}/".startsWith(s"${folder.toUri.getPath}/")
+  private[sql] def isIn(path: Path, folder: Path): Boolean = s"${path.toUri.getPath}/".startsWith(s"${folder.toUri.getPath}/")
 }

@@ -127,6 +127,8 @@ private object RestoreTables {
 
   private val isBusy = ThreadLocal.withInitial[Boolean](() => false)
 
+  def isSuspended: Boolean = isBusy.get
+
   /** Runs a commit's step in the catalog. That plans the table's cached queries again, which must not begin the step anew. */
   def suspended[T](step: => T): T = {
     val before = isBusy.get

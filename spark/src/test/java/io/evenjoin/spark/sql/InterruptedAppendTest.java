@@ -567,7 +567,9 @@ class InterruptedAppendTest {
     }
 
     private Dataset<Row> table() {
-        return session().read().parquet(out().toString());
+        SparkSession spark = session();
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        return spark.read().parquet(out().toString());
     }
 
     private Path out() {

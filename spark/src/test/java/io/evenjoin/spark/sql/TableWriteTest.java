@@ -412,7 +412,9 @@ class TableWriteTest {
 
     /** Each session reads its table before the write too, so that it has a listing to refresh. */
     private void both(BiConsumer<SparkSession, String> write) throws IOException, SQLException {
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
         sorted(spark.table(ours));
+        spark.conf().unset(Setting.READ_INCOMPLETE.key());
         write.accept(spark, ours);
         write.accept(sparkAlone, sparks);
 

@@ -32,7 +32,7 @@ import org.apache.hadoop.fs.UnsupportedFileSystemException;
 public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files) {
     public static TableFiles list(Configuration hadoop, String location) throws IOException {
         try {
-            return listReadable(hadoop, location);
+            return WholeTable.list(hadoop, location);
         } catch (IOException failure) {
             Optional<EvenJoinException> denial = StorageFailure.deniedInput(location, failure);
             if (denial.isPresent()) {
@@ -42,7 +42,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         }
     }
 
-    private static TableFiles listReadable(Configuration hadoop, String location) throws IOException {
+    static TableFiles listReadable(Configuration hadoop, String location) throws IOException {
         Path root = qualified(hadoop, location);
         FileSystem fileSystem = root.getFileSystem(hadoop);
         List<FileStatus> files = new ArrayList<>();

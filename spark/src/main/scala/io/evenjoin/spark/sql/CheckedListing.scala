@@ -1,0 +1,135 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.storage.commit.WholeListing
+import io.evenjoin.storage.commit.WholeListing.Listing
+import java.util.Collections
+import java.util.concurrent.ConcurrentHashMap
+import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
+import org.apache.commons.collections4.map.ReferenceIdentityMap
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.datasources
+import org.apache.spark.sql.execution.datasources.{FileIndex, InMemoryFileIndex, LogicalRelation}
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+import scala.util.hashing.byteswap64
+
+/** One of Spark's indexes as a reader of [[WholeListing]]. Each listing of an index is checked only once. */
+private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, val index: FileIndex, options: Map[String, String])
+    extends WholeListing.Reader {
+  import CheckedListing._
+
+  private var last: Listing = _
+
+  protected def listed(): InMemoryFileIndex
+
+  /** Returns an error if the listing has part of an interrupted commit. */
+  def settle(): Option[EvenJoinException] = {
+    val whole = wholeListingsOf(index)
+    if (whole.contains(fingerprint(listing()))) None
+    else {
+      val incomplete = WholeListing.settle(spark.sessionState.newHadoopConfWithOptions(options), last, this).toScala
+      if (incomplete.isEmpty) whole.add(fingerprint(last))
+      incomplete
+    }
+  }
+
+  override def listing(): Listing = {
+    last = listingOf(listed())
+    last
+  }
+
+  override def refresh(): Unit = index.refresh()
+
+  override def restore(): Unit = new RestoreTables(spark).apply(scan)
+}
+
+private object CheckedListing {
+  private val wholeListings = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, java.util.Set[Long]](WEAK, HARD))
+
+  /** For each index of some partitions of a table, what the catalog would select now. */
+  private val selections = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, () => Seq[Path]](WEAK, HARD))
+
+  final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String])
+      extends CheckedListing(spark, scan, index, options) {
+    private var isRefreshed = false
+
+    /** A statement that does not read the files, such as DESCRIBE, must neither fail on them nor restore a table. */
+    def settleIfNew(): Unit = if (!wholeListings.containsKey(index) && !isEmptyTable) {
+      try settle()
+      catch { case failure: EvenJoinException if failure.code != ErrorCode.INPUT_CHANGED => }
+    }
+
+    /** A new listing is of no use if the query was planned for other partition columns, or other partitions. */
+    override def settle(): Option[EvenJoinException] = {
+      val columns = index.partitionSchema
+      val incomplete = super.settle()
+      val selection = Option(selections.get(index)).filter(_ => isRefreshed)
+      if (index.partitionSchema != columns || selection.exists(_().toSet != index.rootPaths.toSet)) {
+        throw new EvenJoinException(
+          ErrorCode.INPUT_CHANGED,
+          s"The partitions of ${index.rootPaths.head} changed while they were listed.",
+          "Read the table again.")
+      }
+      incomplete
+    }
+
+    /** It is called only for a listing that is new, and may have files of ours. */
+    override def restore(): Unit = {
+      isRefreshed = true
+      super.restore()
+    }
+
+    override protected def listed(): InMemoryFileIndex = index
+
+    private def isEmptyTable = scan match {
+      case table: LogicalRelation => table.catalogTable.nonEmpty && index.allFiles().isEmpty
+      case _ => false
+    }
+  }
+
+  /** It has the name of Spark's class, which plans show. */
+  final class CatalogFileIndex(spark: SparkSession, scan: LogicalPlan, sparks: datasources.CatalogFileIndex, acceptsPart: Boolean)
+      extends datasources.CatalogFileIndex(spark, sparks.table, sparks.sizeInBytes) {
+    override def refresh(): Unit = sparks.refresh()
+
+    override def filterPartitions(filters: Seq[Expression]): InMemoryFileIndex =
+      if (RestoreTables.isSuspended) sparks.filterPartitions(filters) else wholePartitions(filters)
+
+    private def wholePartitions(filters: Seq[Expression]): InMemoryFileIndex = {
+      val partitions = new OfPartitions(spark, scan, sparks, filters)
+      val incomplete = partitions.settle()
+      for (error <- incomplete if !acceptsPart) throw error
+      val selected = partitions.selected
+      if (incomplete.isEmpty) wholeListingsOf(selected).add(fingerprint(listingOf(selected)))
+      val table = sparks
+      selections.put(selected, () => table.filterPartitions(filters).rootPaths)
+      selected
+    }
+  }
+
+  private final class OfPartitions(spark: SparkSession, scan: LogicalPlan, index: datasources.CatalogFileIndex, filters: Seq[Expression])
+      extends CheckedListing(spark, scan, index, Map.empty) {
+    var selected: InMemoryFileIndex = _
+
+    override def finds(folders: java.util.Set[Path]): Boolean = {
+      val known = spark.sessionState.catalog.listPartitions(index.table.identifier).map(_.location.getPath).toSet
+      folders.asScala.forall(folder => known(folder.toUri.getPath))
+    }
+
+    override protected def listed(): InMemoryFileIndex = {
+      selected = index.filterPartitions(filters)
+      selected
+    }
+  }
+
+  private def wholeListingsOf(index: FileIndex) = wholeListings.computeIfAbsent(index, _ => ConcurrentHashMap.newKeySet[Long]())
+
+  private def listingOf(index: InMemoryFileIndex) = new Listing(index.rootPaths.toSet.asJava, index.allFiles().map(_.getPath).toSet.asJava)
+
+  private def fingerprint(listing: Listing): Long =
+    (listing.roots.asScala.iterator ++ listing.files.asScala.iterator).map(path => byteswap64(path.hashCode.toLong)).sum
+}

@@ -1,0 +1,81 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.spark.settings.Setting
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.datasources._
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
+import scala.jdk.CollectionConverters._
+
+/**
+ * Gives a query all the files of each of our commits, or none, or an error. [[io.evenjoin.storage.commit.WholeListing]]
+ * says how.
+ *
+ * {{{
+ *   Spark lists                     when                                          so it is checked
+ *   a path, or a flat table         in analysis, and again after a REFRESH        after analysis, and here if it has changed
+ *   a catalog's partitions          whenever they are pruned or scanned           by an index that stands in for Spark's
+ * }}}
+ *
+ * A statement that writes the folder may read part of an interrupted commit, because it is the rerun or a repair.
+ */
+final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
+  import ReadWholeCommits._
+
+  override def apply(plan: LogicalPlan): LogicalPlan = {
+    for (listed <- plan.collect(Function.unlift(listing)); error <- listed.settle() if !acceptsPart(plan, listed.index)) throw error
+    plan
+  }
+
+  /** A DataFrame keeps the files that it has now. Whether it may read part of a commit depends on how it is used. */
+  def checkNewListings(plan: LogicalPlan): Unit =
+    plan.collectWithSubqueries(Function.unlift(listing)).foreach(_.settleIfNew())
+
+  /** Must run before Spark prunes partitions. */
+  object InCatalog extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp { case scan: LogicalRelation =>
+      Some(scan.relation).collect { case files: HadoopFsRelation => files -> files.location }.collect {
+        case (files, index: CatalogFileIndex) if index.getClass == classOf[CatalogFileIndex] && isOn =>
+          val checked = new CheckedListing.CatalogFileIndex(spark, scan, index, acceptsPart(plan, index))
+          scan.copy(
+            relation = files.copy(location = checked)(files.sparkSession),
+            catalogTable = scan.catalogTable.map(table => table.copy(ignoredProperties = table.ignoredProperties + Checked)))
+      }.getOrElse(scan)
+    }
+  }
+
+  private def listing(node: LogicalPlan): Option[CheckedListing.OfFolders] = {
+    def of(index: FileIndex, options: Map[String, String]) = Some(index).collect {
+      // A commit's own step in the catalog must not wait for that commit.
+      case listed: InMemoryFileIndex if listed.getClass == classOf[InMemoryFileIndex] && isOn && !RestoreTables.isSuspended =>
+        new CheckedListing.OfFolders(spark, node, listed, options)
+    }
+    node match {
+      case scan: LogicalRelation if !scan.isStreaming =>
+        Some(scan.relation).collect { case files: HadoopFsRelation => of(files.location, files.options) }.flatten
+      case scan: DataSourceV2ScanRelation => listing(scan.relation)
+      case scan: DataSourceV2Relation =>
+        Some(scan.table).collect { case files: FileTable => of(files.fileIndex, scan.options.asCaseSensitiveMap.asScala.toMap) }.flatten
+      case _ => None
+    }
+  }
+
+  private def isOn = Setting.READ_INCOMPLETE.choice(spark.sessionState.conf, "true", "false") == "false"
+
+  /** The plan may be only a subquery of the statement. */
+  private def acceptsPart(plan: LogicalPlan, index: FileIndex): Boolean =
+    (plan +: RunningStatement.analyzed(spark).toSeq).exists(_.exists {
+      case write: InsertIntoHadoopFsRelationCommand => index.rootPaths.exists(overlap(_, write.outputPath))
+      case _ => false
+    })
+
+  private def overlap(one: Path, other: Path) = FolderTarget.isIn(one, other) || FolderTarget.isIn(other, one)
+}
+
+private object ReadWholeCommits {
+
+  /** Marks a changed relation. Two indexes of one table compare equal, so Spark would otherwise drop the change. */
+  private val Checked = "evenjoin.checked" -> "true"
+}

@@ -1,0 +1,163 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.function.FailableRunnable;
+import org.apache.hadoop.fs.PathFilter;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table t has a row of Spark's in each of two partitions. Our writes have 30 rows in three. */
+class ReadWholeCommitsTest {
+    private static final String ROWS = " t SELECT a, int(day) FROM l JOIN r ON a = b WHERE a < 30";
+    private static final AtomicReference<FailableRunnable<IOException>> WHILE_LISTING = new AtomicReference<>();
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession writer = sessions.newSession();
+    private final SparkSession reader = sessions.newSession();
+
+    @TempDir
+    private Path folder;
+
+    /** Spark asks it about the files of one partition before it lists the next. */
+    public static final class Meanwhile implements PathFilter {
+        @Override
+        public boolean accept(org.apache.hadoop.fs.Path path) {
+            if (path.getName().startsWith("part-")) {
+                Failable.run(WHILE_LISTING.getAndSet(() -> {}));
+            }
+            return true;
+        }
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @BeforeEach
+    void createTable() {
+        writer.conf().set(Setting.MODE.key(), "always");
+        writer.sql("DROP TABLE IF EXISTS t");
+        writer.sql("CREATE TABLE t (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '" + folder + "'");
+        writer.sql("INSERT INTO t VALUES (-1, 0), (-1, 1)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet.`DIR`", "t", "t WHERE day < 5"})
+    void aListingThatSpansAnAppendIsRepeated(String source) {
+        reader.conf().set("mapreduce.input.pathFilter.class", Meanwhile.class.getName());
+        WHILE_LISTING.set(() -> writer.sql("INSERT INTO" + ROWS));
+
+        assertThat(count(source)).isEqualTo(32);
+    }
+
+    @Test
+    void aCachedPartitionIsNotReadBesideNewerOnes() {
+        assertThat(count("t WHERE day = 0")).isEqualTo(1);
+
+        writer.sql("INSERT INTO" + ROWS);
+
+        assertThat(count("t")).isEqualTo(32);
+    }
+
+    @Test
+    void aDataFrameKeepsItsFilesAsInSpark() {
+        writer.sql("INSERT INTO" + ROWS + " AND day < 2");
+        Dataset<Row> before = reader.read().parquet(folder.toString());
+
+        writer.sql("INSERT INTO" + ROWS);
+
+        assertThat(before.count()).isEqualTo(22);
+    }
+
+    @Test
+    void aReaderMayFilterTheFilesOfACommit() {
+        writer.sql("INSERT INTO" + ROWS);
+        String name = folder.resolve("day=2").toFile().list((any, file) -> file.startsWith("part-"))[0];
+
+        assertThat(reader.read()
+                        .option("pathGlobFilter", name)
+                        .parquet(folder.toString())
+                        .count())
+                .isBetween(1L, 10L);
+    }
+
+    @Test
+    void partOfAnInterruptedAppendIsAnErrorUntilItsRerun() throws IOException {
+        interruptAnAppend();
+
+        List<String> sources =
+                List.of("parquet.`DIR`", "t", "t WHERE day < 5", "l WHERE a < 30 AND a IN (SELECT a FROM t)");
+        for (String source : sources) {
+            assertThat(catchThrowable(() -> count(source))).as(source).hasStackTraceContaining("[INCOMPLETE_INPUT]");
+        }
+        reader.conf().set("spark.sql.sources.useV1SourceList", "");
+        assertThatThrownBy(() -> reader.read().parquet(folder.toString()).count())
+                .hasStackTraceContaining("[INCOMPLETE_INPUT]");
+        reader.conf().unset("spark.sql.sources.useV1SourceList");
+
+        writer.sql("INSERT INTO" + ROWS);
+        assertThat(sources.stream().map(this::count)).containsExactly(32L, 32L, 32L, 30L);
+    }
+
+    @Test
+    void aRepairMayReadThePart() throws IOException {
+        interruptAnAppend();
+
+        writer.sql("INSERT INTO" + ROWS + " AND a NOT IN (SELECT a FROM t)");
+
+        reader.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        assertThat(reader.sql("SELECT DISTINCT a FROM parquet.`" + folder + "`").count())
+                .isEqualTo(31);
+    }
+
+    @Test
+    @KnownBug("W21")
+    void aPatternThatMatchesFilesGivesAllOfAnAppendOrNone() throws IOException {
+        interruptAnAppend();
+
+        assertThat(count("parquet.`DIR/day=*/*.parquet`")).isIn(2L, 32L);
+    }
+
+    /** The third partition cannot move in, because a file has its name. */
+    private void interruptAnAppend() throws IOException {
+        Path obstacle = Files.createFile(folder.resolve("day=2"));
+        assertThatThrownBy(() -> writer.sql("INSERT INTO" + ROWS)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+        // The files move in no fixed order, so those of the first partition may not have had their turn.
+        try (Stream<Path> all = Files.walk(folder)) {
+            for (Path file : all.filter(path -> path.getParent().endsWith("result/day=0"))
+                    .toList()) {
+                Files.move(file, folder.resolve("day=0").resolve(file.getFileName()));
+            }
+        }
+    }
+
+    private long count(String source) {
+        return reader.sql("SELECT count(*) FROM " + source.replace("DIR", folder.toString()))
+                .first()
+                .getLong(0);
+    }
+}

@@ -1,0 +1,235 @@
+package io.evenjoin.storage.commit;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Concurrently;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a reader's listing hold all the files of each of our commits, or none. Spark lists before any rule of ours runs,
+ * and keeps its listings, so this checks afterwards. Each file has its job's id in its name, and each commit keeps a record
+ * from before its first file arrives until after its last.
+ *
+ * <pre>
+ *   the listing --> await the jobs that have files in it --> await partitions that are set aside --> look at the folders again
+ *        ^                                                                                                  |
+ *        `------- list again, if one of those jobs has more files, or a folder that it lacks has ours ------'
+ * </pre>
+ *
+ * <p>A job that is in the listing, and has no record afterwards, has finished. So the second look finds all its files,
+ * unless they were replaced, and then the listing has files that are gone and the reader fails. A listing that is only old
+ * is kept. One without files of ours costs a look at the folders in which it has no files, and so nothing if it is flat.
+ */
+public final class WholeListing {
+    private static final int ATTEMPTS = 8;
+    /** New folders prove nothing, and a slow listing of a busy table always lacks some. */
+    private static final int ATTEMPTS_FOR_NEW_FOLDERS = 2;
+
+    private static final String AS_IT_IS =
+            "In Spark SQL, spark.evenjoin.readIncomplete=true reads the folder as it is.";
+    private static final Pattern PARTITION = Pattern.compile("[^.].*=.*", Pattern.DOTALL);
+
+    /** @param roots the folders, or single files, that were listed */
+    public record Listing(Set<Path> roots, Set<Path> files) {}
+
+    public interface Reader {
+        /** May be the same listing as last time, until {@link #refresh}. */
+        Listing listing() throws IOException;
+
+        void refresh() throws IOException;
+
+        /** Waits for, or mends, an overwrite that has files set aside or has yet to tell the catalog. Then refreshes. */
+        void restore() throws IOException;
+
+        /** Whether it would find files in all these folders. A reader of a catalog knows only the partitions there. */
+        default boolean finds(Set<Path> folders) {
+            return true;
+        }
+    }
+
+    private final Configuration hadoop;
+    private final Listing listing;
+    private final Set<String> jobIds;
+    /** The folders in which those jobs may have their records. */
+    private final Set<Path> outputs = new HashSet<>();
+
+    private final Set<Path> aboveOurFiles = new HashSet<>();
+    private final Set<Path> filledFolders;
+
+    private WholeListing(Configuration hadoop, Listing listing) {
+        this.hadoop = hadoop;
+        this.listing = listing;
+        this.filledFolders = listing.files().stream().map(Path::getParent).collect(toSet());
+        Map<String, Path> folderOfJob = new HashMap<>();
+        for (Path file : listing.files()) {
+            Optional<String> jobId = CommitterFolder.writerOf(file);
+            // A reader that names a file gets what it asked for.
+            if (jobId.isPresent() && !listing.roots().contains(file)) {
+                folderOfJob.merge(jobId.get(), file.getParent(), WholeListing::commonTable);
+                Path above = file.getParent();
+                while (above != null && aboveOurFiles.add(above)) {
+                    above = above.getParent();
+                }
+            }
+        }
+        this.jobIds = folderOfJob.keySet();
+        for (Path folder : folderOfJob.values()) {
+            for (Path above = folder; outputs.add(above) && isPartition(above); ) {
+                above = above.getParent();
+            }
+        }
+    }
+
+    /** A job that has files in two partitions has its record above both. */
+    private static Path commonTable(Path one, Path other) {
+        Path common = one;
+        while (isPartition(common) && !(other + "/").startsWith(common + "/")) {
+            common = common.getParent();
+        }
+        return common;
+    }
+
+    /**
+     * Has the reader list again until its listing is whole. Returns an error instead if it has part of an interrupted commit,
+     * which no waiting mends.
+     */
+    public static Optional<EvenJoinException> settle(Configuration hadoop, Listing first, Reader reader)
+            throws IOException {
+        Listing listing = first;
+        Optional<Path> outwaited = Optional.empty();
+        // A file that was there before a listing, and is not in it, is one that the reader filters out.
+        Set<Path> filtered = new HashSet<>();
+        for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+            WholeListing check = new WholeListing(hadoop, listing);
+            if (check.jobIds.isEmpty() && check.rootsToLookAt().isEmpty()) {
+                return Optional.empty();
+            }
+            Optional<UnfinishedCommit> partial = check.partialCommit(reader);
+            if (partial.isPresent()) {
+                if (partial.map(UnfinishedCommit::list).equals(outwaited)) {
+                    return partial.map(WholeListing::interrupted);
+                }
+                outwaited = partial.get().awaitEnd() ? Optional.empty() : partial.map(UnfinishedCommit::list);
+            }
+            reader.restore();
+            Listing next = reader.listing();
+            if (partial.isPresent() || next.equals(listing)) {
+                boolean hasNews =
+                        partial.isPresent() || filtered.addAll(check.lackingFiles(attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
+                if (!hasNews) {
+                    return Optional.empty();
+                }
+                reader.refresh();
+                next = reader.listing();
+            }
+            listing = next;
+        }
+        throw new EvenJoinException(
+                ErrorCode.INPUT_CHANGED,
+                "Other jobs kept committing while "
+                        + first.roots().stream().findAny().orElse(null) + " was listed.",
+                "Read it again when fewer write to it, or keep it in Iceberg or Delta. " + AS_IT_IS);
+    }
+
+    private static EvenJoinException interrupted(UnfinishedCommit commit) {
+        return new EvenJoinException(
+                ErrorCode.INCOMPLETE_INPUT,
+                "Only a part of a write is there, because it was interrupted or is still committing. " + commit.list()
+                        + " lists its files.",
+                "Wait for that write, or run it again. If you have mended the folder yourself, delete that list." + " "
+                        + AS_IT_IS);
+    }
+
+    private Optional<UnfinishedCommit> partialCommit(Reader reader) throws IOException {
+        for (List<UnfinishedCommit> commits : Concurrently.map(List.copyOf(outputs), this::unfinishedIn)) {
+            for (UnfinishedCommit commit : commits) {
+                if (commit.isHalfDone(listing.files())
+                        || !reader.finds(
+                                commit.files().stream().map(Path::getParent).collect(toSet()))) {
+                    return Optional.of(commit);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private List<UnfinishedCommit> unfinishedIn(Path folder) {
+        try {
+            return UnfinishedCommit.in(hadoop, folder, jobIds);
+        } catch (IOException | RuntimeException failure) {
+            return nothingSeen(folder, failure);
+        }
+    }
+
+    private List<Path> lackingFiles(boolean inNewFolders) throws IOException {
+        List<Path> lacking = new ArrayList<>();
+        for (List<Path> level = rootsToLookAt(); !level.isEmpty(); ) {
+            List<Path> next = new ArrayList<>();
+            for (List<FileStatus> entries : Concurrently.map(level, this::list)) {
+                for (FileStatus entry : entries) {
+                    Path path = entry.getPath();
+                    if (entry.isFile() && entry.getLen() > 0 && isLacking(path, inNewFolders)) {
+                        lacking.add(path);
+                    }
+                    if (entry.isDirectory()
+                            && (isPartition(path) || aboveOurFiles.contains(path))
+                            && needsALook(path)) {
+                        next.add(path);
+                    }
+                }
+            }
+            level = next;
+        }
+        return lacking;
+    }
+
+    private boolean isLacking(Path file, boolean inNewFolders) {
+        return !listing.files().contains(file)
+                && CommitterFolder.writerOf(file)
+                        .filter(jobId ->
+                                jobIds.contains(jobId) || (inNewFolders && !filledFolders.contains(file.getParent())))
+                        .isPresent();
+    }
+
+    private List<Path> rootsToLookAt() {
+        return listing.roots().stream()
+                .filter(root -> !listing.files().contains(root) && needsALook(root))
+                .toList();
+    }
+
+    private boolean needsALook(Path folder) {
+        return !jobIds.isEmpty() || !filledFolders.contains(folder);
+    }
+
+    private List<FileStatus> list(Path folder) {
+        try {
+            return new CommitterFolder(folder.getFileSystem(hadoop), folder).list(folder);
+        } catch (IOException | RuntimeException failure) {
+            return nothingSeen(folder, failure);
+        }
+    }
+
+    /** The reader may be allowed only a partition, or have a file system that cannot list. It then reads as it would without us. */
+    private static <T> List<T> nothingSeen(Path folder, Exception failure) {
+        LoggerFactory.getLogger(WholeListing.class).debug("Could not look for commits in {}", folder, failure);
+        return List.of();
+    }
+
+    private static boolean isPartition(Path folder) {
+        return PARTITION.matcher(folder.getName()).matches();
+    }
+}
