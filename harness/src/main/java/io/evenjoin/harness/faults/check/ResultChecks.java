@@ -147,10 +147,14 @@ final class ResultChecks {
                 .filter(read -> overwriters.stream().noneMatch(job -> mayHaveReached(job, read)));
     }
 
-    /** The old result has to stay until the commit begins. A progress line may reach the harness a little late. */
+    /**
+     * The old result has to stay until the commit begins. A progress line may reach the harness a little late, but the
+     * commit certainly begins after the job was submitted.
+     */
     private static Span committing(Job job) {
         long startMillis = job.startOf("commit").orElse(job.span().endMillis()) - PROGRESS_LAG_MILLIS;
-        return new Span(startMillis, job.span().endMillis());
+        return new Span(
+                Math.max(startMillis, job.span().startMillis() + 1), job.span().endMillis());
     }
 
     private static boolean mayHaveReached(Job job, Read read) {

@@ -113,6 +113,20 @@ class CheckReportTest {
     }
 
     @Test
+    void acceptsAWinnerThatWasReadJustBeforeAFastOverwrite() {
+        builder.racer(0, 10, INNER, COMMITTED).audit(21, INNER, "a");
+        builder.racer(21, 22, FULL, COMMITTED).audit(33, FULL, "b");
+        assertBroken();
+    }
+
+    @Test
+    void catchesAWrongResultThatAFastOverwriteReplaced() {
+        builder.racer(0, 10, INNER, COMMITTED).audit(21, FULL, "a");
+        builder.racer(21, 22, FULL, COMMITTED).audit(33, FULL, "b");
+        assertBroken(Promise.EXACT);
+    }
+
+    @Test
     void catchesTwoWinnersOfTwoOverwrites() {
         builder.racer(0, 10, INNER, COMMITTED).racer(0, 11, FULL, COMMITTED).audit(30, FULL, "b");
         assertBroken(Promise.EXACT, Promise.ONE_WINNER);
