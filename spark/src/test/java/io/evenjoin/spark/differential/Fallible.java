@@ -10,6 +10,9 @@ enum Fallible {
     NULL_ON_ERROR("$2"),
     VALUE_ON_ERROR("IF($3 IS NULL, NULL, coalesce($2, $4))");
 
+    private static final String ANSI_ONLY = "ansi:";
+    private static final String PARTS = "(.*?);(.*?);(.*?);(.*?)}";
+
     private final String spelling;
 
     Fallible(String spelling) {
@@ -25,7 +28,17 @@ enum Fallible {
         return "{" + String.join(";", raising, safe, input, usual) + "}";
     }
 
+    /** Likewise, for an expression that fails only in ANSI mode. */
+    static String markAnsi(String raising, String safe, String input, String usual) {
+        return mark(ANSI_ONLY + raising, safe, input, usual);
+    }
+
+    /** Leaves the expressions as they are that cannot fail without ANSI mode. Their nulls stand for no error. */
+    static String withoutAnsi(String marked) {
+        return marked.replaceAll("\\{" + ANSI_ONLY + PARTS, RAISING.spelling);
+    }
+
     String spell(String marked) {
-        return marked.replaceAll("\\{(.*?);(.*?);(.*?);(.*?)}", spelling);
+        return marked.replaceAll("\\{(?:" + ANSI_ONLY + ")?" + PARTS, spelling);
     }
 }

@@ -10,15 +10,15 @@ import java.util.function.Supplier;
 
 /** Makes up conditions on two relations named {@code l} and {@code r}. In a template, {@code @} is one and {@code #} the other. */
 final class RandomCondition {
-    private static final String PARSED = Fallible.mark("CAST(@.v AS INT)", "try_cast(@.v AS INT)", "@.v", "2");
-    private static final String LATER = Fallible.mark("(@.t + 5)", "try_add(@.t, 5)", "@.t", "15");
-    private static final String RATIO = Fallible.mark("(10 / @.n)", "try_divide(10, @.n)", "@.n", "2");
+    private static final String PARSED = Fallible.markAnsi("CAST(@.v AS INT)", "try_cast(@.v AS INT)", "@.v", "2");
+    private static final String LATER = Fallible.markAnsi("(@.t + 5)", "try_add(@.t, 5)", "@.t", "15");
+    private static final String RATIO = Fallible.markAnsi("(10 / @.n)", "try_divide(10, @.n)", "@.n", "2");
     private static final String RAISED =
             Fallible.mark("IF(@.v = 'x', raise_error('bad'), @.n)", "IF(@.v = 'x', NULL, @.n)", "@.n", "2");
     private static final String NEXT_SECOND = Fallible.mark(
             "(@.ts + INTERVAL 1 SECOND)", "try_add(@.ts, INTERVAL 1 SECOND)", "@.ts", "timestamp_seconds(4)");
     private static final String PAIR_RATIO =
-            Fallible.mark("(#.id % 7 / @.n)", "try_divide(#.id % 7, @.n)", "(@.n + #.id % 1)", "2");
+            Fallible.markAnsi("(#.id % 7 / @.n)", "try_divide(#.id % 7, @.n)", "(@.n + #.id % 1)", "2");
 
     private final Dice dice;
 

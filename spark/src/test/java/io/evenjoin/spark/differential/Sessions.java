@@ -107,6 +107,21 @@ final class Sessions {
         return attempt(() -> stock.sql(query).collectAsList());
     }
 
+    /** The same without filters inside Parquet's reader, which takes -0.0 to be less than 0.0. */
+    Outcome ofStockWithoutPushdown(String query) {
+        String setting = "spark.sql.parquet.filterPushdown";
+        stock.conf().set(setting, false);
+        try {
+            return ofStock(query);
+        } finally {
+            stock.conf().unset(setting);
+        }
+    }
+
+    boolean isAnsi() {
+        return stock.sessionState().conf().ansiEnabled();
+    }
+
     /** The same with every filter left where the query has it. */
     Outcome ofStockAsWritten(String query) {
         String setting = "spark.sql.optimizer.excludedRules";

@@ -31,6 +31,7 @@ class SqlFuzzTest {
     private static final int CASES = 22;
     private static final int QUERIES_PER_CASE = 8;
     private static final String STOPPED_EARLY = "Spark stopped before the error";
+    private static final String LOST_IN_READER = "Spark's own rows change with Parquet's filters";
 
     private final Map<String, Integer> counts = new ConcurrentHashMap<>();
 
@@ -52,6 +53,7 @@ class SqlFuzzTest {
                     .containsKeys(Stream.of(Event.values()).map(Event::name).toArray(String[]::new));
             assertThat(counts).containsKey("failed on both");
             assertThat(counts.getOrDefault(STOPPED_EARLY, 0)).isLessThanOrEqualTo(counts.get("all") / 400);
+            assertThat(counts.getOrDefault(LOST_IN_READER, 0)).isLessThanOrEqualTo(counts.get("all") / 400);
             // Spark 3.5 can decorrelate fewer subqueries.
             assertThat(counts.getOrDefault("refused by Spark", 0))
                     .isLessThan(counts.get("all") / (SparkLine.isAtLeast("4.0") ? 20 : 15));
@@ -122,10 +124,16 @@ class SqlFuzzTest {
             count(STOPPED_EARLY);
             return Optional.empty();
         }
-        if (!stock.failed()) {
+        if (!stock.failed() && !ours.failed() && !ours.lines().equals(stock.lines())) {
+            count(LOST_IN_READER);
             return unless(
-                    ours.lines().equals(stock.lines()),
-                    ours.failed() ? ours.lines().get(0) : "other rows");
+                    ours.lines()
+                            .equals(sessions.ofStockWithoutPushdown(Fallible.RAISING.spell(marked))
+                                    .lines()),
+                    "other rows");
+        }
+        if (!stock.failed()) {
+            return ours.failed() ? Optional.of(ours.lines().get(0)) : Optional.empty();
         }
         if (!stock.failedOnData()) {
             // Spark refuses some correlated subqueries, and must do so with the extension too.
@@ -137,10 +145,11 @@ class SqlFuzzTest {
             return unless(ours.failedOnData(), ours.lines().get(0));
         }
         count("failed on Spark alone");
+        String fallible = sessions.isAnsi() ? marked : Fallible.withoutAnsi(marked);
         return unless(
                 Stream.of(Fallible.NULL_ON_ERROR, Fallible.VALUE_ON_ERROR)
                         .allMatch(safe ->
-                                sessions.ofStock(safe.spell(marked)).lines().equals(ours.lines())),
+                                sessions.ofStock(safe.spell(fallible)).lines().equals(ours.lines())),
                 "an error was hidden");
     }
 
