@@ -1,11 +1,20 @@
-# R10: a join that feeds Spark's operators has no budgets
+# R10: a join that feeds Spark's operators had no budgets
 
-**How it showed.** Of 200 equal keys, one passed the condition with all its pairs. Under Spark's writer, or an aggregate, the load ratio was 4.0 on a calm cluster. A batch's rows with null keys gave 2.15. The results were exact.
+**How it showed.** Of 200 equal keys, one passed the condition with all its pairs. Under Spark's writer, or an aggregate, the load ratio was 4.0 on a calm cluster. A batch's rows with null keys gave 2.15. The results were exact. The review of 0.2 found it.
 
 **Cause.** A lazy join plans all its tasks before any runs, so a unit cannot defer what exceeds its budget. A mapper's null keys are one shuffle block, which cannot be divided.
 
-**Still open.** No fix has been tried yet. Lazy and aggregated joins need budgets like those of our write, and null keys need sub-partitions.
+**Fix.** A new stage, `estimate`, makes a dry run of each bucket and tile of a lazy or aggregated join (`DryRuns`). It tries the condition on a sample of the pairs, and decides what to defer or to cut into shares, as a unit of our write
+does. The unit that emits only carries that out, so it emits the same rows whenever it runs, and fails if it has dropped another number of rows than its dry run. The stage is left out where the counts give the output:
+without a condition, unless some pair is over eight average rows wide, and in semi, anti and as-of joins. The rows that the stages `estimate` and `match` fetch count as load.
 
-**Test.** `UnevenLoadTest.aJoinThatFeedsSparkSpreadsTheOutputOfOneKey`, an expected failure.
+A mapper deals its null keys to several sub-partitions, as it does a hot key's rows.
 
-**Cost.** None so far.
+**Still open.** The tasks that emit a lazy join's rows belong to a stage of Spark's, together with whatever reads them. We do not submit that stage, so our cap cannot refuse a task, and Spark gives the next one to whichever
+worker is free. The tasks are even, so equal workers get equal loads. One that is far faster than the rest can exceed the bound. To prevent that we would have to run the join to its end first and store its expanded
+result, whose readers Spark would again place. The SQL tab has the true ratio.
+
+**Test.** `UnevenLoadTest.aJoinThatFeedsSparkSpreadsTheOutputOfOneKey` and `SharedLoadTest.filtersThatKeepTheNullKeys`. `WorstLoadTest` runs its hostile joins under an aggregate and under Spark's operators too, and `ExactnessTest`
+requires that its lazy joins defer rows. `StragglersTest.aFastExecutorEmitsOnlyItsPartOfALazyJoin` is an expected failure.
+
+**Cost.** Such a join under a condition fetches and groups most of its rows twice, and calls the condition on a few more pairs, as our write always has. We did not time it.

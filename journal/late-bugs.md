@@ -69,7 +69,7 @@ were lost. Which keys a bucket defers to the next round depends on its memory, s
 
 But we could not provoke the bug end to end. With the sample made to miss the hot keys, the cache dropped and all memory taken,
 the totals were the same. Under a partial aggregate, buckets had never deferred any key, for that very reason. So the check is
-gone, and a test now fails if such a bucket defers a key.
+gone. Such a bucket now defers only what [a dry run](bug-r10-no-budgets-under-sparks-operators.md) has decided, which is the same in every attempt.
 
 ## Left open
 

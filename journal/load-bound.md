@@ -136,8 +136,8 @@ Every worker had over 190,000 rows of load. Keys that were aimed at one bucket w
 
 ## What is left
 
-- A task cannot be smaller than a row, and the scan cannot see inside a plain page, which DuckDB makes up to 100 MB.
+- A task cannot be smaller than a row.
 - A side that Spark scans for us keeps Spark's partitions. Later stages give a worker that scanned much less to do, but cannot undo it.
-- The tasks of a partial aggregate have no budget, because a lost one runs again on its own. Its heavy buckets are hashed anew like any other.
+- The tasks in which Spark's operators read a join [are placed by Spark](bug-r10-no-budgets-under-sparks-operators.md).
 
 In each of these cases a job that ends above 2 says so.

@@ -1,7 +1,7 @@
 # Running once
 
 **Decision.** A side that Spark computes is copied to a shuffle file while it is profiled. A join that feeds Spark's operators counts the samples of all
-tasks together, defers nothing, and runs as its rows are read. It hands them over as columnar batches.
+tasks together, plans all its tasks beforehand, and runs as its rows are read. It hands them over as columnar batches.
 
 ## The problem
 
@@ -30,8 +30,8 @@ bucket and defers it, but a lazy task cannot hand work back.
 | Send all samples to the driver | 32,768 hashes from each of 10,000 tasks are 2.6 GB. |
 | **Merge the samples by hash, in a small stage of its own** | Chosen (`KeySample`). A key is seen from four samples in all. With 5 million rows a task that is about 500 rows, whatever the number of tasks. |
 
-A key that is still missed costs time in one task, and never a row. The load bound is not promised for a lazy join anyway. Its tiles have no budgets either:
-they are even in the pairs that they try, and under a condition their output may not be.
+A key that is still missed costs time in one task, and never a row. Under a condition, or with some very wide rows, the counts do not give the output, so
+such a join [has a dry run after all](bug-r10-no-budgets-under-sparks-operators.md).
 
 **The wrong guess** was that the tasks' samples are independent. All tasks sampled the same positions, so a key with the same positions in every file was seen
 everywhere or nowhere. The first test of a rare key failed on that.

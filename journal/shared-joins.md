@@ -51,7 +51,7 @@ A cell has the load ratio in rows, then in bytes, from single runs.
 
 This evens the load as hashing does, very probably and not certainly. On one worker nothing changes, and neither do the sizes while a worker has half as many cores as there are narrower joins.
 Where they change most, on two one-core workers, the night at scale 0.15 took 91 CPU seconds for 99 before, and the same bytes.
-What is left is a shuffle block that is too large by itself: the null keys of one scan task.
+The null keys of one scan task were one shuffle block, which was too large by itself. They are [now divided](bug-r10-no-budgets-under-sparks-operators.md).
 
 ## Errors
 

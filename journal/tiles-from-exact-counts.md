@@ -46,4 +46,4 @@ A Spark task cannot both return a result and write a shuffle. That has two conse
 - A bucket's task cannot write its result rows and forward a heavy key in one go. It reports the key instead, and the next round's
   map task reads that bucket again, from [a copy on the same worker](many-hot-keys.md).
 - When the operator feeds other Spark operators, it must be a lazy RDD. Its plan must then be final before its first row,
-  so [it defers nothing](running-once.md).
+  so [only a dry run may defer rows for it](bug-r10-no-budgets-under-sparks-operators.md).

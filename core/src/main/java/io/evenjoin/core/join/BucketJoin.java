@@ -18,11 +18,13 @@ import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.core.task.WorkUnit.Budget;
+import io.evenjoin.core.task.WorkUnit.Deferral;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Joins a bucket in parts that fit in the cache, and defers what would overload its worker. It decides before it emits
@@ -32,6 +34,8 @@ import java.util.Optional;
  *   frames --> parts, in KeyOrder --> hot keys are deferred --+-- within the budget --> pairs and padding
  *                                                             +-- over it: this part and all later ones are deferred
  * </pre>
+ *
+ * If a dry run has decided already, the rows of its {@link Deferral} are dropped first, and no budget applies.
  */
 final class BucketJoin {
     private static final int MAX_SPLIT_DEPTH = 2;
@@ -41,11 +45,19 @@ final class BucketJoin {
     private final WorkUnit.Bucket bucket;
     private final TaskResources resources;
     private final TileEmitter emitter;
+    private final boolean dry;
     private final GracePartitioner partitioner;
     private final List<KeyCount> deferred = new ArrayList<>();
     private Remainder remainder = Remainder.NONE;
 
-    BucketJoin(JoinSpec spec, PairFilter filter, WorkUnit.Bucket bucket, TaskResources resources, TileEmitter emitter) {
+    BucketJoin(
+            JoinSpec spec,
+            PairFilter filter,
+            WorkUnit.Bucket bucket,
+            TaskResources resources,
+            TileEmitter emitter,
+            boolean dry) {
+        this.dry = dry;
         this.spec = spec;
         this.filter = filter;
         this.bucket = bucket;
@@ -63,9 +75,30 @@ final class BucketJoin {
                 : List.of(SpillableBuffer.receive(spec, fetch, frames, resources));
         parts.forEach(emitter::received);
         KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
-        return OutputBatches.ofEach(parts, part -> divide(part, order, 1))
+        return OutputBatches.ofEach(parts, part -> divide(withoutDeferral(part, order), order, 1))
                 .thenRun(this::requireAllRowsJoined)
-                .thenRun(() -> emitter.leaveUndone(deferred, remainder));
+                .thenRun(this::leaveUndone);
+    }
+
+    private Both<SpillableBuffer> withoutDeferral(Both<SpillableBuffer> buffers, KeyOrder order) {
+        Deferral deferral = bucket.deferral();
+        return deferral.exists()
+                ? without(buffers, isAmong(deferral.keys()).or(hash -> order.rank(hash) >= deferral.fromRank()))
+                : buffers;
+    }
+
+    private void leaveUndone() {
+        Deferral deferral = bucket.deferral();
+        if (!deferral.exists()) {
+            emitter.leaveUndone(deferred, remainder);
+            return;
+        }
+        for (Side side : Side.values()) {
+            CountCheck.require(
+                    deferral.rows().on(side) - emitter.rows(side).deferred,
+                    side + " rows that a dry run deferred were joined");
+        }
+        emitter.leaveUndone(deferral.keys(), new Remainder(deferral.fromRank(), Volume.NONE));
     }
 
     private boolean fitsAsColumns(Fetch fetch) {
@@ -103,13 +136,17 @@ final class BucketJoin {
         BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
         List<KeyCount> hot = new HotKeyDetector(spec, budget).in(join, buffers);
         deferred.addAll(hot);
-        Both<SpillableBuffer> cold =
-                without(buffers, hot.stream().map(KeyCount::hash).toList());
+        Both<SpillableBuffer> cold = hot.isEmpty() ? buffers : without(buffers, isAmong(hot));
         BufferJoin ofCold = hot.isEmpty() ? join : new BufferJoin(spec, filter, cold, resources);
         Volume room = budget.output().minus(emitter.emitted());
-        ofCold.outputAbove(room, budget.keyOutput())
-                .ifPresent(output -> remainder = new Remainder(partitioner.firstRank(cold, order), output));
-        return remainder.exists() ? defer(cold) : emitter.emit(ofCold, cold);
+        Volume output = dry ? ofCold.estimate(budget.keyOutput()) : ofCold.estimateNear(room, budget.keyOutput());
+        if (output.exceeds(room)) {
+            remainder = new Remainder(partitioner.firstRank(cold, order), output);
+        }
+        if (remainder.exists()) {
+            return defer(cold);
+        }
+        return dry ? emitter.countOnly(output, cold) : emitter.emit(ofCold, cold);
     }
 
     private OutputBatches defer(Both<SpillableBuffer> buffers) {
@@ -120,13 +157,14 @@ final class BucketJoin {
         return OutputBatches.NONE;
     }
 
-    /** Defers these keys, and returns the remaining rows. */
-    private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, List<Long> hashes) {
-        if (hashes.isEmpty()) {
-            return buffers;
-        }
-        KeyIndex keys = new KeyIndex(hashes.stream().mapToLong(Long::longValue).toArray());
-        Both<SpillableBuffer> kept = partitioner.without(buffers, hash -> keys.indexOf(hash) != KeyIndex.ABSENT);
+    private static LongPredicate isAmong(List<KeyCount> keys) {
+        KeyIndex index = new KeyIndex(keys.stream().mapToLong(KeyCount::hash).toArray());
+        return hash -> index.indexOf(hash) != KeyIndex.ABSENT;
+    }
+
+    /** Defers the keys with these hashes, and returns the remaining rows. */
+    private Both<SpillableBuffer> without(Both<SpillableBuffer> buffers, LongPredicate hashes) {
+        Both<SpillableBuffer> kept = partitioner.without(buffers, hashes);
         for (Side side : Side.values()) {
             emitter.rows(side).deferred +=
                     buffers.on(side).rows() - kept.on(side).rows();

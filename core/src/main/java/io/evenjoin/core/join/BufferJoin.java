@@ -18,7 +18,6 @@ import io.evenjoin.core.spec.JoinType.Unpaired;
 import io.evenjoin.core.task.TileShare;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Joins two buffers of any size in bounded memory, as a block nested loop: every slice of one with every slice of the
@@ -84,22 +83,25 @@ final class BufferJoin {
         return estimator(slices.map(only -> only.get(0)));
     }
 
+    /** Returns the {@link #estimate}, or none at all if the output cannot exceed the limit. */
+    Volume estimateNear(Volume limit, Volume resolution) {
+        boolean isWithin = limit.equals(Volume.UNLIMITED)
+                || (isWhole()
+                        && !wholeEstimator().mayExceed((double) wholeGroups().pairs(), limit));
+        return isWithin ? Volume.NONE : estimate(resolution);
+    }
+
     /**
-     * Returns the estimated output of {@link #pairs}, if that is more than the limit.
+     * Returns the estimated output of {@link #pairs}.
      *
      * @param resolution the least output that must be estimated well
      */
-    Optional<Volume> outputAbove(Volume limit, Volume resolution) {
-        if (limit.equals(Volume.UNLIMITED)
-                || (isWhole()
-                        && !wholeEstimator().mayExceed((double) wholeGroups().pairs(), limit))) {
-            return Optional.empty();
-        }
+    Volume estimate(Volume resolution) {
         Volume output = Volume.NONE;
         for (Both<Slice> chosen : slicePairs()) {
             output = output.plus(estimator(chosen).ofAll(resolution));
         }
-        return Optional.of(output).filter(found -> found.exceeds(limit));
+        return output;
     }
 
     Batch wholeBatch(Side side) {

@@ -105,6 +105,17 @@ final class TileEmitter {
                 .thenRun(buffers.right()::discard);
     }
 
+    /** Takes the place of {@link #emit} in a dry run. */
+    OutputBatches countOnly(Volume estimate, Both<SpillableBuffer> buffers) {
+        for (Side side : Side.values()) {
+            counters.on(side).joined += buffers.on(side).rows();
+            buffers.on(side).discard();
+        }
+        pairs += (long) estimate.rows();
+        bytesEmitted += estimate.bytes();
+        return OutputBatches.NONE;
+    }
+
     /** Returns the pairs, and then one side's padding. */
     OutputBatches pairsAndPadding(BufferJoin join, Side side) {
         OutputBatches matching = join.pairs();

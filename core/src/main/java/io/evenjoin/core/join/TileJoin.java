@@ -11,7 +11,6 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.WorkUnit;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Runs one {@link WorkUnit} on a worker. All kinds but the last use {@link BufferJoin}, and {@link TileEmitter} emits
@@ -26,27 +25,31 @@ import java.util.Optional;
  *   Scan      all                                       the split's are padded here, and the small side's reported
  *   Packed    none: each row is stored once             there are none
  * </pre>
+ *
+ * A {@link WorkUnit.DryRun} of a bucket or tile goes the same way up to the point where it would emit.
  */
 public final class TileJoin {
     private final JoinSpec spec;
     private final PairFilter filter;
     private final WorkUnit unit;
+    private final boolean dry;
     private final TaskResources resources;
     private final TileEmitter emitter;
 
     public TileJoin(JoinSpec spec, PairFilter filter, WorkUnit unit, TaskResources resources) {
         this.spec = spec;
         this.filter = filter;
-        this.unit = unit;
+        this.unit = unit instanceof WorkUnit.DryRun run ? run.unit() : unit;
+        dry = unit instanceof WorkUnit.DryRun;
         this.resources = resources;
-        resources.arrays().keepWithin(unit instanceof WorkUnit.Bucket ? resources.workingBytes() : 0);
-        emitter = new TileEmitter(spec, unit);
+        resources.arrays().keepWithin(this.unit instanceof WorkUnit.Bucket ? resources.workingBytes() : 0);
+        emitter = new TileEmitter(spec, this.unit);
     }
 
     public OutputBatches join(Iterator<Frame> frames) {
         return emitter.measuring(
                 unit instanceof WorkUnit.Bucket bucket
-                        ? new BucketJoin(spec, filter, bucket, resources, emitter).join(frames)
+                        ? new BucketJoin(spec, filter, bucket, resources, emitter, dry).join(frames)
                         : join(SpillableBuffer.receive(spec, unit.fetch(), frames, resources)));
     }
 
@@ -78,9 +81,12 @@ public final class TileJoin {
 
     private OutputBatches join(WorkUnit.Chunks chunks, Both<SpillableBuffer> buffers) {
         BufferJoin join = new BufferJoin(spec, filter, buffers, chunks.share(), resources);
-        Optional<Volume> tooMuch = join.outputAbove(chunks.budget(), chunks.budget());
-        tooMuch.ifPresent(output -> emitter.leaveUndone(List.of(), new Remainder(0, output)));
-        return tooMuch.isPresent() ? OutputBatches.NONE : emitter.emit(join, buffers);
+        Volume output = dry ? join.estimate(chunks.budget()) : join.estimateNear(chunks.budget(), chunks.budget());
+        if (output.exceeds(chunks.budget())) {
+            emitter.leaveUndone(List.of(), new Remainder(0, output));
+            return OutputBatches.NONE;
+        }
+        return dry ? emitter.countOnly(output, buffers) : emitter.emit(join, buffers);
     }
 
     private OutputBatches pad(WorkUnit.Padding padding, Both<SpillableBuffer> buffers) {

@@ -65,7 +65,8 @@ record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<L
 
     /**
      * Estimates a key's pairs, with some more rows than were seen. If a band leaves more than estimated, the key's
-     * bucket defers it. A lazy join cannot defer, and so assumes that all pairs are within the band.
+     * bucket defers it. A lazy join defers only after a dry run, which not every one has, and so assumes that all
+     * pairs are within the band.
      */
     private double pairs(KeyCount seen, long moreLeft, long moreRight) {
         KeyCount key = seen.plus(new KeyCount(seen.hash(), moreLeft, moreRight));

@@ -162,7 +162,9 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             long[] joinedBelow,
             TaskLimits limits) {
         List<HotRoute> hotRoutes = new ArrayList<>();
-        int partitions = Routes.firstHotPartition(buckets);
+        Routes.ByPosition leftNulls = nullKeys(round, Side.LEFT, buckets, limits);
+        Routes.ByPosition rightNulls = nullKeys(round, Side.RIGHT, buckets + leftNulls.count(), limits);
+        int partitions = buckets + leftNulls.count() + rightNulls.count();
         for (KeyCount key : keys) {
             SubPartitions left = subPartitions(key, Side.LEFT, partitions, boundaries, reduced, limits);
             SubPartitions right =
@@ -170,7 +172,20 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
             hotRoutes.add(new HotRoute(key.hash(), new Both<>(left, right)));
             partitions += left.count() + right.count();
         }
-        return new Routes(round, buckets, hotRoutes, partitions, joinedBelow);
+        return new Routes(round, buckets, new Both<>(leftNulls, rightNulls), hotRoutes, partitions, joinedBelow);
+    }
+
+    /**
+     * Divides the null keys that one mapper finds, so that several tasks can pad them. They are cut as finely as the
+     * tasks are, which with narrower joins is far finer than the scan. The first round pads them all.
+     */
+    private Routes.ByPosition nullKeys(int round, Side side, int firstPartition, TaskLimits limits) {
+        int count = round == 1 && spec.type().keepsUnmatched(side)
+                ? Math.min(
+                        spec.tuning().maxFanOut(),
+                        2 * TaskLimits.tasks(spec) / spec.tuning().cores())
+                : 1;
+        return new Routes.ByPosition(firstPartition, count, Math.max(1, limits.taskRows() / 2));
     }
 
     private SubPartitions subPartitions(

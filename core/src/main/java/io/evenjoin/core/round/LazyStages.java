@@ -2,6 +2,7 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.shuffle.Routes;
@@ -10,6 +11,7 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.core.task.WorkUnit.Deferral;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -21,8 +23,8 @@ import org.roaringbitmap.RoaringBitmap;
  * The stages of a join whose rows are pulled by a consumer later on. It routes at once, but only collects the units
  * that would join, so that each runs once, when its rows are asked for.
  *
- * <p>The rounds go on from what a unit reports, and that is nearly always known without running it. Such a join defers
- * nothing, so the only open question is which rows of a split key find a match:
+ * <p>The rounds go on from what a unit reports, and that is nearly always known without running it. What it defers has
+ * been settled by {@link DryRuns}, so the only open question is which rows of a split key find a match:
  *
  * <pre>
  *   a bucket, or a tile that owns its padding    nobody needs to know
@@ -36,6 +38,7 @@ import org.roaringbitmap.RoaringBitmap;
 public final class LazyStages implements Stages {
     private final JoinSpec spec;
     private final Stages cluster;
+    private final RowAccounting accounting;
     private final boolean triesCondition;
     private final List<List<WorkUnit>> collected = new ArrayList<>();
     private ShuffleCounts counts;
@@ -45,7 +48,8 @@ public final class LazyStages implements Stages {
      * @param triesCondition whether all pairs must meet the condition before any row is released, because its errors
      *     are only counted
      */
-    public LazyStages(JoinSpec spec, Stages cluster, boolean triesCondition) {
+    public LazyStages(JoinSpec spec, Stages cluster, RowAccounting accounting, boolean triesCondition) {
+        this.accounting = accounting;
         this.spec = spec;
         this.cluster = cluster;
         this.triesCondition = triesCondition;
@@ -100,6 +104,11 @@ public final class LazyStages implements Stages {
     }
 
     @Override
+    public List<Finished> estimate(List<Task> tasks) {
+        return cluster.estimate(tasks);
+    }
+
+    @Override
     public List<Gathered> gather(List<KeptMatches> kept, List<WorkUnit.Padding> paddings) {
         return cluster.gather(kept, paddings);
     }
@@ -111,7 +120,9 @@ public final class LazyStages implements Stages {
                     "match " + counts.routes().round(),
                     units.stream().map(unit -> Task.of(unit, 0, List.of())).toList());
             for (int unit = 0; unit < units.size(); unit++) {
-                outcomes.put(units.get(unit), finished.get(unit).outcomes().get(0));
+                TileOutcome outcome = finished.get(unit).outcomes().get(0);
+                accounting.ranAhead(finished.get(unit).worker(), units.get(unit), outcome);
+                outcomes.put(units.get(unit), outcome);
             }
         }
         return outcomes;
@@ -130,10 +141,13 @@ public final class LazyStages implements Stages {
                         .forEach(block -> matched.put(block.id(), RoaringBitmap.bitmapOfRange(0, block.rows())));
             }
         }
+        Deferral deferral = unit instanceof WorkUnit.Bucket bucket ? bucket.deferral() : Deferral.NONE;
         Both<TileOutcome.Rows> rows = Both.of(side -> {
             long received = unit.fetch().expected().on(side).rows();
-            return new TileOutcome.Rows(received, 0, unit.owns(side) ? received : 0, 0);
+            long deferred = deferral.rows().on(side);
+            return new TileOutcome.Rows(received, 0, unit.owns(side) ? received - deferred : 0, deferred);
         });
-        return new TileOutcome(0, rows, matched, List.of(), 0, PackedRowCounts.NONE, 0, 0, TileOutcome.Remainder.NONE);
+        TileOutcome.Remainder remainder = new TileOutcome.Remainder(deferral.fromRank(), Volume.NONE);
+        return new TileOutcome(0, rows, matched, deferral.keys(), 0, PackedRowCounts.NONE, 0, 0, remainder);
     }
 }

@@ -30,11 +30,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
- * One round after its routing: it plans tasks from the shuffle's exact counts, and runs them in up to three stages.
+ * One round after its routing: it plans tasks from the shuffle's exact counts, and runs them in up to four stages.
  *
  * <pre>
+ *   estimate  for a lazy or aggregated join, the budgets of the next stage, which it cannot apply itself (DryRuns)
  *   join      the buckets, the tiles of hot keys, and the padding of rows that have no partners at all
  *   spread    the tiles that were over their output budget in "join", each divided into shares (TileBudgets)
  *   pad       the padding of rows that were in several tiles, now that all their matches are known (PaddingPlanner)
@@ -63,6 +65,10 @@ final class Round {
     /** A tile that emitted nothing because its estimated output was over its budget. */
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
+    private interface Outcomes {
+        void accept(String worker, WorkUnit unit, TileOutcome outcome);
+    }
+
     Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
         this.jobSize = jobSize;
@@ -87,7 +93,7 @@ final class Round {
     }
 
     DeferredWork run(Stages stages) {
-        join(stages, "join", firstTasks());
+        join(stages, "join", planner.spec().defers() ? firstTasks() : settled(stages, firstTasks()));
         join(stages, "spread", sharesOfOverBudget());
         join(stages, "pad", paddingAfterTiles.tasks(stages));
         return deferredWork;
@@ -108,11 +114,39 @@ final class Round {
         List<Task> units = new ArrayList<>(unshuffled);
         hotKeys.forEach((key, blocks) -> units.addAll(tilesOf(key, blocks)));
         for (Side side : Side.values()) {
-            paddingWithoutPartners.add(side, counts.blocks(counts.routes().nullKeyPartition(side)));
+            paddingWithoutPartners.add(
+                    side, counts.blocks(counts.routes().nullKeys().on(side)));
         }
         units.addAll(paddingWithoutPartners.tasks());
         units.addAll(bucketTasks());
         return units;
+    }
+
+    /** Returns the units with their budgets applied in advance, less the tiles that are over theirs. */
+    private List<Task> settled(Stages stages, List<Task> units) {
+        DryRuns dryRuns = new DryRuns(planner.spec(), counts, limits);
+        IdentityHashMap<WorkUnit, TileOutcome> estimates = new IdentityHashMap<>();
+        runAll(stages, dryRuns.of(units), stages::estimate, (worker, run, outcome) -> {
+            accounting.ranAhead(worker, run, outcome);
+            estimates.put(((WorkUnit.DryRun) run).unit(), outcome);
+        });
+        List<Task> settled = new ArrayList<>();
+        for (Task task : units) {
+            WorkUnit unit = task.units().get(0);
+            TileOutcome estimate = estimates.get(unit);
+            if (estimate == null) {
+                settled.add(DryRuns.withoutBudget(task));
+            } else if (unit instanceof WorkUnit.Chunks tile
+                    && estimate.remainder().exists()) {
+                overBudget.add(new OverBudget(tile, estimate.remainder().output()));
+            } else {
+                settled.add(DryRuns.settled(task, estimate));
+                if (planner.spec().isLazy()) {
+                    jobSize.addEmitted(estimate);
+                }
+            }
+        }
+        return settled;
     }
 
     /** Adds a hot key's pairs to the job's size, and returns the key's expected output. */
@@ -193,24 +227,33 @@ final class Round {
         }
     }
 
-    /** Runs a stage, and runs it again for the units that its tasks did not come to. */
     private void join(Stages stages, String stage, List<Task> units) {
         // With narrower joins, no unit stays where its rows were read: one worker may have read just the rows that all
         // those joins keep, such as the latest.
         List<Task> placed = planner.spec().hasUnplannedOutput()
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
-        for (List<Task> remaining = placed; !remaining.isEmpty(); ) {
+        runAll(
+                stages,
+                placed,
+                tasks -> stages.join(stage + " " + counts.routes().round(), tasks),
+                this::accept);
+    }
+
+    /** Runs a stage, and runs it again for the units that its tasks did not come to. */
+    private void runAll(
+            Stages stages, List<Task> units, Function<List<Task>, List<Finished>> stage, Outcomes outcomes) {
+        for (List<Task> remaining = units; !remaining.isEmpty(); ) {
             List<Task> tasks = stages.hasBareMajority()
                     ? TaskPacker.packSmall(remaining, limits, planner.spec())
                     : TaskPacker.pack(remaining, limits, planner.spec());
-            List<Finished> results = stages.join(stage + " " + counts.routes().round(), tasks);
+            List<Finished> results = stage.apply(tasks);
             Set<WorkUnit> joined = Collections.newSetFromMap(new IdentityHashMap<>());
             for (int task = 0; task < tasks.size(); task++) {
                 Finished result = results.get(task);
                 for (int index = 0; index < result.outcomes().size(); index++) {
                     WorkUnit unit = tasks.get(task).units().get(index);
-                    accept(result.worker(), unit, result.outcomes().get(index));
+                    outcomes.accept(result.worker(), unit, result.outcomes().get(index));
                     joined.add(unit);
                 }
             }
@@ -223,7 +266,10 @@ final class Round {
     private void accept(String worker, WorkUnit unit, TileOutcome outcome) {
         accounting.joined(worker, unit, outcome);
         paddingAfterTiles.addMatches(unit, outcome);
-        jobSize.addEmitted(outcome);
+        // A write of fixed order must have the plan of a lazy join, which does not know its output yet.
+        if (!planner.spec().isLazy()) {
+            jobSize.addEmitted(outcome);
+        }
         if (outcome.defersRows()) {
             deferredWork.addRemainder(unit.fetch(), outcome, worker);
         } else if (unit instanceof WorkUnit.Chunks chunks && outcome.remainder().exists()) {

@@ -138,6 +138,15 @@ public final class RowAccounting {
         }
     }
 
+    /** Counts the load of a unit that ran without output, for its estimate or its matches. */
+    void ranAhead(String worker, WorkUnit unit, TileOutcome outcome) {
+        spilledBytes += outcome.spilledBytes();
+        sentBytes += rounds.get(unit.fetch().round() - 1).bytesSent(unit.fetch(), worker);
+        loads.add(
+                worker,
+                new WorkerLoads.Load(outcome.rowsReceived(), 0, unit.fetch().bytes(), 0));
+    }
+
     /** For a join that is planned as a lazy one, but runs its units during the rounds. */
     public void countOutputAtOnce() {
         countsOutputAtOnce = true;

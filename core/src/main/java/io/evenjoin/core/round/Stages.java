@@ -68,6 +68,11 @@ public interface Stages {
     /** Runs tasks that join or pad, and returns one result for each, in order. */
     List<Finished> join(String stage, List<Task> tasks);
 
+    /** Like {@link #join}, for tasks of {@link WorkUnit.DryRun dry runs}, which are no part of the output. */
+    default List<Finished> estimate(List<Task> tasks) {
+        return join("estimate", tasks);
+    }
+
     /**
      * Shuffles kept matches to the units that pad their rows, and returns one result for each of those, in order. Only
      * stages that keep matches need it.

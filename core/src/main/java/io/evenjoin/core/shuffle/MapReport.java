@@ -17,10 +17,15 @@ public record MapReport(
         implements Serializable {
     /** The counts of one side. They are in arrays and not objects, because a large job reports millions of them. */
     public record Sent(
-            long rowsRead, long rowsDropped, int[] partitions, long[] stats, Map<Integer, BandStats> bandStats)
+            long rowsRead,
+            long rowsDropped,
+            long maxRowBytes,
+            int[] partitions,
+            long[] stats,
+            Map<Integer, BandStats> bandStats)
             implements Serializable {
         static final int STATS_WORDS = 3;
-        static final Sent NOTHING = new Sent(0, 0, new int[0], new long[0], Map.of());
+        static final Sent NOTHING = new Sent(0, 0, 0, new int[0], new long[0], Map.of());
 
         /** Returns the statistics of {@code partitions[index]}. */
         public RowStats stats(int index) {

@@ -36,6 +36,7 @@ public final class Mapper implements Iterator<Frame> {
     private long rowsRead;
     private long bytesRead;
     private long rowsDropped;
+    private long maxRowBytes;
 
     /**
      * @param batches a rerun must yield the same rows in the same order
@@ -92,6 +93,7 @@ public final class Mapper implements Iterator<Frame> {
                 Batch batch = input.batches().next();
                 buffer.add(batch, router.route(batch));
                 rowsRead += batch.rows();
+                maxRowBytes = Math.max(maxRowBytes, batch.maxRowBytes());
             } while (!buffer.isFull() && input.batches().hasNext());
             buffer.drain(this::send);
         }
@@ -128,6 +130,6 @@ public final class Mapper implements Iterator<Frame> {
             stats[at++] = sent[partition].bytes();
             stats[at++] = sent[partition].checksum();
         }
-        return new Sent(rowsRead, rowsDropped, partitions, stats, router.bandStats());
+        return new Sent(rowsRead, rowsDropped, maxRowBytes, partitions, stats, router.bandStats());
     }
 }

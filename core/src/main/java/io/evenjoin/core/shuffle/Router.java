@@ -31,6 +31,7 @@ final class Router {
     private final HotKeyValue[] hotKeyValues;
     private final Map<Integer, BandStats.Builder> bandStats = new HashMap<>();
     private final DominantKeys dominantKeys;
+    private long nullKeysSeen;
     private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] partitions = new int[0];
@@ -100,10 +101,13 @@ final class Router {
                 partitions[row] = nextSubPartition(hot, batch, row);
             }
         }
-        int nullKeyPartition = spec.type().keepsUnmatched(side) ? routes.nullKeyPartition(side) : PartitionBuffer.DROP;
+        Routes.ByPosition nullKeys = routes.nullKeys().on(side);
+        boolean padsNullKeys = spec.type().keepsUnmatched(side);
         for (int row = 0; unmatchable != null && row < rows; row++) {
             if (unmatchable[row]) {
-                partitions[row] = nullKeyPartition;
+                partitions[row] = padsNullKeys
+                        ? nullKeys.firstPartition() + nullKeys.subPartitionOf(nullKeysSeen++, 0)
+                        : PartitionBuffer.DROP;
             }
         }
     }
@@ -148,7 +152,7 @@ final class Router {
         int[] hotRows = new int[batch.rows()];
         int count = 0;
         for (int row = 0; row < batch.rows(); row++) {
-            if (partitions[row] >= Routes.firstHotPartition(routes.buckets())) {
+            if (partitions[row] >= routes.firstHotPartition()) {
                 hotRows[count++] = row;
             }
         }

@@ -1,7 +1,6 @@
 package io.evenjoin.core.shuffle;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.key.Key;
 import java.io.Serializable;
@@ -13,7 +12,7 @@ import java.util.List;
  *
  * <pre>
  *   | bucket 0 | bucket 1 | ... | left null keys | right null keys | hot key A | hot key B | ...
- *                                                                 /             \
+ *                                 sub-partitions   sub-partitions /             \
  *                                                  left sub-partitions | right sub-partitions
  * </pre>
  *
@@ -21,9 +20,21 @@ import java.util.List;
  *     single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
  */
-public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
+public record Routes(
+        int round, int buckets, Both<ByPosition> nullKeys, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
         implements Serializable {
     public static final int BROADCAST_PARTITION = firstHotPartition(0);
+
+    /** Routes with one partition for each side's null keys. */
+    public Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow) {
+        this(
+                round,
+                buckets,
+                Both.of(side -> new ByPosition(buckets + side.ordinal(), 1, Long.MAX_VALUE)),
+                hotRoutes,
+                partitions,
+                joinedBelow);
+    }
 
     public record HotRoute(long hash, Both<SubPartitions> subPartitions) implements Serializable {}
 
@@ -100,9 +111,14 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return new Routes(0, ranges, List.of(), firstHotPartition(ranges), new long[0]);
     }
 
-    /** Returns the first partition after the buckets and the null keys. */
+    /** Returns the first partition after the buckets, and one for each side's null keys. */
     public static int firstHotPartition(int buckets) {
         return buckets + 2;
+    }
+
+    /** Returns the first partition after the buckets and the null keys. */
+    public int firstHotPartition() {
+        return nullKeys.right().firstPartition() + nullKeys.right().count();
     }
 
     /** Returns the bucket of a cold key, or {@link PartitionBuffer#DROP} if the previous round has joined the key. */
@@ -147,9 +163,5 @@ public record Routes(int round, int buckets, List<HotRoute> hotRoutes, int parti
         return hotRoutes.stream()
                 .anyMatch(route -> route.hash() == hash
                         && kind.isInstance(route.subPartitions().left()));
-    }
-
-    public int nullKeyPartition(Side side) {
-        return buckets + side.ordinal();
     }
 }

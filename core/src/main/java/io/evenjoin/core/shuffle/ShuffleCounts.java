@@ -36,6 +36,7 @@ public final class ShuffleCounts {
     private final long[] rowsDropped = new long[2];
     private final long[] bytesRouted = new long[2];
     private List<Volume> splits = List.of();
+    private final long[] maxRowBytes = new long[2];
     private boolean rerunDiffered;
 
     /** What a mapper read, and the worker that last ran it, which has its shuffle blocks. */
@@ -71,6 +72,7 @@ public final class ShuffleCounts {
     private void add(Side side, int mapper, MapReport.Sent sent) {
         rowsRead[side.ordinal()] += sent.rowsRead();
         rowsDropped[side.ordinal()] += sent.rowsDropped();
+        maxRowBytes[side.ordinal()] = Math.max(maxRowBytes[side.ordinal()], sent.maxRowBytes());
         for (int i = 0; i < sent.partitions().length; i++) {
             int partition = sent.partitions()[i];
             bytesRouted[side.ordinal()] += sent.stats(i).bytes();
@@ -148,6 +150,11 @@ public final class ShuffleCounts {
 
     public double meanRowBytes(Side side) {
         return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRead(side) - rowsDropped(side));
+    }
+
+    /** Returns an upper bound on the size of a left and a right row together. */
+    public long maxPairBytes() {
+        return Arrays.stream(maxRowBytes).sum();
     }
 
     /** Describes a hot key of this round for the job's report. */

@@ -120,8 +120,8 @@ public record JoinSpec(
     }
 
     /**
-     * Whether a unit may leave work to a later stage. A lazy or aggregating one may run long after the last of them was
-     * planned.
+     * Whether a unit may decide, as it emits, to leave work to a later stage. A lazy or aggregating one may run long
+     * after the last of them was planned, so a dry run decides for it.
      */
     public boolean defers() {
         return !isLazy() && !packing.aggregated();

@@ -60,7 +60,8 @@ public record TaskLimits(long taskRows, double taskPairs, int minTaskRows, Volum
                 Volume.UNLIMITED);
     }
 
-    private static int tasks(JoinSpec spec) {
+    /** Returns into how many units the job is divided. */
+    public static int tasks(JoinSpec spec) {
         int shared = spec.tuning().workers() * spec.narrowerJoins() * SHARED_TASKS_PER_WORKER;
         return Math.max(spec.tuning().cores() * TASKS_PER_CORE, spec.hasUnplannedOutput() ? shared : 0);
     }

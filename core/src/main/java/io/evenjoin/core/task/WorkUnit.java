@@ -3,11 +3,14 @@ package io.evenjoin.core.task;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch;
+import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.spec.JoinType;
 import java.io.Serializable;
+import java.util.List;
 import java.util.Map;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -18,8 +21,40 @@ import org.roaringbitmap.RoaringBitmap;
 public sealed interface WorkUnit extends Serializable {
     Fetch fetch();
 
-    /** A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself. */
-    record Bucket(Fetch fetch, Budget budget) implements WorkUnit {}
+    /**
+     * A bucket of the hash shuffle. It has all the rows of its keys, so it pads them itself.
+     *
+     * @param deferral what it leaves out whatever its budget
+     */
+    record Bucket(Fetch fetch, Budget budget, Deferral deferral) implements WorkUnit {
+        public Bucket(Fetch fetch, Budget budget) {
+            this(fetch, budget, Deferral.NONE);
+        }
+    }
+
+    /**
+     * The rows that a bucket's {@link DryRun} has left to the next round.
+     *
+     * @param keys its hot keys
+     * @param fromRank the {@link KeyOrder rank} from which all its other keys are deferred too
+     */
+    record Deferral(List<KeyCount> keys, long fromRank, Both<Long> rows) implements Serializable {
+        public static final Deferral NONE = new Deferral(List.of(), KeyOrder.END, new Both<>(0L, 0L));
+
+        public boolean exists() {
+            return rows.left() + rows.right() > 0;
+        }
+    }
+
+    /**
+     * A bucket or tile that only applies its budget. It emits nothing, and reports its estimated output as if it had.
+     */
+    record DryRun(WorkUnit unit) implements WorkUnit {
+        @Override
+        public Fetch fetch() {
+            return unit.fetch();
+        }
+    }
 
     /**
      * The limits on a bucket's work. What would exceed them is deferred to the next round.

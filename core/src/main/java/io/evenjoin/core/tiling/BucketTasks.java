@@ -76,7 +76,7 @@ public final class BucketTasks {
     }
 
     private Budget budget() {
-        if (!spec.defers() || all.isEmpty()) {
+        if (all.isEmpty()) {
             return Budget.UNLIMITED;
         }
         List<Both<Long>> rows =

@@ -46,8 +46,7 @@ public record TileBudgets(JoinSpec spec, TaskLimits limits) {
         if (!spec.conditional() && !isPacked(spec, tile.fetch().expected())) {
             return toShares(tile, expected, cost.locations());
         }
-        boolean decides = spec.conditional() && spec.defers();
-        Chunks planned = decides ? tile.withBudget(budget(cost, tile.fetch(), expected)) : tile;
+        Chunks planned = spec.conditional() ? tile.withBudget(budget(cost, tile.fetch(), expected)) : tile;
         return List.of(
                 spec.filtered()
                         ? Task.ofGuessed(planned, new Volume(cost.pairs(), 0), cost.locations())

@@ -137,6 +137,6 @@ final class CountingMapper {
             at += 3;
             dropped -= rows;
         }
-        return new MapReport.Sent(rowsRead, dropped, partitions, stats, bandStats.on(side));
+        return new MapReport.Sent(rowsRead, dropped, ROW_BYTES, partitions, stats, bandStats.on(side));
     }
 }

@@ -65,7 +65,12 @@ class ExactnessTest {
     @ParameterizedTest
     @EnumSource
     void aLazyJoinGivesTheTrueResult(JoinType type) {
-        Seeds.check(CASES_PER_TYPE, random -> check(type, true, random));
+        List<Set<CodePath>> paths = Seeds.check(CASES_PER_TYPE, random -> check(type, true, random));
+
+        if (type.emitsPairs() && Seeds.runsAllCases()) {
+            assertThat(paths.stream().flatMap(Set::stream))
+                    .contains(CodePath.DEFERRED_BY_BUCKET, CodePath.BUCKET_STOPPED, CodePath.TILE_OVER_BUDGET);
+        }
     }
 
     @ParameterizedTest

@@ -43,6 +43,25 @@ record Job(
         return new Job(type, condition, nullsEqual, tuning, tables, new Packing(minPairs), asOf);
     }
 
+    Job aggregated() {
+        return new Job(type, condition, nullsEqual, tuning, tables, Packing.AGGREGATED, asOf);
+    }
+
+    Job lazy() {
+        Tuning fixedOrder = new Tuning(
+                tuning.cores(),
+                tuning.taskMemoryBytes(),
+                tuning.batchRows(),
+                tuning.minTaskRows(),
+                tuning.maxFanOut(),
+                tuning.sampleStride(),
+                tuning.maxBuckets(),
+                true,
+                tuning.workers(),
+                tuning.maxTaskRows());
+        return new Job(type, condition, nullsEqual, fixedOrder, tables, packing, asOf);
+    }
+
     /** Returns the as-of join of the same tables, under a condition that has a band. */
     Job asOf(Condition banded) {
         return new Job(type, banded, nullsEqual, tuning, tables, packing, true);

@@ -62,6 +62,7 @@ final class MemoryCluster implements Stages, Scans {
     private final Consumer<OutputBatch> result;
     private final RowAccounting accounting;
     private final Scheduler scheduler;
+    private final Scheduler consumer;
     /** The frames of each shuffle, by round and then by partition. */
     private final Map<Integer, Map<Integer, List<Frame>>> shuffles = new HashMap<>();
 
@@ -80,12 +81,13 @@ final class MemoryCluster implements Stages, Scans {
         workers = speeds.length;
         accounting = new RowAccounting(spec);
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, Scheduler.Cap.LAST, accounting.loads());
+        consumer = new Scheduler(speeds, job.tuning().cores() / speeds.length, Scheduler.Cap.NONE, accounting.loads());
     }
 
     void run(Profile profile) {
-        LazyStages lazy = new LazyStages(spec, this, spec.filtered() && random.nextInt(4) == 0);
+        LazyStages lazy = new LazyStages(spec, this, accounting, spec.filtered() && random.nextInt(4) == 0);
         Rounds.run(new Planner(spec, Both.of(side -> 60.0)), profile, spec.isLazy() ? lazy : this, accounting);
-        lazy.tasks().forEach(task -> task.forEach(unit -> accounting.emitted("consumer", unit, join(unit, result))));
+        consume(lazy.tasks());
         for (HotKey key : accounting.hotKeys()) {
             boolean cut = key.leftChunks() * key.rightChunks() > 1;
             cover(CodePath.HOT_IN_BOTH, key.leftChunks() > 1 && key.rightChunks() > 1);
@@ -217,6 +219,19 @@ final class MemoryCluster implements Stages, Scans {
         return List.of(finished);
     }
 
+    /** Runs a lazy join's tasks as Spark's operators do, which spend time on each row and byte that they get. */
+    private void consume(List<List<WorkUnit>> tasks) {
+        consumer.run(Collections.nCopies(tasks.size(), new TaskCost(1, 0, List.of())), (task, worker) -> {
+            double time = 0;
+            for (WorkUnit unit : tasks.get(task)) {
+                TileOutcome outcome = join(unit, result);
+                accounting.emitted(worker, unit, outcome);
+                time += (double) (outcome.rowsReceived() + outcome.rowsEmitted()) + outcome.bytesEmitted() / 60;
+            }
+            return time;
+        });
+    }
+
     private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
         try (TaskResources resources = resources()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
@@ -233,7 +248,9 @@ final class MemoryCluster implements Stages, Scans {
                             && tile.fetch().bytes() > job.tuning().taskMemoryBytes());
             cover(CodePath.DEFERRED_BY_BUCKET, !join.outcome().deferred().isEmpty());
             cover(
-                    tile instanceof WorkUnit.Bucket ? CodePath.BUCKET_STOPPED : CodePath.TILE_OVER_BUDGET,
+                    (tile instanceof WorkUnit.DryRun run ? run.unit() : tile) instanceof WorkUnit.Bucket
+                            ? CodePath.BUCKET_STOPPED
+                            : CodePath.TILE_OVER_BUDGET,
                     join.outcome().remainder().exists());
             cover(
                     CodePath.SHARES,

@@ -42,7 +42,9 @@ final class Scheduler {
         /** The real rule. */
         BY_IDLE_CORES,
         /** The worst case for the load. */
-        LAST
+        LAST,
+        /** As in a stage of Spark's own. */
+        NONE
     }
 
     private record Core(int worker, double freeAt) {}
@@ -129,7 +131,7 @@ final class Scheduler {
             return switch (mode) {
                 case LOWEST -> raised;
                 case BY_IDLE_CORES -> 1 - (double) running.size() / (workers.size() * coresEach);
-                case LAST -> 1;
+                case LAST, NONE -> 1;
             };
         }
 
@@ -137,7 +139,7 @@ final class Scheduler {
             if (share <= declinedAt[worker]) {
                 return false;
             }
-            boolean took = take(worker, (load, task) -> cap.admits(load, task, share));
+            boolean took = take(worker, (load, task) -> mode == Cap.NONE || cap.admits(load, task, share));
             declinedAt[worker] = took ? -1 : share;
             return took;
         }

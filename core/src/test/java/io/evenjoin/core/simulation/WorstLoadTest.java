@@ -107,6 +107,28 @@ class WorstLoadTest {
         assertThat(outcome.worst()).as("%s", outcome).isLessThanOrEqualTo(BOUND);
     }
 
+    @ParameterizedTest
+    @MethodSource({"knownAttacks", "foundAttacks"})
+    void theBoundHoldsUnderAnAggregateAgainst(AdversarialJoin join) {
+        Outcome outcome = join.run(spills, Job::aggregated);
+
+        assertThat(outcome.worst()).as("%s", outcome).isLessThanOrEqualTo(BOUND);
+    }
+
+    /** Spark places a lazy join's last tasks itself, on whichever worker is free. */
+    static Stream<Named<AdversarialJoin>> attacksWithoutAFastWorker() {
+        return Stream.concat(knownAttacks(), foundAttacks())
+                .filter(attack -> attack.getPayload().firstSpeed() <= 1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("attacksWithoutAFastWorker")
+    void theBoundHoldsUnderSparksOperatorsAgainst(AdversarialJoin join) {
+        Outcome outcome = join.run(spills, Job::lazy);
+
+        assertThat(outcome.worst()).as("%s", outcome).isLessThanOrEqualTo(BOUND);
+    }
+
     /** Every bucket emits far more than it reads, and so none is overloaded. */
     @ParameterizedTest
     @ValueSource(ints = {1, 4, 16, 30})

@@ -85,7 +85,7 @@ public final class JoinRun implements AutoCloseable {
      */
     private static final KeyHash APPLICATION_HASH = KeyHash.random();
 
-    private static final SinkFactory<Boolean> DISCARD = (attempt, memoryBytes) -> new Discard();
+    static final SinkFactory<Boolean> DISCARD = (attempt, memoryBytes) -> new Discard();
 
     private final SparkContext spark;
     private final Operands operands;
@@ -270,7 +270,7 @@ public final class JoinRun implements AutoCloseable {
         try (timeline) {
             Profile profile = profile();
             SparkStages<Boolean> stages = stages(new SinkOutput<>(DISCARD));
-            LazyStages lazy = new LazyStages(spec, stages, triesCondition);
+            LazyStages lazy = new LazyStages(spec, stages, accounting, triesCondition);
             Rounds.run(planner(profile), profile, lazy, accounting);
             check.run();
             WorkerHistory history = workers.history();

@@ -168,7 +168,7 @@ final class RoutedTables implements AutoCloseable {
                 routes.round(),
                 routes.buckets(),
                 routes.hotRoutes().size(),
-                routes.partitions() - Routes.firstHotPartition(routes.buckets()));
+                routes.partitions() - routes.firstHotPartition());
         ShuffleCounts counts = new ShuffleCounts(
                 routes, costs.size(), spark.isLocal() || !spec.tuning().fixedOrder());
         MapReports reports = new MapReports(counts);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.apache.spark.rdd.RDD;
@@ -81,21 +82,30 @@ final class SparkStages<R extends Serializable> implements Stages {
         if (stage.startsWith("join")) {
             logTiles(tasks);
         }
-        MappedRdd<?, Attempt<R>> attempts = setup.taskOutput()
-                .attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
+        return run(stage, tasks, setup.taskOutput(), taskResults::add);
+    }
+
+    @Override
+    public List<Finished> estimate(List<Task> tasks) {
+        return run("estimate", tasks, new SinkOutput<>(JoinRun.DISCARD), discarded -> {});
+    }
+
+    private <T> List<Finished> run(String stage, List<Task> tasks, TaskOutput<T> output, Consumer<T> results) {
+        MappedRdd<?, Attempt<T>> attempts =
+                output.attempts(tables.tasks(tasks.stream().map(Task::units).toList()), tables.work());
         // After a worker is lost, skip the tasks that have not run, and let the round repack their units for all cores.
         // Otherwise a few cores would run them whole, while the other tasks' unfinished units waited.
         boolean repacks = advanced
-                && setup.taskOutput().mayRepack()
+                && output.mayRepack()
                 && tasks.stream().anyMatch(task -> task.units().size() > 1);
-        List<Optional<Attempt<R>>> winners = runner.collectEvenly(
+        List<Optional<Attempt<T>>> winners = runner.collectEvenly(
                 stage,
                 keepingMatches(attempts, tasks),
                 tasks.stream().map(Task::cost).toList(),
                 repacks);
         winners.stream().flatMap(Optional::stream).forEach(winner -> {
-            setup.taskOutput().count(winner);
-            taskResults.add(winner.result());
+            output.count(winner);
+            results.accept(winner.result());
             shuffledBytes += winner.fetchedBytes();
         });
         advanced = winners.stream().anyMatch(Optional::isPresent);
@@ -112,7 +122,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     /** Gives each unit that reports matches an equal part of what the driver takes. Any that has more keeps them all. */
-    private RDD<Attempt<R>> keepingMatches(RDD<Attempt<R>> attempts, List<Task> tasks) {
+    private <T> RDD<Attempt<T>> keepingMatches(RDD<Attempt<T>> attempts, List<Task> tasks) {
         long reporting = tasks.stream()
                 .flatMap(task -> task.units().stream())
                 .filter(unit -> unit.reportsMatches(tables.spec().type()))

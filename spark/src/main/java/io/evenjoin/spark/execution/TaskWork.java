@@ -154,6 +154,7 @@ record TaskWork(
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()
+                    && spec.defers()
                     && unit instanceof WorkUnit.Bucket
                     && unit.fetch().round() == 1
                     && kept + memory.getUsed() >= wantedBytes) {

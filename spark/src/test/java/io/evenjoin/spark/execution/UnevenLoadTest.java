@@ -239,7 +239,6 @@ class UnevenLoadTest {
 
     /** Of 128 equal keys, one passes the condition with all its pairs, and the others with none. */
     @Test
-    @KnownBug("R10")
     void aJoinThatFeedsSparkSpreadsTheOutputOfOneKey() {
         long rows = 128 * 600;
         table("l", rows, 4, "id % 128 k", "if(id % 128 = 0, -1, id) t");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.shuffle.Mapper;
+import io.evenjoin.spark.Callers;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
@@ -219,7 +220,7 @@ class LostShuffleTest {
     /** Keys are computed both for the profile and for the routing. */
     private static Long at(String place, Long value) {
         String lossIn = LOSS.get();
-        if (lossIn != null && TaskContext.getPartitionId() == 2) {
+        if (lossIn != null && TaskContext.getPartitionId() == 2 && !Callers.estimateOutput()) {
             boolean routing = Arrays.toString(new Throwable().getStackTrace()).contains(Mapper.class.getName());
             if (lossIn.equals(place.equals("key") ? (routing ? "route" : "profile") : place)) {
                 LOSS.set(null);

@@ -77,6 +77,17 @@ class SharedLoadTest {
         assertBound("l.k = r.k AND l.v BETWEEN -1# AND 24999", 25_000);
     }
 
+    /** One task has scanned all those rows. */
+    @Test
+    void filtersThatKeepTheNullKeys() {
+        table("l", 200_000, "if(id < 18000, NULL, id)");
+        table("r", 100_000, "id");
+        assertBound(
+                "(SELECT * FROM l WHERE v BETWEEN -1# AND 17999) l LEFT JOIN r ON l.k = r.k",
+                "l LEFT JOIN r ON l.k = r.k",
+                18_000);
+    }
+
     private void table(String name, long rows, String key) {
         SparkSession spark = cluster.spark();
         String path = folder.resolve(name).toString();
@@ -87,10 +98,14 @@ class SharedLoadTest {
         spark.read().parquet(path).createOrReplaceTempView(name);
     }
 
-    /** @param on differs between the jobs by the number in place of its {@code #}, and keeps the same pairs in all */
     private void assertBound(String on, long pairs) {
+        assertBound("l JOIN r ON " + on, "l JOIN r ON l.k = r.k", pairs);
+    }
+
+    /** @param narrower differs between the jobs by the number in place of its {@code #}, and keeps the same rows in all */
+    private void assertBound(String narrower, String widest, long pairs) {
         List<Job> jobs = IntStream.rangeClosed(0, NARROWER_JOINS)
-                .mapToObj(job -> job(job, job == 0 ? "l.k = r.k" : on.replace("#", "%02d".formatted(job))))
+                .mapToObj(job -> job(job, job == 0 ? widest : narrower.replace("#", "%02d".formatted(job))))
                 .toList();
         Map<Job, StagedJoin> staged = SharedWrite.run(jobs, new JobMonitor(cluster.spark()), JoinProgress.NONE);
         staged.values().forEach(StagedJoin::close);
@@ -101,8 +116,8 @@ class SharedLoadTest {
         assertThat(report.byteLoadRatio()).isLessThanOrEqualTo(2);
     }
 
-    private Job job(int index, String on) {
-        Dataset<Row> joined = cluster.spark().sql("SELECT l.*, r.v AS w FROM l JOIN r ON " + on);
+    private Job job(int index, String from) {
+        Dataset<Row> joined = cluster.spark().sql("SELECT l.*, r.v AS w FROM " + from);
         WriteRequest request = new WriteRequest(folder.resolve("job" + index).toString(), false, "l", "r", Map.of());
         PlannedJoin join = PlannedJoin.of(joined);
         return new Job(

@@ -6,6 +6,7 @@ import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.spark.Callers;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,6 +32,7 @@ class RunsOnceTest {
     private static final int TABLE_ROWS = 2000;
     private static final String COUNTED_SIDE = "(SELECT counted(a) a, k FROM l) l FULL JOIN r USING (k)";
     private static final AtomicLong CALLS = new AtomicLong();
+    private static final AtomicLong SAMPLED = new AtomicLong();
     private static TestSessions sessions;
 
     @TempDir
@@ -52,8 +54,9 @@ class RunsOnceTest {
     void newSession() {
         spark = sessions.newSession();
         spark.conf().set(Setting.MODE.key(), "always");
-        spark.udf().register("counted", udf((Long value) -> CALLS.incrementAndGet() > 0 ? value : null, LongType));
+        spark.udf().register("counted", udf((Long value) -> counted(value), LongType));
         CALLS.set(0);
+        SAMPLED.set(0);
     }
 
     @ParameterizedTest
@@ -86,6 +89,18 @@ class RunsOnceTest {
 
         assertThat(rows).isEqualTo(sessions.sparksRows(query.replace("counted", "")));
         assertThat(CALLS).hasValue(rows.size());
+    }
+
+    @Test
+    void theBudgetsTryFewPairsBesides() {
+        spark.conf().unset(Setting.MIN_TASK_ROWS.key());
+
+        long rows = spark.sql("SELECT * FROM l JOIN r ON l.k = r.k AND counted(a + b) >= 0")
+                .collectAsList()
+                .size();
+
+        assertThat(CALLS).hasValue(rows);
+        assertThat(SAMPLED).hasValueBetween(1, rows / 10);
     }
 
     @ParameterizedTest
@@ -146,5 +161,10 @@ class RunsOnceTest {
         spark.sparkContext().listenerBus().waitUntilEmpty();
         spark.sparkContext().removeSparkListener(listener);
         assertThat(rowsFetched).as("the samples, and no rows").hasValueLessThan(100);
+    }
+
+    private static Long counted(Long value) {
+        (Callers.estimateOutput() ? SAMPLED : CALLS).incrementAndGet();
+        return value;
     }
 }
