@@ -43,7 +43,7 @@ Scripts that are not kept tried what the fuzzers do not generate, on a stock PyS
 | In a Delta partition, Spark's writer turns the least timestamp into another. Ours keeps it. | Spark's fault. |
 | Spark's reader could not read 31 inputs that ours did. Our rows were Spark's on a plain copy. | Spark's limit. |
 | We finished where Spark failed in a filter that it had moved (22350036). The fuzzer allows that, but missed it inside Spark 3.5's wrapped error. | The fuzzer is mended. |
-| The fuzzer reported a hidden error (24430057). Without ANSI mode it had put a value in place of a division that gives null, and no error. | The fuzzer's fault, and still there. Spark gives our rows whatever stands for the real error. |
+| The fuzzer reported a hidden error (24430057). Without ANSI mode it had put a value in place of a division that gives null, and no error. | The fuzzer's fault, [since mended](../bug-r13-resource-profiles-and-reruns.md). Spark gives our rows whatever stands for the real error. |
 
 `CorruptFilesTest` does not compile with Parquet 1.13, which is why CI had missed the hang. A copy that does read 30,000 files after the mend, and flagged seven. Arrow reads five as we do, and two had a flipped bit in a page without a checksum.
 
