@@ -17,6 +17,7 @@ import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.sql.SqlCommand;
 import io.evenjoin.cli.verify.VerifyCommand;
 import io.evenjoin.cli.yarn.YarnSubmission;
+import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import java.io.PrintWriter;
@@ -64,7 +65,7 @@ public final class Main {
                     .setExpandAtFiles(false)
                     .setParameterExceptionHandler((failure, ignored) -> console.fail(UsageErrors.of(failure)))
                     .setExecutionExceptionHandler((failure, command, parsed) -> console.fail(JobFailures.of(failure)))
-                    .setExecutionStrategy(parsed -> execute(parsed, console))
+                    .setExecutionStrategy(parsed -> requirePrinted(execute(parsed, console), parsed, console))
                     .execute(args);
         } catch (EvenJoinException | VirtualMachineError | LinkageError failure) {
             return console.fail(JobFailures.of(failure));
@@ -107,6 +108,19 @@ public final class Main {
             return console.fail(JobFailures.of(failure));
         }
         return new CommandLine.RunLast().execute(parsed);
+    }
+
+    /** The rows of {@code sql} exist only on stdout. The exit code of a command that has committed must still say so. */
+    private static int requirePrinted(int exitCode, ParseResult parsed, Console console) {
+        boolean isQuery =
+                parsed.hasSubcommand() && parsed.subcommand().commandSpec().userObject() instanceof SqlCommand;
+        if (exitCode != 0 || !isQuery || !console.out().checkError()) {
+            return exitCode;
+        }
+        return console.fail(new EvenJoinException(
+                ErrorCode.JOB_FAILED,
+                "Not all of the answer could be written to stdout.",
+                "See to it that its disk has room, or that its reader takes all, and run the query again."));
     }
 
     static final class Version implements CommandLine.IVersionProvider {

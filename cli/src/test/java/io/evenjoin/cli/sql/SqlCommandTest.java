@@ -1,11 +1,17 @@
 package io.evenjoin.cli.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.output.BrokenOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +39,16 @@ class SqlCommandTest {
             assertThat(run.out().lines())
                     .startsWith("name,\"n,\",sum(cost)", ",500000,499000000", "\" a,\"\"b\"\"\",1500000,1500000000");
         }
+    }
+
+    @Test
+    void failsIfItsAnswerCannotBeWritten() {
+        StringWriter err = new StringWriter();
+        PrintWriter full = new PrintWriter(new PrintStream(BrokenOutputStream.INSTANCE), true, UTF_8);
+
+        assertThat(Main.run(full, new PrintWriter(err, true), "sql", "SELECT 1", "--master=local[1]"))
+                .isEqualTo(4);
+        assertThat(err.toString()).contains("stdout");
     }
 
     @Test

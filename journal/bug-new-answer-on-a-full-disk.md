@@ -1,0 +1,11 @@
+# `sql` exited with 0 though its answer was not written
+
+**How it showed.** `evenjoin sql "SELECT 1" > /dev/full` exited with 0. On a disk that fills, it would leave a part of the rows. A tester found it.
+
+**Cause.** Java's `PrintWriter` throws nothing. It only notes an error, and nobody asked.
+
+**Fix.** `Main` asks after `sql`, and fails with `JOB_FAILED`. Other commands keep their exit codes: a join that has committed must not be reported as failed.
+
+**Test.** `SqlCommandTest.failsIfItsAnswerCannotBeWritten`.
+
+**Cost.** `sql ... | head` can now end with 4.
