@@ -255,7 +255,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
         cluster.ifPresent(client -> StaleExecutorCheck.ofNewApplication().forEach(conf::set));
         values.forEach(conf::set);
-        return conf;
+        // The application is ours, and nobody could know which of its classes to register.
+        return conf.remove("spark.kryo.registrationRequired");
     }
 
     private static boolean isEmbedded(String master) {

@@ -68,6 +68,13 @@ class UnusualInputsTest {
     }
 
     @Test
+    void kryoNeedsNoClassRegistered() throws Exception {
+        work.tables("SELECT 1 k", "SELECT 1 k")
+                .join("--on=k", "--conf=spark.serializer=org.apache.spark.serializer.KryoSerializer", "--conf=spark.kryo.registrationRequired=true")
+                .succeeded();
+    }
+
+    @Test
     void bytesThatSparkHasDeclaredStayBytesWhereOthersAreText() throws Exception {
         String declared = """
                 {"type": "struct", "fields": [

@@ -5,10 +5,12 @@ import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
 import io.evenjoin.spark.shim.{CachedPlans, Determinism}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.resource.ResourceProfile
+import org.apache.spark.serializer.JavaSerializer
 import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, Join, LogicalPlan, MapInPandas}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.adaptive.{LogicalQueryStage, TableCacheQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.internal.SQLConf
 import scala.jdk.CollectionConverters._
 
 /** Finds the joins that our operator cannot run, whatever the hints and settings say. */
@@ -17,6 +19,7 @@ object JoinEligibility {
   /** Why our operator cannot run the join, if it cannot. */
   def unsupported(join: Join): Option[String] = {
     if (join.isStreaming) Some("it is a streaming join")
+    else if (kryoNeedsRegistration) Some("spark.kryo.registrationRequired is set, and evenjoin's classes are not registered")
     else if (SparksRun.isBeingPlanned) Some("evenjoin has met a bad value that Spark may skip")
     else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for a scalar subquery, or an IN or EXISTS under OR")
     else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
@@ -39,6 +42,10 @@ object JoinEligibility {
    */
   private def callsUdfUntilFirstMatch(join: Join): Boolean =
     !emitsPairs(join) && clauseOf(join).exists(_.callsUdf)
+
+  private def kryoNeedsRegistration: Boolean =
+    SQLConf.get.getConfString("spark.kryo.registrationRequired", "false").trim.equalsIgnoreCase("true") &&
+      !SQLConf.get.getConfString("spark.serializer", classOf[JavaSerializer].getName).endsWith("JavaSerializer")
 
   private def hasBarrier(plan: LogicalPlan): Boolean = plan.exists {
     case batches: ArrowMap => batches.isBarrier
