@@ -70,7 +70,10 @@ class UnusualInputsTest {
     @Test
     void kryoNeedsNoClassRegistered() throws Exception {
         work.tables("SELECT 1 k", "SELECT 1 k")
-                .join("--on=k", "--conf=spark.serializer=org.apache.spark.serializer.KryoSerializer", "--conf=spark.kryo.registrationRequired=true")
+                .join(
+                        "--on=k",
+                        "--conf=spark.serializer=org.apache.spark.serializer.KryoSerializer",
+                        "--conf=spark.kryo.registrationRequired=true")
                 .succeeded();
     }
 

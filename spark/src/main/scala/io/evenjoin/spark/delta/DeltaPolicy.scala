@@ -8,6 +8,7 @@ import org.apache.spark.sql.delta.{ColumnWithDefaultExprUtils, DeltaConfigs, Del
 import org.apache.spark.sql.delta.actions.{Metadata, Protocol}
 import org.apache.spark.sql.delta.files.TransactionalWrite
 import org.apache.spark.sql.delta.schema.SchemaUtils
+import org.apache.spark.sql.types.BinaryType
 import scala.collection.compat._
 
 /** Decides whether our files are what Delta's writer would have made. If in doubt, the write falls back to Delta's. */
@@ -39,6 +40,7 @@ private object DeltaPolicy {
     (protocol.readerAndWriterFeatureNames -- Features).headOption.map(feature => s"the table has the feature $feature")
       .orElse(Option.when(metadata.schema.exists(ColumnWithDefaultExprUtils.isIdentityColumn))("the table has an identity column"))
       .orElse(Option.when(SchemaUtils.checkForVariantTypeColumnsRecursively(metadata.schema))("the table has a variant column"))
+      .orElse(Option.when(metadata.partitionSchema.exists(_.dataType == BinaryType))("the table is partitioned by bytes"))
       .orElse(Option.when(DeltaConfigs.RANDOMIZE_FILE_PREFIXES.fromMetaData(metadata))("the table wants a random prefix for each file"))
       .orElse(Option.when(optimized)("it is an optimized write, which shuffles the result"))
       .orElse(settings.headOption)

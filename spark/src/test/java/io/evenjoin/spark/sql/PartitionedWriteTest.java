@@ -85,6 +85,25 @@ class PartitionedWriteTest {
         assertThat(isOurs()).isTrue();
     }
 
+    /** All rows have one key, so one task meets both values. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"timestamp_seconds(1824942600 + 3600 * (a % 2))", "unhex(hex(254 + a % 2))"})
+    void twoValuesThatWouldShareAFolderFailTheWrite(String value) {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 1000000);
+        set("spark.sql.session.timeZone", "Europe/Berlin");
+        String query = "SELECT b, p FROM (SELECT k - k AS k, %s AS p FROM l WHERE a IN (1, 2)) JOIN r USING (k)";
+
+        assertThatThrownBy(() -> spark.sql(query.formatted(value))
+                        .write()
+                        .partitionBy("p")
+                        .parquet(ours.toString()))
+                .hasStackTraceContaining("Two different values");
+        assertThat(ours).doesNotExist();
+    }
+
     /** With few tasks a tile is large, and with little memory the folder buffers cut it again. */
     @ParameterizedTest
     @CsvSource({"0", "100000"})

@@ -212,6 +212,15 @@ class DeltaWriteTest extends WriteContract {
                 .fallsBack("INSERT INTO $t " + ROWS, reason);
     }
 
+    @Test
+    void aTableThatIsPartitionedByBytesFallsBack() {
+        lake.table("by_bytes")
+                .prepare("CREATE TABLE $t (a BIGINT, p BINARY) $using PARTITIONED BY (p)")
+                .fallsBack(
+                        "INSERT INTO $t SELECT a, binary(string(day)) " + JOIN + " WHERE a < 50",
+                        "partitioned by bytes");
+    }
+
     private String location(String table) {
         return lake.stock.sql("DESCRIBE DETAIL " + table).first().getAs("location");
     }
