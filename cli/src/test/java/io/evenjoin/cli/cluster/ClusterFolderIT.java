@@ -3,6 +3,7 @@ package io.evenjoin.cli.cluster;
 import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.cluster.TestCluster.Started;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.layout.Leaders;
@@ -65,6 +66,23 @@ class ClusterFolderIT {
 
         assertThat(workersHolding("/old")).isEqualTo(3);
         eventually("the third copy", () -> workersHolding("/new") == 3);
+    }
+
+    /** HDFS copies only a few blocks a second here. */
+    @Test
+    void upReturnsOnlyOnceANewDiskHasItsCopies() throws Exception {
+        Path files = Files.createDirectory(scratch.resolve("files"));
+        for (int number = 0; number < 60; number++) {
+            Files.writeString(files.resolve("file-" + number), "content " + number);
+        }
+        up(2);
+        cluster.run("cluster", "put", files, "/files").succeeded();
+        cluster.wipe(WORKER);
+
+        JsonNode status = cluster.run("cluster", "up").succeeded();
+
+        assertThat(IntStream.range(0, 60)).allMatch(number -> holds(storeOf(WORKER), "content " + number));
+        assertThat(status.get("blocks_lacking_copies").asInt()).isZero();
     }
 
     @Test

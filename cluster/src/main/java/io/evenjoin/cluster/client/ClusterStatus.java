@@ -59,9 +59,17 @@ public record ClusterStatus(
         return nameNode.map(NameNode::dataNodes).orElse(0);
     }
 
+    public long blocksLackingCopies() {
+        return nameNode.map(NameNode::blocksLackingCopies).orElse(0L);
+    }
+
     public String toText() {
         String headline = "%s: %d workers and %d data nodes serve.%n"
                 .formatted(isReady() ? "Ready" : "Not ready", workers(), dataNodes());
+        if (blocksLackingCopies() > 0) {
+            headline +=
+                    "%d blocks lack a copy. Take no disk away until they have it.%n".formatted(blocksLackingCopies());
+        }
         return nodes.stream().map(this::line).collect(Collectors.joining(System.lineSeparator(), headline, ""));
     }
 

@@ -29,7 +29,7 @@ public record LocalNodes(ClusterFolder folder) {
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-    /** Starts the nodes that are down, and returns when all are up. */
+    /** Starts the nodes that are down, and returns when all are up and have their blocks. */
     public ClusterStatus start(WorkerSize size, Consumer<String> tell) throws IOException {
         folder.requireOwnAddresses();
         Path secret = LocalCluster.secretIn(folder.path());
@@ -38,6 +38,7 @@ public record LocalNodes(ClusterFolder folder) {
             stop();
         }
         Secret.createIfMissing(secret);
+        long startNanos = System.nanoTime();
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         for (LocalNode node : folder.localNodes()) {
             if (!node.folder().isClaimed()) {
@@ -45,6 +46,8 @@ public record LocalNodes(ClusterFolder folder) {
             }
         }
         tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
+        awaitAllUp(started, tell);
+        new MissingCopies(folder.leaders(), tell).await(startNanos);
         return awaitAllUp(started, tell);
     }
 

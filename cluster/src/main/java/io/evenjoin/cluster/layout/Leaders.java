@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
+import org.apache.commons.lang3.function.Failable;
 
 /** Finds the active master and name node, and what they know of the workers. */
 public record Leaders(Cluster cluster) {
@@ -56,7 +57,13 @@ public record Leaders(Cluster cluster) {
      * @param silentDataNodes the others that it has heard from since it started
      * @param isOutdated the data nodes have blocks that are newer than all it knows, as after a restore from a backup
      */
-    public record NameNode(String host, int dataNodes, int silentDataNodes, boolean takesWrites, boolean isOutdated) {}
+    public record NameNode(
+            String host,
+            int dataNodes,
+            int silentDataNodes,
+            long blocksLackingCopies,
+            boolean takesWrites,
+            boolean isOutdated) {}
 
     public Optional<Master> master() {
         return firstOfCoordinators(host -> Optional.of(new Http(cluster).readJson(host, Port.MASTER_WEB, "/json/"))
@@ -68,18 +75,39 @@ public record Leaders(Cluster cluster) {
         return firstOfCoordinators(host -> {
             JsonNode status = bean(host, "NameNodeStatus");
             return status.path("State").asText().equals("active")
-                    ? Optional.of(nameNode(host, status, bean(host, "FSNamesystemState")))
+                    ? Optional.of(nameNode(host, status))
                     : Optional.empty();
         });
     }
 
-    private static NameNode nameNode(String host, JsonNode status, JsonNode state) {
+    /** Whether the active name node has heard from each data node that it takes for alive, within that time. */
+    public boolean hasHeardAllWithin(Duration time) {
+        return nameNode()
+                .flatMap(active -> new Http(cluster)
+                        .json(
+                                active.host(),
+                                Port.NAME_NODE_WEB,
+                                "/jmx?get=Hadoop:service=NameNode,name=NameNodeInfo::LiveNodes"))
+                .map(Failable.asFunction(page ->
+                        AtomicFiles.JSON.readTree(page.at("/beans/0/LiveNodes").asText())))
+                .filter(live ->
+                        elements(live).allMatch(node -> node.path("lastContact").asLong() < time.toSeconds()))
+                .isPresent();
+    }
+
+    private NameNode nameNode(String host, JsonNode status) throws IOException {
+        // The count in the other bean is up to a second old.
+        long waiting = bean(host, "ReplicatedBlocksState")
+                .path("LowRedundancyReplicatedBlocks")
+                .asLong();
+        JsonNode state = bean(host, "FSNamesystemState");
         boolean takesWrites = state.path("FSState").asText().equals("Operational");
         int stale = state.path("NumStaleDataNodes").asInt();
         return new NameNode(
                 host,
                 state.path("NumLiveDataNodes").asInt() - stale,
                 state.path("NumDeadDataNodes").asInt() + stale,
+                waiting + state.path("PendingReconstructionBlocks").asLong(),
                 takesWrites,
                 !takesWrites && status.path("BytesWithFutureGenerationStamps").asLong() > 0);
     }
