@@ -14,7 +14,7 @@ Commands that describe, show or repoint a table, or that set its properties, do 
 
 **Test.** In `InterruptedOverwriteTest`: `soDoesTheReaderOfATableOfAnotherFormat`, `soDoesAReaderOfAPartitionThatWasOverwrittenByItsPath`, `aReaderPutsBackADeeperPartitionThatWasOverwrittenByItsPath`,
 `aWriteIntoAPartitionByItsPathFirstPutsBackWhatItsTableLacks`, `describingOrRepointingATableDoesNotLookAtItsFolder` and `aCommandThatNeedsNoFilesDoesNotWaitForADeadNameNode`.
-`PartitionContract.aReaderAtAnotherLevelPutsBackAPartitionThatWasSetAside` crashes at each call. `TableFilesTest` is for the command line.
+`PartitionContract.aReaderAtAnotherLevelPutsBackAPartitionThatWasSetAside` crashes at each call. `TableFilesTest` is for the command line. The missing marker is an expected failure in `WriteProtectionTest`.
 
 **Cost.** The listings of W14 and W15 apply to tables of every format, and to the command line's inputs. A path that names a partition costs one more listing for each level. An overwrite below the first level makes and deletes a hidden folder at each level above.
 Commands that add, drop or rename partitions still wait for a name node that is gone.

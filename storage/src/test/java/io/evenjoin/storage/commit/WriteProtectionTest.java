@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.store.ReplicaCheck;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -107,6 +109,33 @@ class WriteProtectionTest {
 
         assertThat(told).hasSize(1);
         assertThat(stays).isTrue();
+    }
+
+    /** The job can leave no marker in the table's folder. */
+    @Test
+    @KnownBug("W15")
+    void aReaderFindsAPartitionThatWasSetAsideByAUserWhoMayNotWriteAboveIt() throws Exception {
+        CommitFixture fixture = new CommitFixture(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID()));
+        fixture.put(OLD, "old");
+        Path partition = new Path(fixture.root(), OLD).getParent();
+        for (Path folder : List.of(partition, partition.getParent())) {
+            fixture.files().setPermission(folder, new FsPermission("777"));
+        }
+        MissingFiles missing = new MissingFiles(hadoop, fixture.out().toString());
+        List<Boolean> found = new ArrayList<>();
+
+        asAnalyst(() -> {
+            Output output = FolderOutput.of(hadoop, partition.toString()).asInSpark();
+            try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job("new"), OVERWRITE)) {
+                return commit.publish(List.of(), CommitFixture.report(0), step -> {
+                    if (step == CommitStep.SET_ASIDE) {
+                        found.add(Failable.get(missing::exist));
+                    }
+                });
+            }
+        });
+
+        assertThat(found.get(0)).isTrue();
     }
 
     /** Under the sticky bit, only its owner can fence the other job. */
