@@ -14,4 +14,4 @@ A job that is still moving files is waited for, in case it is dead and its lease
 **Test.** `InterruptedLineTest`, `InterruptedAppendTest.aRecordThatDescribesNoPlanMayBeOfAnyAppend`, and `CommitterCommitTest.aLineOfABatchMayRepeatAnyAppend` for object stores.
 
 **Cost.** After an interrupted append that nobody has rerun, the next night's append to that folder fails until somebody decides. A batch's append waits up to 75 s, before its join and after it, for another job that is moving files into the same folder.
-An append that is Spark's own still passes over a batch's record.
+An append of a join that would be Spark's own asks too. One without a join is not ours, and passes over every record.

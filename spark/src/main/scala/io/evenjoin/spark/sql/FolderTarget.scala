@@ -5,7 +5,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.write.Partitioning
+import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
   Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, PendingCatalog, RerunPolicy, Statement}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
@@ -160,13 +160,16 @@ final class FolderTarget private (
   private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val appends = write.mode != SaveMode.Overwrite
-    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, id => once.exists(_.isOfBatch(id)))
+    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_))
     new Statement(
       replaced(_).asJava,
       folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,
       Optional.of(register),
       reruns)
   }
+
+  /** A batch's optimizer does not know its lines, and leaves their records to its commits, which do. */
+  private def isOtherLine(id: String): Boolean = once.fold(spark.conf.getOption(FixedTime.Key).nonEmpty)(_.isOfBatch(id))
 
   private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
     case ReplaceStatic => Seq(command.staticFolder)

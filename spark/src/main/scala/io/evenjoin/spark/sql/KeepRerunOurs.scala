@@ -36,7 +36,7 @@ object KeepRerunOurs extends Rule[LogicalPlan] {
 
   private def notOurs(write: InsertIntoHadoopFsRelationCommand) = new EvenJoinException(
     ErrorCode.AMBIGUOUS_RERUN,
-    s"A run of this statement was interrupted, and may have left some of its rows in ${write.outputPath}. " +
+    s"A write like this one was interrupted, and may have left some of its rows in ${write.outputPath}. " +
       "This run would be Spark's own write, which cannot complete it. It has written nothing.",
     s"Run it with the settings of that run; or with ${RerunPolicy.SETTING} set to keep, to leave that run's rows as they are and go on.")
 }

@@ -224,6 +224,9 @@ class InterruptedAppendTest {
                     "{" + shape + "\"statement\": \"1\", \"form\": \"1\", \"inputs\": \"1\", \"replaced\": []}");
         }
 
+        mode = "never";
+        assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        mode = "always";
         assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(sorted(table())).isEqualTo(seen);
         choice = "replace";

@@ -67,7 +67,8 @@ final class CommitterAppend implements CommitterWrite {
         check.run();
         Map<Path, Action> actions = new LinkedHashMap<>();
         for (FileStatus earlier : earlierRecords) {
-            if (digest.isPresent() && (isOf(digest.get(), earlier) || cannotTellFrom(earlier, digest.get()))) {
+            if (digest.isPresent()
+                    && (isOf(digest.get(), earlier) || cannotTellFrom(output.statement(), digest.get(), earlier))) {
                 if (!endsByItself(earlier, digest.get())) {
                     actions.put(earlier.getPath(), judge(earlier, digest.get()));
                 }
@@ -135,10 +136,10 @@ final class CommitterAppend implements CommitterWrite {
     }
 
     /** A record's name has the form, the shape unless version 0.2 wrote it, the text and the job. */
-    private boolean cannotTellFrom(FileStatus earlier, Digest own) {
+    static boolean cannotTellFrom(Statement statement, Digest own, FileStatus earlier) {
         String[] parts = earlier.getPath().getName().substring(RECORD.length()).split("-", -1);
         String text = parts.length < 2 ? "" : parts[parts.length - 2];
-        return output.statement().reruns().cannotTellFrom(own, parts.length == 4 ? parts[1] : null, text, false);
+        return statement.reruns().cannotTellFrom(own, parts.length == 4 ? parts[1] : null, text, false);
     }
 
     /**

@@ -93,16 +93,20 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
         }
     }
 
-    /** Whether a run of this append has left its record. That run may also be committing now. */
+    /** Whether a run that may be of this append has left its record. That run may also be committing now. */
     public boolean hasInterruptedRun() {
         try {
             List<FileStatus> records = folder().records(CommitterAppend.RECORD);
-            return !records.isEmpty()
-                    && statement
-                            .digest()
-                            .apply(List.of())
-                            .filter(own -> records.stream().anyMatch(record -> CommitterAppend.isOf(own, record)))
-                            .isPresent();
+            Optional<Statement.Digest> own =
+                    records.isEmpty() ? Optional.empty() : statement.digest().apply(List.of());
+            for (FileStatus record : own.isPresent() ? records : List.<FileStatus>of()) {
+                if (CommitterAppend.isOf(own.get(), record)
+                        || (CommitterAppend.cannotTellFrom(statement, own.get(), record)
+                                && !folder().awaitEnd(record))) {
+                    return true;
+                }
+            }
+            return false;
         } catch (AccessDeniedException noRecord) {
             return false;
         } catch (IOException e) {

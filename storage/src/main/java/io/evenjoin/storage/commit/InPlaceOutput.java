@@ -138,8 +138,7 @@ public final class InPlaceOutput implements Output {
 
     public boolean hasInterruptedRun() {
         try {
-            return !InterruptedRun.recognised(statement, stagingOutput.writers())
-                    .isEmpty();
+            return !InterruptedRun.of(statement, stagingOutput.writers()).isEmpty();
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

@@ -41,7 +41,7 @@ record InterruptedRun(
      * Finds the statement's interrupted runs. It first waits for those that are still moving files, since one may be
      * dead though its lease has not expired.
      */
-    static List<InterruptedRun> recognised(Statement statement, ConcurrentWriters writers) throws IOException {
+    private static List<InterruptedRun> recognised(Statement statement, ConcurrentWriters writers) throws IOException {
         List<JobFolder> stuck =
                 writers.outlastMoves(moves -> statement.digestIfSame(moves).isPresent());
         List<InterruptedRun> runs = new ArrayList<>();
