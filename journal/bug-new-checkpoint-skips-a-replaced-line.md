@@ -5,9 +5,11 @@ committed, and its folder held the inner join: 500 rows for 1,000. A tester of t
 
 **Cause.** A line is known by its text, and its record said only that it was done. Nothing compared a line with those that the batch no longer has.
 
-**Fix.** A line's record has what it reads and writes. Before a line changes that for one which is done and has left the batch, `RemovedLines` marks the latter. If that comes
-back, the batch is refused before any work, unless the line that overtook it now follows it. We do not run it again: it may be an append, and others may have read its result.
+**Fix.** A line's record has what it reads and writes. Before a line changes that for one which is done, `Overtaking` marks the latter. A later run that has
+the marked line is refused before any work, unless the line that overtook it still follows it. We do not run it again: it may be an append, and others may have read its result.
+The first fix marked only lines that had left the batch. A tester who attacked it ran two lines together, and then took out the second, or swapped them.
 
-**Test.** `SecondRunTest.refusesToSkipALineWhoseResultAnEditOfItHasReplaced` and `skipsLinesThatWereDoneInTheirOrderBySeparateRuns`.
+**Test.** `refusesToSkipALineOnceTheOneThatReplacedItsResultNoLongerFollows`, `SecondRunTest.refusesToSkipALineWhoseResultAnEditOfItHasReplaced` and `skipsLinesThatWereDoneInTheirOrderBySeparateRuns`.
 
-**Cost.** One more small file in the checkpoint for each line, forced before its commit. A record of 0.2 has none, and is never marked.
+**Cost.** One more small file in the checkpoint for each line, forced before its commit. A record of 0.2 has none, and is never marked once it has left the batch.
+A line that has begun its commit cannot be edited or removed while the batch keeps an earlier one whose rows it has changed.

@@ -47,7 +47,8 @@ final class JoinLineWork implements Work {
                 checkpoint,
                 LineRecord.hash(line.words()),
                 () -> List.of(left, right, out, BatchValidator.settingsOf(session.spark())),
-                this::footprint);
+                this::footprint,
+                true);
         record.requireSameAsBegun();
         job = record.isDone() ? Optional.empty() : Optional.of(options.prepare(session, tables, this::beforeCommit));
 

@@ -66,6 +66,18 @@ class SecondRunTest {
     }
 
     @Test
+    void refusesToSkipALineOnceTheOneThatReplacedItsResultNoLongerFollows() throws Exception {
+        String first = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT 1 v;\n";
+        String second = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT 2 v;\n";
+        night.run(first + second).succeeded();
+
+        night.run(first).failed(2, "BAD_OPTION", "Line 1: An earlier run");
+        night.run(second + first).failed(2, "BAD_OPTION", "Line 2: An earlier run");
+        night.run(first + second).succeeded();
+        night.run(second).succeeded();
+    }
+
+    @Test
     void recognisesAFolderThatWasCommittedAndNotRecorded() throws Exception {
         String lines = """
                 CREATE TABLE counted AS SELECT count(*) n FROM parquet.`DIR/right`;

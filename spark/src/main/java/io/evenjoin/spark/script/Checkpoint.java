@@ -20,7 +20,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 
 /**
@@ -33,7 +32,7 @@ import org.apache.hadoop.conf.Configuration;
  *                                  it has the line's footprint.
  *   KEY.done/[table]               it is committed. The file describes the table that it made, for an in-memory catalog.
  *   KEY-columns.done/table         the columns that a table without a list of them first had
- *   KEY.overtaken/OTHER-KEY/       the other line has changed its tables since, in a batch that lacked this one
+ *   KEY.overtaken/OTHER-KEY/       the other line has changed its tables since this one was done
  *   .ID.lock                       held by the one batch that may run lines
  * </pre>
  */
@@ -52,12 +51,12 @@ public final class Checkpoint implements AutoCloseable {
     private final Map<String, Baseline> baselines = new ConcurrentHashMap<>();
     private volatile String firstRun = System.currentTimeMillis() + "-" + UUID.randomUUID();
     private volatile Optional<FolderLock> lock = Optional.empty();
-    private volatile RemovedLines removed;
+    private volatile Overtaking overtaking;
 
     /** The folder is local or in HDFS, and is made by {@link #lock}. */
     public Checkpoint(Configuration hadoop, String folder) throws IOException {
         store = Store.at(TableFiles.qualified(hadoop, folder).toUri(), () -> hadoop);
-        removed = new RemovedLines(store, Map.of());
+        overtaking = new Overtaking(store, List.of(), Map.of());
     }
 
     /**
@@ -84,12 +83,11 @@ public final class Checkpoint implements AutoCloseable {
 
     /** Tells it all the lines that the batch has now. Call it before any of them runs. */
     public void noteLines(List<LineRecord> lines) throws IOException {
-        removed =
-                RemovedLines.in(this, store, lines.stream().map(LineRecord::key).collect(Collectors.toSet()));
+        overtaking = Overtaking.in(this, store, lines);
     }
 
-    RemovedLines removed() {
-        return removed;
+    Overtaking overtaking() {
+        return overtaking;
     }
 
     /** Whether {@link #lock} has returned. A batch that only explains itself takes no lock, and writes nothing. */

@@ -17,17 +17,20 @@ public final class LineRecord {
     private final String key;
     private final Supplier<List<String>> meaning;
     private final Supplier<Footprint> footprint;
+    private final boolean writesRows;
 
     /**
      * @param key names the line in the checkpoint
      * @param meaning all that decides its rows besides its text and its inputs' rows, such as settings and views
+     * @param writesRows false if it only changes the catalog
      */
     public LineRecord(
-            Checkpoint checkpoint, String key, Supplier<List<String>> meaning, Supplier<Footprint> footprint) {
+            Checkpoint checkpoint, String key, Supplier<List<String>> meaning, Supplier<Footprint> footprint, boolean writesRows) {
         this.checkpoint = checkpoint;
         this.key = key;
         this.meaning = meaning;
         this.footprint = footprint;
+        this.writesRows = writesRows;
     }
 
     public static String hash(List<String> parts) {
@@ -61,16 +64,13 @@ public final class LineRecord {
         }
     }
 
-    /**
-     * Throws if the line is done, but was then taken out of the batch, and another line changed its tables. That other
-     * line may be among those that now come after it.
-     */
+    /** Throws if the line is done, and another has changed its tables since, unless that is among those that follow it. */
     public void requireNotOvertaken(List<LineRecord> later) throws IOException {
         List<String> laterKeys = later.stream().map(LineRecord::key).toList();
-        if (!laterKeys.containsAll(checkpoint.removed().overtakersOf(key))) {
+        if (!laterKeys.containsAll(checkpoint.overtaking().overtakersOf(key))) {
             throw new EvenJoinException(
                     ErrorCode.BAD_QUERY,
-                    "An earlier run with this checkpoint did this line, but one without it has changed its tables since.",
+                    "An earlier run with this checkpoint did this line, but a line that does not follow it now has changed its tables since.",
                     "Run what must be done again with a new checkpoint.");
         }
     }
@@ -82,7 +82,7 @@ public final class LineRecord {
     public void begin(String state) throws IOException {
         requireLocked();
         checkpoint.begin(key, new Checkpoint.Beginning(state, hash(meaning.get())), footprint.get());
-        checkpoint.removed().noteChange(key, footprint.get());
+        checkpoint.overtaking().noteChange(key, footprint.get());
         requireLocked();
     }
 
@@ -114,6 +114,14 @@ public final class LineRecord {
     /** The path of the line's two folders, without ".begun" or ".done". */
     public String path() {
         return checkpoint.pathOf(key);
+    }
+
+    Footprint footprint() {
+        return footprint.get();
+    }
+
+    boolean writesRows() {
+        return writesRows;
     }
 
     String key() {

@@ -38,7 +38,8 @@ final class Statement private[script] (
   def changesOnlyCatalog: Boolean = !kind.hasQuery
 
   /** Its meaning includes how often the batch has it, since statements with one text are known by their order. */
-  val record: LineRecord = new LineRecord(script.checkpoint, key, () => (script.copiesOf(key).toString +: meaning).asJava, () => footprint)
+  val record: LineRecord =
+    new LineRecord(script.checkpoint, key, () => (script.copiesOf(key).toString +: meaning).asJava, () => footprint, kind.hasQuery)
 
   /** Parses it anew: a plan remembers the rules that did nothing for it, such as the one that found no table. */
   private[script] def parsedIn(spark: ClassicSession): LogicalPlan = spark.withActive(spark.sessionState.sqlParser.parsePlan(text))
