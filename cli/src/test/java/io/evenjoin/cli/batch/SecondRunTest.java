@@ -77,6 +77,24 @@ class SecondRunTest {
         night.run(second).succeeded();
     }
 
+    /** The partition's folder lies where an overwrite leaves it that dies between its two renames. */
+    @Test
+    void findsAPartitionThatADeadOverwriteHasSetAside() throws Exception {
+        String lines =
+                TABLES + "CREATE TABLE t USING parquet PARTITIONED BY (k) LOCATION 'DIR/t' AS SELECT v, k FROM l;\n";
+        night.run(lines).succeeded();
+        Path job = night.work().path("t/.k=1.evenjoin-v2-0123456789abcdef.staging/_job/_files");
+        Files.createDirectories(job.resolve("result"));
+        Files.move(
+                night.work().path("t/k=1"),
+                Files.createDirectory(job.resolve("aside")).resolve("previous"));
+
+        night.run(lines + "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT v FROM t;")
+                .succeeded();
+
+        assertThat(night.rows("SELECT count(*) FROM 'DIR/out/*.parquet'")).isEqualTo("100");
+    }
+
     @Test
     void recognisesAFolderThatWasCommittedAndNotRecorded() throws Exception {
         String lines = """

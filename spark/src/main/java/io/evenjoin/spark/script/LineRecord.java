@@ -25,7 +25,11 @@ public final class LineRecord {
      * @param writesRows false if it only changes the catalog
      */
     public LineRecord(
-            Checkpoint checkpoint, String key, Supplier<List<String>> meaning, Supplier<Footprint> footprint, boolean writesRows) {
+            Checkpoint checkpoint,
+            String key,
+            Supplier<List<String>> meaning,
+            Supplier<Footprint> footprint,
+            boolean writesRows) {
         this.checkpoint = checkpoint;
         this.key = key;
         this.meaning = meaning;

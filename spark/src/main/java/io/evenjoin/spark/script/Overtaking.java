@@ -48,12 +48,15 @@ record Overtaking(Store store, List<LineRecord> lines, Map<String, Footprint> re
     /** A later line of the batch is done only if the analysed plans have shown the two to be independent. */
     private List<String> overtakenBy(String key, Footprint change) throws IOException {
         List<String> keys = new ArrayList<>();
-        for (LineRecord earlier : lines.stream().takeWhile(line -> !line.key().equals(key)).toList()) {
+        for (LineRecord earlier :
+                lines.stream().takeWhile(line -> !line.key().equals(key)).toList()) {
             if (earlier.writesRows() && change.changesRowsOf(earlier.footprint()) && earlier.isDone()) {
                 keys.add(earlier.key());
             }
         }
-        removed.keySet().stream().filter(other -> change.changesRowsOf(removed.get(other))).forEach(keys::add);
+        removed.keySet().stream()
+                .filter(other -> change.changesRowsOf(removed.get(other)))
+                .forEach(keys::add);
         return keys;
     }
 

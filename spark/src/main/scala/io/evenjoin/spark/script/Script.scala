@@ -5,6 +5,7 @@ import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.script.Statement._
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.write.FixedTime
+import io.evenjoin.storage.commit.MissingFiles
 import java.util.{Locale, Optional}
 import java.util.function.Function
 import org.apache.hadoop.fs.Path
@@ -97,6 +98,10 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       val used = read ++ statement.footprint.writes.asScala
       val fresh = newSession(Nil)
       for (table <- fresh.sessionState.catalog.listTables("default") if used(Footprint.ANYTHING) || used(Names.placeOf(table))) {
+        // An overwrite that died between its renames has set a partition aside.
+        for (root <- fresh.sessionState.catalog.getTableRawMetadata(table).storage.locationUri) {
+          MissingFiles.restoreIfAny(fresh.sessionState.newHadoopConf(), new Path(root))
+        }
         NewTable.findPartitions(fresh, table)
         if (read(Footprint.ANYTHING) || read(Names.placeOf(table))) MissedPartitions.add(fresh, table)
       }
