@@ -14,7 +14,7 @@ import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
   EvenJoinStrategy, FallbackReasons, JoinBeforeOverwrite, KeepRerunOurs, KeepWriteSafe, PinInputVersions, ReplaceTableStrategy,
   ResolveHints, RestoreOutput}
-import io.evenjoin.spark.sql.{KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestoreTables}
+import io.evenjoin.spark.sql.{KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap
@@ -52,6 +52,7 @@ private object Warnings {
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
+    extensions.injectPostHocResolutionRule(new RestorePaths(_))
     extensions.injectPostHocResolutionRule(new RelistFolders(_))
     extensions.injectPlanNormalizationRule(_ => KeepJoinUnderWrite.Before)
     extensions.injectPreCBORule(new RestoreOutput(_))

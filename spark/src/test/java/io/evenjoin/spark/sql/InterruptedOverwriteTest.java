@@ -231,6 +231,32 @@ class InterruptedOverwriteTest {
         assertThat(folder.toFile().list()).noneMatch(name -> name.contains("evenjoin"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/day=*", "/day=*/*.parquet"})
+    void aGlobThatHasMissedAPartitionFailsAndThenFindsIt(String glob) throws IOException {
+        fill(true);
+        setAside("day=1");
+        String paths = warehouse.resolve(table) + glob;
+
+        assertThatThrownBy(() -> spark.read().parquet(paths)).hasMessageContaining("[INPUT_CHANGED]");
+
+        assertThat(spark.read().parquet(paths).count()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, parquet", "false, ''"})
+    void aRecursiveOrAV2ReaderPutsBackAPartition(boolean isRecursive, String v1Sources) throws IOException {
+        fill(true);
+        setAside("day=1");
+        spark.conf().set("spark.sql.sources.useV1SourceList", v1Sources);
+
+        Dataset<Row> read = spark.read()
+                .option("recursiveFileLookup", isRecursive)
+                .parquet(warehouse.resolve(table).toString());
+
+        assertThat(read.count()).isEqualTo(40);
+    }
+
     /** It would make the folder anew, and the old files could never return. */
     @ParameterizedTest
     @ValueSource(strings = {"", "day=1"})
