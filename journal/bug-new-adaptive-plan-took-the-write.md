@@ -10,6 +10,9 @@ That plan was Spark's own write, which deletes the folder and then scans it. Ice
 **Fix.** `KeepWriteSafe` refuses the new plan, so the write stays ours. Under Spark's own overwrite it likewise refuses a plan in which the writer's tasks would scan an input that our join was to read beforehand.
 [Spark's second run](bug-q14-fails-where-spark-finishes.md) of a join had the same hole, found by reading, and now runs its shuffles and broadcasts before an overwrite deletes anything.
 
-**Test.** In `WriteTest`, `andMayStillIfAdaptiveExecutionFindsASideSmall` and `sparksOwnOverwriteKeepsTheOldResultIfASideFails`.
+A tester of this fix lost the table in two more ways. The rule counted the late scans, so one that became a stage, as a cache does, made room for another; it now compares which they are.
+And beside an empty side the second run was a mere scan, with no shuffle to run; under an overwrite it now ends in one.
+
+**Test.** In `WriteTest`, `anUpsertOfCachedRowsMayOverwriteItsOwnInput`, `sparksOwnOverwriteKeepsTheOldResultIfThatScanFails`, `andMayStillIfAdaptiveExecutionFindsASideSmall` and `sparksOwnOverwriteKeepsTheOldResultIfASideFails`.
 
 **Cost.** Such a join is ours where Spark would have broadcast a side or dropped the join. The time was not measured.

@@ -19,7 +19,7 @@ import io.evenjoin.storage.store.Concurrently
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Repartition}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, RowToColumnarExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
@@ -137,7 +137,9 @@ case class EvenJoinExec(
     catch {
       case NonFatal(failure) =>
         val join = getTagValue(EvenJoinExec.Logical).filter(SparksRun.mayReplace).getOrElse(throw failure)
-        Left(SparksRun.orAnewAfter(failure, session, join, join))
+        val isOverwriting = getTagValue(EvenJoinExec.UnderOverwrite).nonEmpty
+        val query = if (isOverwriting) Repartition(conf.numShufflePartitions, shuffle = true, join) else join
+        Left(SparksRun.orAnewAfter(failure, session, query, join))
     })
 
   private def lazily(): RDD[OutputBatches] = {
@@ -179,6 +181,7 @@ object EvenJoinExec {
   private val EveryPair = TreeNodeTag[String]("evenjoin.everyPair")
   private val Logical = TreeNodeTag[Join]("evenjoin.logical")
   private val Limited = TreeNodeTag[Unit]("evenjoin.mayFailBeyondLimit")
+  private val UnderOverwrite = TreeNodeTag[Unit]("evenjoin.underOverwrite")
   private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
 
   /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */
@@ -209,6 +212,9 @@ object EvenJoinExec {
     operator.setTagValue(Fingerprint, fingerprint(join))
     operator
   }
+
+  /** Has [[SparksRun]] end in a shuffle, so that it too has read all its inputs before the old files are deleted. */
+  def noteOverwriteAbove(node: SparkPlan): Unit = if (node.isInstanceOf[EvenJoinExec]) node.setTagValue(UnderOverwrite, ())
 
   /** The same for a join whose rows go to Spark's operators, and which Spark could run itself. */
   def forSpark(join: Join, reason: String): SparkPlan = {

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.operator.EvenJoinExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.InternalRow
@@ -23,6 +24,7 @@ final case class JoinBeforeOverwriteExec(child: SparkPlan) extends UnaryExecNode
   override protected def doExecute(): RDD[InternalRow] = afterJoins(child.execute())
 
   private def afterJoins[T](write: => T): T = {
+    child.foreach(EvenJoinExec.noteOverwriteAbove)
     // A join's failure shows when its partitions are asked for.
     child.collectFirst { case files: WriteFilesExec => files.child }.foreach(_.execute().partitions)
     write

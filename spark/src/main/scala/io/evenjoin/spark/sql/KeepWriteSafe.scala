@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.EvenJoinExec
 import org.apache.spark.sql.SaveMode
+import org.apache.spark.sql.catalyst.expressions.ExprId
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.SparkPlan
@@ -18,7 +19,7 @@ import org.apache.spark.sql.execution.exchange.Exchange
  * then, but a side of our join has no shuffle of Spark's. And a write that was planned as ours has promised our commit.
  */
 object KeepWriteSafe extends Rule[SparkPlan] {
-  private val LateScans = TreeNodeTag[Int]("evenjoin.lateScans")
+  private val LateScans = TreeNodeTag[Set[Seq[ExprId]]]("evenjoin.lateScans")
 
   override def apply(plan: SparkPlan): SparkPlan = {
     plan match {
@@ -26,7 +27,7 @@ object KeepWriteSafe extends Rule[SparkPlan] {
         throw InvalidAQEPlanException("The write would no longer be evenjoin's", plan)
       case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, query) if write.mode == SaveMode.Overwrite =>
         write.getTagValue(LateScans) match {
-          case Some(before) if lateScans(query) > before => throw InvalidAQEPlanException("An input would be read after the deletion", plan)
+          case Some(before) if !lateScans(query).subsetOf(before) => throw InvalidAQEPlanException("An input would be read after the deletion", plan)
           case None if query.exists(_.isInstanceOf[EvenJoinExec]) => write.setTagValue(LateScans, lateScans(query))
           case _ =>
         }
@@ -35,10 +36,10 @@ object KeepWriteSafe extends Rule[SparkPlan] {
     plan
   }
 
-  /** How many inputs the writer's own tasks read. See [[JoinBeforeOverwriteExec]] for those of our join. */
-  private def lateScans(plan: SparkPlan): Int = plan match {
-    case _: EvenJoinExec | _: Exchange | _: QueryStageExec => 0
-    case _ if plan.children.isEmpty => if (plan.logicalLink.exists(_.maxRows.contains(0L))) 0 else 1
-    case _ => plan.children.map(lateScans).sum
+  /** The inputs that the writer's own tasks read, by their columns. See [[JoinBeforeOverwriteExec]] for those of our join. */
+  private def lateScans(plan: SparkPlan): Set[Seq[ExprId]] = plan match {
+    case _: EvenJoinExec | _: Exchange | _: QueryStageExec => Set.empty
+    case _ if plan.children.nonEmpty => plan.children.flatMap(lateScans).toSet
+    case _ => Set(plan.output.map(_.exprId)).filterNot(_ => plan.logicalLink.exists(_.maxRows.contains(0L)))
   }
 }

@@ -179,6 +179,42 @@ class WriteTest {
         assertThat(sorted(written())).isEqualTo(sessions.sparksRows(query.formatted("l")));
     }
 
+    /** The new plan reads the cache as a stage, and would read the table in its place. */
+    @Test
+    void anUpsertOfCachedRowsMayOverwriteItsOwnInput() {
+        spark.table("l").write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 0);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set("spark.sql.adaptive.autoBroadcastJoinThreshold", "1m");
+        Dataset<Row> changed =
+                spark.sql("SELECT DISTINCT * FROM l WHERE a % 1000 = 7").cache();
+        Dataset<Row> upsert =
+                written().join(changed, "a", "anti").unionByName(changed).selectExpr("*", "uuid() id");
+
+        upsert.write().mode("overwrite").parquet(out.toString());
+
+        assertThat(written().count()).isEqualTo(spark.table("l").count());
+    }
+
+    /** Beside an empty side, Spark's second run is a mere scan. */
+    @Test
+    void sparksOwnOverwriteKeepsTheOldResultIfThatScanFails() {
+        spark.range(5).write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> failing = spark.sql("""
+                SELECT * FROM (SELECT k, if(a >= 0, raise_error('bad'), a) a FROM l)
+                FULL JOIN (SELECT * FROM r WHERE b % 1000 = 2000) USING (k)""");
+
+        assertThatThrownBy(() -> failing.write()
+                        .option("compression", "gzip")
+                        .mode("overwrite")
+                        .parquet(out.toString()))
+                .hasStackTraceContaining("bad");
+
+        assertThat(written().count()).isEqualTo(5);
+    }
+
     /** Spark runs the chain again after our error, and meets the same one in a side that it shuffles. */
     @Test
     void sparksOwnOverwriteKeepsTheOldResultIfASideFails() {
