@@ -64,6 +64,11 @@ final class StaleShuffles {
                 .reduce(-1L, Math::max);
     }
 
+    /** The same with the ages that the caches under it had when they were last looked at. */
+    static long newestKnownUnder(RDD<?> cache) {
+        return inputsOf(cache).caches.stream().map(WatchedCaches::lastAge).reduce(newestInPlaceUnder(cache), Math::max);
+    }
+
     private long newestInput(RDD<?> stage) {
         Inputs inputs = inputsOf(stage);
         return LongStream.concat(

@@ -28,9 +28,18 @@ public final class WatchedCaches {
 
     /**
      * @param input the newest output of a shuffle under the cache
+     * @param seen the same with the ages of the caches under it
      * @param age the newest attempt that may have computed a partition
      */
-    private record Filling(List<Set<String>> holders, long input, long age) {}
+    private record Filling(List<Set<String>> holders, long input, long seen, long age) {
+        static Filling now(RDD<?> cache, long age) {
+            return new Filling(
+                    CachedBlocks.holders(cache),
+                    StaleShuffles.newestInPlaceUnder(cache),
+                    StaleShuffles.newestKnownUnder(cache),
+                    age);
+        }
+    }
 
     private WatchedCaches() {}
 
@@ -51,18 +60,23 @@ public final class WatchedCaches {
         return WATCHED.containsKey(cache) && cache.getStorageLevel().isValid();
     }
 
+    static long lastAge(RDD<?> cache) {
+        Filling last = WATCHED.get(cache).get();
+        return last == null ? NONE : last.age;
+    }
+
     /** Mends the cache if it has to. A shuffle that has read it is stale if one of its outputs is older than this. */
     static long age(RDD<?> cache) {
         AtomicReference<Filling> last = WATCHED.get(cache);
         synchronized (last) {
-            Filling now = new Filling(CachedBlocks.holders(cache), StaleShuffles.newestInPlaceUnder(cache), NONE);
+            Filling now = Filling.now(cache, NONE);
             // What a cache held when we first saw it is the user's table.
             Filling before = last.get() == null ? now : last.get();
             if (now.holders.stream().anyMatch(Set::isEmpty) || now.input > before.input) {
-                last.set(refill(cache, now.holders.stream().allMatch(Set::isEmpty), before.input));
+                last.set(refill(cache, now.holders.stream().allMatch(Set::isEmpty), before.seen));
             } else if (!now.holders.equals(before.holders)) {
                 // A partition has moved, or some reader has computed it again.
-                last.set(new Filling(now.holders, before.input, Collections.max(read(cache))));
+                last.set(new Filling(now.holders, before.input, before.seen, Collections.max(read(cache))));
             } else {
                 last.set(before);
             }
@@ -76,8 +90,7 @@ public final class WatchedCaches {
             List<Long> tasks = read(cache);
             long oldest = isEmpty || attempt > 1 ? Collections.min(tasks) : input;
             if (StaleShuffles.newestUnder(cache) <= oldest) {
-                return new Filling(
-                        CachedBlocks.holders(cache), StaleShuffles.newestInPlaceUnder(cache), Collections.max(tasks));
+                return Filling.now(cache, Collections.max(tasks));
             }
             CachedBlocks.discard(cache);
         }

@@ -15,7 +15,8 @@ object Infallible {
   def refusesValues(expression: Expression): Boolean = expression.exists {
     case cast: Cast => cast.evalMode == EvalMode.ANSI && cast.child.dataType.isInstanceOf[StringType]
     case division @ (_: DivModLike | _: Pmod) => SQLConf.get.ansiEnabled && !division.children.last.foldable
-    case other => other.isInstanceOf[RaiseError]
+    case parser: ToTimestamp => parser.failOnError && parser.left.dataType.isInstanceOf[StringType]
+    case other => other.isInstanceOf[RaiseError] || other.isInstanceOf[ToNumber]
   }
 
   private def isInfallibleItself(expression: Expression): Boolean = expression match {

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{TagSharedSides, UnbuiltScans}
+import io.evenjoin.spark.operator.{JoinPolicy, TagSharedSides, UnbuiltScans}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.FixedPointRules
@@ -35,6 +35,8 @@ object KeepJoinUnderWrite {
     override protected def withNewChildInternal(newChild: LogicalPlan): Barrier = copy(child = newChild)
   }
 
+  private def isSemiOrAnti(join: Join): Boolean = join.joinType == LeftSemi || join.joinType == LeftAnti
+
   /** Runs before the optimizer. */
   object Before extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan match {
@@ -45,7 +47,7 @@ object KeepJoinUnderWrite {
     }
 
     private def withBarrier(query: LogicalPlan): LogicalPlan = query match {
-      case join: Join if (join.joinType == LeftSemi || join.joinType == LeftAnti) && !isScan(join.left) =>
+      case join: Join if isSemiOrAnti(join) && !isScan(join.left) =>
         join.withNewChildren(Seq(Barrier(join.left), join.right))
       case common: WithCTE => common.withNewPlan(withBarrier(common.plan))
       case _ if keepsWriteOurs(query) => query.mapChildren(withBarrier)
@@ -69,20 +71,29 @@ object KeepJoinUnderWrite {
       case write: InsertIntoHadoopFsRelationCommand if write.exists(_.isInstanceOf[Barrier]) =>
         val kept = optimized(write.transformUp { case Barrier(side) => side })
         val moved = optimized(kept, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
-        Seq(moved, alsoMoved(kept)).find(each => WritePolicy.plan(UnbuiltScans.hiddenIn(each)).exists(_.isRight)).getOrElse(moved)
+        if (ours(moved).nonEmpty) moved else ours(kept).fold(moved)(direct => alsoMoved(kept, direct.source.reason))
       case _ => plan
     }
+
+    private def ours(write: LogicalPlan): Option[DirectWrite] = WritePolicy.plan(UnbuiltScans.hiddenIn(write)).flatMap(_.toOption)
 
     /**
      * If the left side may fail on everyday values, a copy of the join moves as in Spark, and removes their rows first.
      * The join under the write then keeps all rows, provided that its right side comes out the same both times.
+     * It stays ours for the reason that it had, since a side with a join in it cannot be sampled.
      */
-    private def alsoMoved(plan: LogicalPlan): LogicalPlan = plan match {
-      case join: Join if mayRefuse(join.left) && join.deterministic && !TagSharedSides.mayDiffer(join.right) =>
+    private def alsoMoved(plan: LogicalPlan, reason: String): LogicalPlan = plan match {
+      case join: Join if isSemiOrAnti(join) && mayRefuse(join.left) && join.deterministic && !TagSharedSides.mayDiffer(join.right) =>
         val moved = optimized(join, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
-        if (hasAtTop(moved, join)) join else join.withNewChildren(Seq(moved, join.right))
+        if (hasAtTop(moved, join)) join
+        else {
+          val above = join.copy(left = moved)
+          above.copyTagsFrom(join)
+          JoinPolicy.keep(above, reason)
+          above
+        }
       case _: Join => plan
-      case _ => plan.mapChildren(alsoMoved)
+      case _ => plan.mapChildren(alsoMoved(_, reason))
     }
 
     private def mayRefuse(side: LogicalPlan): Boolean =

@@ -150,6 +150,7 @@ class SkippedErrorsTest {
     @ValueSource(
             strings = {
                 "DISTINCT k, CAST(text AS INT) FROM r",
+                "DISTINCT k, to_date(text, 'd') FROM r",
                 "k, 1 / sum(999 - k) FROM r GROUP BY k",
                 "k, 2147483647 + int(max(k) + count(text) - 1) FROM r GROUP BY k"
             })
@@ -158,6 +159,31 @@ class SkippedErrorsTest {
         assertFinishesAsSparkDoes(
                 "SELECT * FROM (SELECT %s) AS x(k, v) SEMI JOIN first USING (k)".formatted(side), true);
         assertThat(sessions.events()).contains(Event.COMMITTED);
+    }
+
+    /** Only a sample of the left side shows the skew. */
+    @Test
+    void suchAWriteStaysOursOnItsEvidence() {
+        declareSkewedTable();
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "1m");
+        sessions.set(Setting.MIN_PAIRS.key(), "1");
+        sessions.table("events", "SELECT 0L AS k, id AS t, string(id % 10) AS text FROM range(0, 20000, 1, 1)");
+        sessions.table("valid", "SELECT 0L AS k, id * 100 AS since FROM range(0, 200, 1, 1)");
+
+        assertFinishesAsSparkDoes("""
+                SELECT * FROM (SELECT DISTINCT k, t, CAST(text AS INT) v FROM events) x
+                SEMI JOIN valid ON x.k = valid.k AND t BETWEEN since AND since + 1""", true);
+        assertThat(sessions.events()).contains(Event.COMMITTED);
+    }
+
+    /** Spark moves the join before it folds the constant. Afterwards the join has no key, and stays where it is. */
+    @Test
+    @KnownBug("Q14")
+    void evenUnderAnAntiJoinWithAConstantKey() {
+        sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
+        assertFinishesAsSparkDoes("""
+                SELECT * FROM (SELECT DISTINCT k, CAST(text AS INT) v FROM r WHERE k > 990) x
+                ANTI JOIN (SELECT 999L k, k AS least FROM first) y ON x.k = y.k AND x.k > least""", true);
     }
 
     @Test

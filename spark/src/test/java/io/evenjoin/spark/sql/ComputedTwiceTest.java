@@ -11,6 +11,7 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.storage.commit.Manifest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.rdd.EmptyRDD;
@@ -22,6 +23,8 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.expressions.UserDefinedFunction;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,6 +152,25 @@ class ComputedTwiceTest {
             assertThat(plan.contains("SharedSide")).as(plan).isEqualTo(isShared);
         } finally {
             spark.catalog().uncacheTable(view);
+        }
+    }
+
+    @Test
+    void aJoinKeepsWhatWasReadOfACacheOverAnother() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        UserDefinedFunction draw =
+                udf(() -> UUID.randomUUID().toString(), DataTypes.StringType).asNondeterministic();
+        try {
+            Dataset<Row> lower =
+                    spark.range(0, 40, 1, 4).withColumn("first", draw.apply()).cache();
+            lower.join(spark.range(40), "id").collectAsList();
+            Dataset<Row> upper = lower.withColumn("second", draw.apply()).cache();
+            List<Row> seen = upper.takeAsList(5);
+
+            assertThat(upper.join(spark.range(40), "id").collectAsList()).containsAll(seen);
+        } finally {
+            spark.catalog().clearCache();
         }
     }
 
