@@ -8,6 +8,10 @@
 **Fix.** Before a statement reads the table, `MissedPartitions` looks for files outside the listed partitions. It adds the folders that Spark's discovery of partitions finds,
 with their values by name. A catalog cannot have two folders for one partition, so that is an error, which says to read the folder by its path.
 
-**Test.** `OrderTest.aTableHasThePartitionsThatARepairPassesOver` and `aTableWithTwoFoldersForOnePartitionIsNotRead`.
+A tester who attacked the fix found three more layouts. A table whose files all lie outside partitions read as empty, and is now an error. An overwrite left the old rows of a partition
+whose folder had the columns in another order, or was `day=01` for the number 1. Both are now refused, if the statement names the partition. As in Spark, a stray file
+beside partitions is not read, and a dynamic overwrite knows a partition only by its own spelling.
 
-**Cost.** One more listing of each partitioned table that a statement reads. 0.2 read a table with two spellings.
+**Test.** `norIsOneWhoseFilesAllLieOutsidePartitions`, `anOverwriteIsRefusedAPartitionWhoseFolderItWouldLeave`, `OrderTest.aTableHasThePartitionsThatARepairPassesOver` and `aTableWithTwoFoldersForOnePartitionIsNotRead`.
+
+**Cost.** One more listing of each partitioned table that a statement reads or writes. 0.2 read a table with two spellings, or with folders below its last declared column.

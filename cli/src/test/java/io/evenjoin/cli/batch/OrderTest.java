@@ -116,6 +116,34 @@ class OrderTest {
     }
 
     @Test
+    void norIsOneWhoseFilesAllLieOutsidePartitions() throws Exception {
+        night.work().write("daily/1.parquet", "SELECT 1::BIGINT id");
+        String read = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT v FROM %s;";
+
+        night.run(DAILY + read.replace("v FROM", "id FROM").formatted("daily"))
+                .failed(2, "BAD_OPTION", "would lack some of its files");
+        night.run(TABLES + """
+                CREATE TABLE joined USING parquet PARTITIONED BY (k) AS SELECT v, k FROM l JOIN r USING (k) WHERE v + w < 0;
+                CREATE TABLE copied USING parquet PARTITIONED BY (k) AS SELECT v, k FROM l WHERE v < 0;
+                """ + read.formatted("(FROM joined UNION ALL FROM copied)"))
+                .succeeded();
+    }
+
+    @Test
+    void anOverwriteIsRefusedAPartitionWhoseFolderItWouldLeave() throws Exception {
+        night.work().write("t/day=01/hour=1/1.parquet", "SELECT 1::BIGINT id");
+        String table =
+                "CREATE TABLE t (id BIGINT, day %s, hour INT) USING parquet PARTITIONED BY (%s) LOCATION 'DIR/t';\n";
+        String overwrite = "INSERT OVERWRITE t PARTITION (day = '01', hour = 1) SELECT 2;";
+
+        night.run(table.formatted("INT", "day, hour") + overwrite)
+                .failed(2, "BAD_OPTION", "spells that partition otherwise");
+        night.run(table.formatted("STRING", "hour, day") + overwrite).failed(2, "BAD_OPTION", "exactly once");
+        night.run(table.formatted("STRING", "day, hour") + overwrite).succeeded();
+        assertThat(night.rows("SELECT id FROM 'DIR/t/*/*/*.parquet'")).isEqualTo("2");
+    }
+
+    @Test
     void joinsOfAPartitionedTableAreSharedAndNotRepeated() throws Exception {
         night.work().write("daily/day=1/1.parquet", "SELECT i id FROM range(5) t(i)");
         String lines = TABLES + DAILY + """

@@ -2,12 +2,17 @@ package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import java.util.Locale
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName
+import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
 import org.apache.spark.sql.execution.datasources.InMemoryFileIndex
+import org.apache.spark.sql.types.{StringType, StructField}
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 /**
  * Spark's repair of a table finds only the folders that lie just under its root, in the order of its columns, and only one
@@ -30,8 +35,28 @@ private final class MissedPartitions private (spark: ClassicSession, table: Cata
   /** Spark's discovery of partitions is asked only if some file lies elsewhere, since it has errors of its own. */
   private def foldersBesides(listed: Set[Path]): Seq[Path] = {
     def index(options: Map[String, String]) = new InMemoryFileIndex(spark, Seq(files.makeQualified(root)), options, None)
-    val others = index(Map("recursiveFileLookup" -> "true")).allFiles().filter(_.getLen > 0).map(_.getPath.getParent).toSet -- listed
-    if (others.isEmpty) Nil else index(table.storage.properties).partitionSpec().partitions.map(_.path).filter(others)
+    val filled = index(Map("recursiveFileLookup" -> "true")).allFiles().filter(_.getLen > 0).map(_.getPath.getParent).toSet
+    val others = filled -- listed
+    val missed = if (others.isEmpty) Nil else index(table.storage.properties).partitionSpec().partitions.map(_.path).filter(others)
+    if (others.nonEmpty && others == filled && missed.isEmpty) throw refusal("none lies in a folder of a partition")
+    missed
+  }
+
+  /** An overwrite of `day = '01'` writes `day=1` if the column is a number, and would leave the rows of `day=01`. */
+  private def requireNoOtherSpelling(overwritten: Map[String, String]): Unit = {
+    val named = table.partitionSchema.flatMap(column => overwritten.get(column.name.toLowerCase(Locale.ROOT)).map(column -> _))
+    for (partition <- catalog.listPartitions(table.identifier)) {
+      val spellings = named.map { case (column, value) => (partition.spec(column.name), spelt(partition.spec(column.name), column), spelt(value, column)) }
+      val isMeant = spellings.forall { case (_, found, wanted) => found == wanted }
+      if (isMeant && spellings.exists { case (text, found, _) => text != found }) {
+        throw Script.unsafe(s"it would leave the rows of ${new Path(partition.location)}, since Spark spells that partition otherwise")
+      }
+    }
+  }
+
+  private def spelt(value: String, column: StructField): String = {
+    val zone = Some(spark.sessionState.conf.sessionLocalTimeZone)
+    Option(Cast(Cast(Literal(value), column.dataType, zone, EvalMode.TRY), StringType, zone).eval()).fold(value)(_.toString)
   }
 
   private def valuesOf(folder: Path): Map[String, String] = {
@@ -50,11 +75,14 @@ private final class MissedPartitions private (spark: ClassicSession, table: Cata
 
 private object MissedPartitions {
 
-  /** Call it after [[NewTable.findPartitions]], for a table of an in-memory catalog that a statement reads. */
-  def add(spark: ClassicSession, name: TableIdentifier): Unit = spark.withActive {
+  /** Call it after [[NewTable.findPartitions]], for a table of an in-memory catalog that the statement reads or writes. */
+  def add(spark: ClassicSession, name: TableIdentifier, statement: Footprint): Unit = spark.withActive {
     val table = spark.sessionState.catalog.getTableRawMetadata(name)
     for (root <- table.storage.locationUri if table.partitionColumnNames.nonEmpty && table.tracksPartitionsInCatalog) {
-      new MissedPartitions(spark, table, new Path(root)).add()
+      val partitions = new MissedPartitions(spark, table, new Path(root))
+      // A writer needs them only so that it is refused a partition that lies elsewhere. It may replace a folder that nobody can read.
+      if (Seq(Footprint.ANYTHING, Names.placeOf(name)).exists(statement.reads.contains(_))) partitions.add() else Try(partitions.add()): Unit
+      if (statement.writes.contains(Names.placeOf(name)) && !statement.appends) partitions.requireNoOtherSpelling(statement.partition.asScala.toMap)
     }
   }
 }

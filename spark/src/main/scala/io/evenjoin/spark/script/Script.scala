@@ -94,8 +94,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    */
   private[script] def sessionFor(statement: Statement): ClassicSession = {
     if (hasInMemoryCatalog && statement.kind.hasQuery) synchronized {
-      val read = statement.footprint.reads.asScala.toSet
-      val used = read ++ statement.footprint.writes.asScala
+      val used = (statement.footprint.reads.asScala ++ statement.footprint.writes.asScala).toSet
       val fresh = newSession(Nil)
       for (table <- fresh.sessionState.catalog.listTables("default") if used(Footprint.ANYTHING) || used(Names.placeOf(table))) {
         // An overwrite that died between its renames has set a partition aside.
@@ -103,7 +102,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
           MissingFiles.restoreIfAny(fresh.sessionState.newHadoopConf(), new Path(root))
         }
         NewTable.findPartitions(fresh, table)
-        if (read(Footprint.ANYTHING) || read(Names.placeOf(table))) MissedPartitions.add(fresh, table)
+        MissedPartitions.add(fresh, table, statement.footprint)
       }
     }
     newSession(statement.preamble)
