@@ -12,6 +12,7 @@ import io.evenjoin.cluster.layout.NodeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -162,6 +163,38 @@ class ClusterFolderIT {
         up(1);
         cluster.save("/three");
         cluster.assertHolds("/one", "/three");
+    }
+
+    /** The recovery of a pipeline or a lease gives replicas a new stamp before the name node has it in a block. */
+    @Test
+    void aStampThatACrashKeptOutOfTheLogDoesNotMakeTheDiskLookOld() throws Exception {
+        up(1);
+        cluster.save("/kept");
+        cluster.save("/recovered");
+        backUp(WORKER, "crashed");
+        assertThat(cluster.runHadoop(COORDINATOR, "org.apache.hadoop.fs.FsShell", "-rm", "/recovered")
+                        .out())
+                .contains("Deleted");
+        down();
+        restore(WORKER, "crashed");
+        raiseTheStampOfTheLastBlock();
+
+        up(1);
+
+        cluster.save("/new");
+        cluster.assertHolds("/kept", "/new");
+    }
+
+    private void raiseTheStampOfTheLastBlock() throws IOException {
+        try (Stream<Path> files = Files.walk(storeOf(WORKER))) {
+            Path checksums = files.filter(file -> file.toString().endsWith(".meta"))
+                    .max(Comparator.comparing(Path::getFileName))
+                    .orElseThrow();
+            String[] name = checksums.getFileName().toString().split("[_.]", -1);
+            Files.move(
+                    checksums,
+                    checksums.resolveSibling("blk_" + name[1] + "_" + (Long.parseLong(name[2]) + 1) + ".meta"));
+        }
     }
 
     private void assertTakesNoWrites() throws Exception {

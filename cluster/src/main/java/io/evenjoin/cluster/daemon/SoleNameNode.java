@@ -2,11 +2,16 @@ package io.evenjoin.cluster.daemon;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.AddBlockFlag;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.protocol.BlockListAsLongs.BlockReportReplica;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.blockmanagement.BlockIdManager;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -22,6 +27,9 @@ import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
  * The name node of the only coordinator, which has no peer to tell it that its disk is old. It enters safe mode, in
  * which it deletes nothing, whenever a data node reports a block that its store never made. HDFS looks for such blocks
  * only while it starts, and would give their ids to new ones.
+ *
+ * <p>Blocks are judged by their ids. Generation stamps prove nothing: the recovery of a pipeline or a lease gives them
+ * to replicas before the store is sure to remember them.
  */
 @Metrics(context = "dfs")
 public final class SoleNameNode extends NameNode {
@@ -48,16 +56,33 @@ public final class SoleNameNode extends NameNode {
     private static final class Calls extends NameNodeRpcServer {
         private final AtomicLong foreignBytes = new AtomicLong();
         private final BlockIdManager ids;
-        private final SkippedStamps skipped;
+        private final SkippedBlockIds skipped;
 
         Calls(Configuration conf, NameNode nameNode) throws IOException {
             super(conf, nameNode);
             ids = namesystem.getBlockManager().getBlockIdManager();
             Path store = Path.of(FSNamesystem.getNamespaceDirs(conf).iterator().next());
-            long lastUsed = ids.getGenerationStamp();
-            skipped = SkippedStamps.skipAfter(lastUsed, store.resolve("skipped-stamps"));
-            ids.setGenerationStamp(skipped.last());
-            ids.setLastAllocatedContiguousBlockId(ids.getLastAllocatedContiguousBlockId() + skipped.last() - lastUsed);
+            skipped = SkippedBlockIds.skipAfter(
+                    ids.getLastAllocatedContiguousBlockId(), store.resolve("skipped-block-ids"));
+            ids.setLastAllocatedContiguousBlockId(skipped.last());
+            // Past every stamp of an earlier run, logged or not, since HDFS's own check goes by stamps.
+            ids.setGenerationStampIfGreater(skipped.last());
+        }
+
+        /** HDFS answers a repeated call at once, when the block may not be on disk yet. A crash would make it foreign. */
+        @Override
+        public LocatedBlock addBlock(
+                String file,
+                String client,
+                ExtendedBlock previous,
+                DatanodeInfo[] excluded,
+                long fileId,
+                String[] favored,
+                EnumSet<AddBlockFlag> flags)
+                throws IOException {
+            LocatedBlock block = super.addBlock(file, client, previous, excluded, fileId, favored, flags);
+            fsync(file, fileId, client, /* lastBlockLength= */ -1);
+            return block;
         }
 
         @Override
@@ -76,8 +101,8 @@ public final class SoleNameNode extends NameNode {
             long bytes = 0;
             for (StorageBlockReport report : reports) {
                 for (BlockReportReplica block : report.getBlocks()) {
-                    long stamp = block.getGenerationStamp();
-                    if (stamp > ids.getGenerationStamp() || skipped.contains(stamp)) {
+                    long id = block.getBlockId();
+                    if (id > ids.getLastAllocatedContiguousBlockId() || skipped.contains(id)) {
                         bytes += block.getBytesOnDisk();
                     }
                 }

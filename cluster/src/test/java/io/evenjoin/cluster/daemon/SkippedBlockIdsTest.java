@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SkippedStampsTest {
+class SkippedBlockIdsTest {
     @TempDir
     private Path folder;
 
@@ -15,7 +15,7 @@ class SkippedStampsTest {
     void laterRunsRememberWhatAnEarlierOneSkippedAndUsed() throws IOException {
         long last = startAfter(1000).last();
 
-        SkippedStamps later = startAfter(last + 2);
+        SkippedBlockIds later = startAfter(last + 2);
 
         assertThat(new Long[] {1001L, last, last + 3}).allMatch(later::contains);
         assertThat(new Long[] {1000L, last + 1, last + 2, later.last() + 1}).noneMatch(later::contains);
@@ -29,7 +29,17 @@ class SkippedStampsTest {
         assertThat(startAfter(1005).contains(1003)).isFalse();
     }
 
-    private SkippedStamps startAfter(long lastUsed) throws IOException {
-        return SkippedStamps.skipAfter(lastUsed, folder.resolve("skipped"));
+    @Test
+    void eachStartGoesFarBeyondTheLastEvenIfNoBlockWasLogged() throws IOException {
+        long last = 1000;
+        for (int start = 0; start < 20; start++) {
+            long next = startAfter(1000).last();
+            assertThat(next).isGreaterThan(last + Integer.MAX_VALUE);
+            last = next;
+        }
+    }
+
+    private SkippedBlockIds startAfter(long lastUsed) throws IOException {
+        return SkippedBlockIds.skipAfter(lastUsed, folder.resolve("skipped"));
     }
 }
