@@ -1,5 +1,7 @@
 package io.evenjoin.spark;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -158,6 +160,42 @@ class SharedClusterTest {
                 .hasMessageContaining(Setting.PLACEMENT_WAIT_SECONDS.key())
                 .hasMessageContaining(Setting.ACCEPT_UNEVEN_LOAD.key());
         assertThat(folder.resolve("out")).doesNotExist();
+    }
+
+    /** The tasks that hold the workers have the join's query id, as those of another branch would. */
+    @Test
+    void aJoinWaitsLongerForItsOwnQuery() throws Exception {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
+        spark.sparkContext().setLocalProperty("spark.sql.execution.root.id", "1000000");
+        JoinProgress releasing = (stage, fraction) -> CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS)
+                .execute(() -> List.of(folder.resolve("holders").toFile().listFiles()).forEach(File::delete));
+        try {
+            assertThat(whileHolding(WORKERS - 1, () -> joinTo(spark.range(0, ROWS, 1, WORKERS), releasing)))
+                    .isEqualTo(ROWS);
+        } finally {
+            spark.sparkContext().setLocalProperty("spark.sql.execution.root.id", null);
+        }
+    }
+
+    /** The fair scheduler gives each core back to the job that had it, and this side's stages cannot be cancelled. */
+    @Test
+    void andForAJobThatGetsOn() throws Exception {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 4);
+        JavaRDD<Long> ids =
+                spark.range(0, ROWS, 1, WORKERS).javaRDD().repartition(WORKERS).repartition(4 * WORKERS);
+        var other = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(IntStream.range(0, 200).boxed().toList(), 200)
+                .foreachAsync(task -> Thread.sleep(300));
+
+        assertThat(joinTo(spark.createDataset(ids.rdd(), Encoders.LONG()), JoinProgress.NONE)).isEqualTo(ROWS);
+        other.get();
+    }
+
+    private long joinTo(Dataset<Long> ids, JoinProgress progress) {
+        Dataset<Row> joined = ids.toDF("a")
+                .join(spark.read().parquet(tables.resolve("ids").toString()), col("a").equalTo(col("id")));
+        WriteRequest request = new WriteRequest(folder.resolve("out").toString(), false, "l", "r", Map.of());
+        return CommittedJoin.run(joined, request, progress).manifest().rows().longValue();
     }
 
     /** Spark 3.5 discards the finished map tasks of such a side whenever their stage is submitted again. */

@@ -1,5 +1,8 @@
 package io.evenjoin.spark.shim;
 
+import java.util.Set;
+import java.util.Properties;
+import java.util.stream.Collectors;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import java.util.List;
@@ -14,6 +17,11 @@ import org.apache.spark.scheduler.TaskSetManager;
  * of attempts through the listener bus, which any slow listener of the application delays without limit.
  */
 public final class RunningAttempts {
+    private static final String QUERY = "spark.sql.execution.root.id";
+
+    /** A declined attempt never lasts so long. */
+    private static final long DECLINED_MILLIS = 1000;
+
     private final Object scheduler;
     private final List<TaskInfo> attempts;
 
@@ -42,10 +50,36 @@ public final class RunningAttempts {
             return stagesIn(spark.taskScheduler().rootPool())
                     .filter(stage -> !own.contains(stage) && !stage.isZombie())
                     .anyMatch(stage -> stage.runningTasks() + stage.tasksSuccessful() < stage.numTasks()
-                            || (stage.taskSet().properties() != null
-                                    && stage.taskSet().properties().stringPropertyNames().stream()
-                                            .anyMatch(name -> name.startsWith(prefix))));
+                            || hasPrefix(stage, prefix));
         }
+    }
+
+    /**
+     * The ids of the executors that are worth waiting for: they run a task of this thread's query, or have begun one since
+     * that time. In a job with a property of this prefix, an attempt that may have been declined does not count.
+     */
+    public static Set<String> executorsThatGetOn(SparkContext spark, long sinceMillis, String prefix) {
+        String query = spark.getLocalProperty(QUERY);
+        long now = System.currentTimeMillis();
+        synchronized (spark.taskScheduler()) {
+            return stagesIn(spark.taskScheduler().rootPool())
+                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
+                            .map(stage.taskInfos()::apply)
+                            .filter(attempt -> !hasPrefix(stage, prefix) || now - attempt.launchTime() > DECLINED_MILLIS)
+                            .filter(attempt -> attempt.launchTime() >= sinceMillis - DECLINED_MILLIS || isOf(stage, query)))
+                    .map(TaskInfo::executorId)
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private static boolean isOf(TaskSetManager stage, String query) {
+        Properties properties = stage.taskSet().properties();
+        return query != null && properties != null && query.equals(properties.getProperty(QUERY));
+    }
+
+    private static boolean hasPrefix(TaskSetManager stage, String prefix) {
+        Properties properties = stage.taskSet().properties();
+        return properties != null && properties.stringPropertyNames().stream().anyMatch(name -> name.startsWith(prefix));
     }
 
     /** Returns the stages of the jobs that have this local property. The caller holds the scheduler's lock. */

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.stage;
 
+import java.util.Set;
+import java.util.stream.Stream;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -32,11 +34,14 @@ import org.slf4j.LoggerFactory;
  *                          too small to break the bound, the cap is lifted.
  *   timeoutSeconds         the join goes on without the workers that other jobs do not hold: the lost, the frozen, and
  *                          those that never came. For a minority it waits half as long.
- *   placementWaitSeconds   the join fails, if it is waiting for workers that other jobs hold.
+ *   placementWaitSeconds   the join fails, if it is waiting for workers that other jobs hold. This time begins anew, for up
+ *                          to an hour, whenever such a worker starts a task or is running one of the same query.
  * </pre>
  */
 final class JoinPlacement {
     private static final Duration BRIEF_WAIT = Duration.ofSeconds(3);
+
+    private static final Duration LONGEST_RENEWAL = Duration.ofHours(1);
 
     /** The wait for executors that dynamic allocation has asked for without a limit. The cluster may have no more. */
     private static final Duration UNLIMITED_REQUEST_WAIT = Duration.ofSeconds(10);
@@ -63,6 +68,8 @@ final class JoinPlacement {
     private final boolean acceptsUnevenLoad;
     private boolean hasFoundBusyWorkers;
     private Duration lastLook = Duration.ZERO;
+    private long lastLookMillis = System.currentTimeMillis();
+    private Duration renewed = Duration.ZERO;
 
     JoinPlacement(SparkContext spark, SQLConf conf, LiveWorkers workers, int plannedWorkers, WorkerLoads loads) {
         this.spark = spark;
@@ -133,6 +140,8 @@ final class JoinPlacement {
     /** A task has finished, which ends a stall. */
     void advanced() {
         lastLook = Duration.ZERO;
+        lastLookMillis = System.currentTimeMillis();
+        renewed = Duration.ZERO;
     }
 
     /**
@@ -152,6 +161,9 @@ final class JoinPlacement {
         hasFoundBusyWorkers = true;
         List<Worker> occupied = ExecutorState.runningTasks(spark, workers.now());
         pool.noteBusyWorkers(workersOf(occupied));
+        if (time.compareTo(LONGEST_RENEWAL) < 0 && awaitsOneThatGetsOn(occupied)) {
+            renewed = time;
+        }
         if (ExecutorState.isDynamic(spark) && unfinishedTasks <= ExecutorState.cores(spark)) {
             // Dynamic allocation asks for no more cores than there are tasks.
             pool.expectNoMore();
@@ -172,15 +184,23 @@ final class JoinPlacement {
             pool.expectNoMore();
             update();
         }
-        List<Worker> awaited = waiting().stream()
-                .flatMap(each -> each.placement().awaitedWorkers().stream())
-                .filter(held::contains)
-                .toList();
+        boolean awaitsHeld = awaited().anyMatch(held::contains);
         // The second limit does not ask for the reason, so that every stall ends.
-        if (time.compareTo(awaited.isEmpty() ? busyWait.multipliedBy(2).plus(BRIEF_WAIT) : busyWait) >= 0) {
+        if (time.minus(renewed).compareTo(awaitsHeld ? busyWait : busyWait.multipliedBy(2).plus(BRIEF_WAIT)) >= 0) {
             throw busyWorkers(stage, time);
         }
         pool.giveUpAllBut(held);
+    }
+
+    private boolean awaitsOneThatGetsOn(List<Worker> occupied) {
+        Set<String> ids = RunningAttempts.executorsThatGetOn(spark, lastLookMillis, JOB_PROPERTY_PREFIX);
+        lastLookMillis = System.currentTimeMillis();
+        List<Worker> gettingOn = workersOf(occupied.stream().filter(executor -> ids.contains(executor.id())).toList());
+        return awaited().anyMatch(gettingOn::contains);
+    }
+
+    private Stream<Worker> awaited() {
+        return waiting().stream().flatMap(each -> each.placement().awaitedWorkers().stream());
     }
 
     private Duration waitForMissingWorkers() {

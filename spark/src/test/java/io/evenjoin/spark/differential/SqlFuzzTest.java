@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SqlFuzzTest {
     private static final int CASES = 22;
-    private static final int QUERIES_PER_CASE = 8;
+    private static final int QUERIES_PER_CASE = 9;
     private static final String STOPPED_EARLY = "Spark stopped before the error";
     private static final String LOST_IN_READER = "Spark's own rows change with Parquet's filters";
 
