@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.aMapWithCollatedKeysIsRefused` and `aColumnOfTheInputsMetadataIsReadBackAsItWasWritten`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -10,3 +10,5 @@ Spark keeps it binary. No release had this.
 **Test.** `UnusualInputsTest.bytesThatSparkHasDeclaredStayBytesWhereOthersAreText`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -11,3 +11,5 @@ The instructions of S2's fix had been tried only with Hadoop's tools.
 **Test.** `StrangersIT.soDoesASparkOnOneMachine`, which takes those options from the page.
 
 **Cost.** None.
+
+**Found by** a rerun of the cases that had shown the bugs of 0.2.0.

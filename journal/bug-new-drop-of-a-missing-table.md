@@ -10,3 +10,5 @@ It was noted as a lead during earlier fixes, and then reproduced.
 **Test.** `SecondRunTest.failsAgainToDropATableThatIsMissing`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

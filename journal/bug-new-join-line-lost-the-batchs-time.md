@@ -10,3 +10,5 @@ second run it would have been the time of that run. No release had this.
 **Test.** `LauncherIT.atSuchASiteAllLinesOfABatchStillHaveOneTime`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

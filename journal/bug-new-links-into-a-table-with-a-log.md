@@ -10,3 +10,5 @@ links to those of a Delta table was accepted too.
 **Test.** Two more cases of `BadInputTest.refusesAPartOfSuchATableAndAFolderThatHoldsOne`.
 
 **Cost.** One more look-up for each folder of a local input.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -14,3 +14,5 @@ join listed its inputs when it was planned, and noted its baseline only at its t
 
 **Cost.** Two more listings. A dynamic overwrite lists the whole table when it is planned, since only its rows say which partitions it replaces. Of two
 overwrites of one partition that run at once, the later one now fails, and so does an overwrite that an append to its partition overtakes. In Spark both succeed.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

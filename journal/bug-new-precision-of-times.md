@@ -11,3 +11,5 @@ schema may be stale, and the values may have more digits, which Spark would cut.
 **Test.** `UnusualInputsTest.aTimeKeepsThePrecisionThatSparkWroteUnlessAnotherProgramHasRewrittenIt`.
 
 **Cost.** One footer is read again for each writer, and not only for each schema.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

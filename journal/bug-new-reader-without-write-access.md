@@ -11,3 +11,5 @@ A reader whom the catalog itself forbids to add partitions still fails meanwhile
 **Test.** `WriteProtectionTest.aUserWhoMayOnlyReadTellsTheCatalogAndLeavesTheRecord`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -11,3 +11,5 @@ the projections for the join, and it leaves an empty relation there. (3) A hint 
 **Test.** `OptimizerRulesTest.aRandomSplitOfCachedTablesStaysSparks`, `aForcedJoinUnderAFilterThatIsNeverTrueHasNoRows` and `underTheModeNeverOnlyAHintMakesThemTagAPlan`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

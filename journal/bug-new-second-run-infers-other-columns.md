@@ -12,3 +12,5 @@ inferred anew, so that the user can mend an input between two runs.
 **Test.** `SecondRunTest.givesATableTheColumnsThatItsFolderHadBeforeALineReplacedIt`.
 
 **Cost.** One more entry in the checkpoint for each such table.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -15,3 +15,5 @@ A cache that Spark may evict for good, as under `MEMORY_ONLY`, is filled first t
 
 **Cost.** Such a broadcast join has Spark's load, and a write over nothing else has Spark's commit. A cached side that is used twice and may differ is shuffled once more, even if it is cached already.
 While such a cache is filled, the other stages of a query with a join wait, even if the join stays Spark's.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -13,3 +13,5 @@ That holds under a `LIMIT` or `show()` too, even if the condition might throw on
 **Test.** `ComputedTwiceTest.soDoAWriteAndAnotherQuery`, `theFirstRowsHaveTheIdsThatAreWritten`, `evenIfTheConditionMightThrow` and `aLimitStillStopsBeforeThePairThatThrows`.
 
 **Cost.** A large join without skew under such a function is ours where it was Spark's, so an operator above cannot reuse its partitioning. Under a limit, a condition that might throw and is no band is tested on all pairs before the first row. The time was not measured.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -9,3 +9,5 @@
 **Test.** `SqlCommandTest.printsTimesUnderTheLegacyParserToo`.
 
 **Cost.** Under that policy an offset has no seconds. Only some zones had such offsets, and none after 1972.
+
+**Found by** a rerun of the cases that had shown the bugs of 0.2.0.

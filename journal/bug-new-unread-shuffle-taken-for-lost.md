@@ -9,3 +9,5 @@
 **Test.** `ComputedTwiceTest.aShuffleThatNoTaskReadsIsNotTakenForLost`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -10,3 +10,5 @@ took that difference for a rounded value.
 **Test.** `ExactValuesTest.aValueThatTheJoinItselfRoundsToADoubleIsRight`.
 
 **Cost.** None.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -13,3 +13,5 @@ The translation is still word by word, so a function that DuckDB defines otherwi
 **Test.** `ExactValuesTest.whatDuckDbWouldComputeAsAFloatIsToBeRestated`, `soIsAColumnThatSparkDividesAsADecimal` and `floatsAloneAndExactConstantsNeedNoRestating`.
 
 **Cost.** Such an expression must be restated even if its values happen to be the same in both.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.

@@ -9,3 +9,5 @@
 **Test.** `WriteProtectionTest.anOverwriteGivesUpIfAnotherUsersJobIsStuckInItsPartition`.
 
 **Cost.** Until that user writes to the folder again, or removes the job's folder, no other user can change that partition with our commit.
+
+**Found by** those who wrote or attacked the fix beside it; the record does not say which.
