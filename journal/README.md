@@ -151,7 +151,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [W13: after a power loss, the next write deleted both the old partition and the new](bug-w13-record-not-forced.md)
 - [W14: a crash before the catalog was told left a table with part of its new rows](bug-w14-crash-before-catalog.md)
 - [W15: after a crash between an overwrite's renames, a table read as empty, and dropped rows came back](bug-w15-between-two-renames.md) **Open, wholly or in part.**
-- [W16: a rerun with a run id doubled rows, and a new load with another `now()` added none](bug-w16-rerun-with-other-constants.md) **Open, wholly or in part.**
+- [W16: a rerun with a run id doubled rows, and a new load with another `now()` added none](bug-w16-rerun-with-other-constants.md)
 - [W17: a glob read the rows of a job that never committed](bug-w17-glob-reads-staged-files.md)
 - [W18: a write over a semi or anti join fell to Spark's writer](bug-w18-semi-join-under-its-write.md)
 - [W19: the jar failed writes that have no join](bug-w19-jar-fails-other-writes.md)
@@ -167,7 +167,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 ### Batches
 
 - [B1: two batches on one table deleted each other's staged files](bug-b01-batches-delete-staged-files.md)
-- [B2: a batch that woke from a pause still wrote](bug-b02-woken-batch-writes.md) **Open, wholly or in part.**
+- [B2: a batch that woke from a pause still wrote](bug-b02-woken-batch-writes.md)
 - [B3: an overwrite that started over replaced the winner's result](bug-b03-woken-overwrite.md)
 - [B4: a job that replaced its own Iceberg input dropped an append](bug-b04-self-replace-loses-append.md)
 - [B5: on a cluster, a new table was committed empty](bug-b05-table-on-workers-disks.md)
@@ -223,7 +223,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [T12: `verify` accepted rounded ids, and rejected an exact result with nanoseconds](bug-t12-verify-and-lossy-casts.md)
 - [T13: `--never-match 2027` also stopped the date 2027-01-01 from matching](bug-t13-never-match-cast-leniently.md)
 - [T14: three kinds of intact input failed on the command line](bug-t14-intact-inputs-that-failed.md)
-- [T15: two changes of an input went unnoticed](bug-t15-unnoticed-changes.md) **Open, wholly or in part.**
+- [T15: two changes of an input went unnoticed](bug-t15-unnoticed-changes.md)
 
 ### Security and our own cluster
 
@@ -260,7 +260,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [R9: one scan task can have most of a side](bug-r09-one-scan-task-has-most-of-a-side.md) **Open, wholly or in part.**
 - [R10: a join that feeds Spark's operators has no budgets](bug-r10-no-budgets-under-sparks-operators.md) **Open, wholly or in part.**
 - [R11: workers that start late or return break the load bound](bug-r11-workers-that-start-late-or-return.md) **Open, wholly or in part.**
-- [R12: beside other jobs, the load cap is lifted after 3 s](bug-r12-cap-lifted-beside-other-jobs.md) **Open, wholly or in part.**
+- [R12: beside other jobs, the load cap is lifted after 3 s](bug-r12-cap-lifted-beside-other-jobs.md)
 - [R13: sides with two resource profiles failed, and a loss can fail a lazy join](bug-r13-resource-profiles-and-reruns.md) **Open, wholly or in part.**
 
 ### Memory
@@ -281,12 +281,49 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [An overwrite of partitions, or on an object store, deleted rows that came after its submission](bug-new-overwrite-of-partitions-deletes-later-rows.md)
 - [A user who may only read a table failed on the record of an overwrite](bug-new-reader-without-write-access.md)
 - [A site's calendar setting shifted the ancient dates of an Iceberg input](bug-new-rebased-iceberg-dates.md)
-- [A side that Spark shares through a broadcast or a cache was still computed twice](bug-new-side-shared-by-broadcast-or-cache.md) **Open, wholly or in part.**
-- [A split by `rand(42)` still overlapped if only one part went through our write](bug-new-split-between-write-and-query.md) **Open, wholly or in part.**
+- [A side that Spark shares through a broadcast or a cache was still computed twice](bug-new-side-shared-by-broadcast-or-cache.md)
+- [A split by `rand(42)` still overlapped if only one part went through our write](bug-new-split-between-write-and-query.md)
 - [Some tables were not mended after a crashed overwrite, and others were looked at needlessly](bug-new-tables-that-were-not-restored.md) **Open, wholly or in part.**
 - [A shuffle that Spark never ran was taken for a lost one](bug-new-unread-shuffle-taken-for-lost.md)
 - [`verify` rejected an exact result that was computed with a double](bug-new-verify-and-double-literals.md)
 - [A write waited for ever for another user's dead job](bug-new-waiting-for-another-users-job.md)
+- [An overwrite that adaptive execution took from us destroyed the table](bug-new-adaptive-plan-took-the-write.md)
+- [`sql` exited with 0 though its answer was not written](bug-new-answer-on-a-full-disk.md)
+- [Overwrites of different partitions failed each other if their folder was new](bug-new-backfill-into-a-new-folder.md)
+- [`verify` called a file corrupt whose path has a backslash and `[` or `?`](bug-new-backslash-in-a-path.md)
+- [A data node whose clock was ten hours ahead would refuse every block](bug-new-block-tokens-and-clocks.md)
+- [A join failed with `WORKERS_BUSY` beside its own query, or beside short tasks](bug-new-busy-workers-that-get-on.md)
+- [A join discarded what had been read of a cache, so generated ids changed](bug-new-cache-discarded-without-a-fault.md)
+- [An Iceberg catalog's own Hadoop settings did not reach our scan and our writer](bug-new-catalogs-hadoop-settings.md)
+- [A checkpoint reported a line as committed whose result a later run had replaced](bug-new-checkpoint-skips-a-replaced-line.md)
+- [A truncated file of groups made an aggregate over a join answer wrongly](bug-new-damaged-groups.md)
+- [One flipped bit in a spill file was committed as a wrong value](bug-new-damaged-spill.md)
+- [Replacing the workers' disks one at a time lost files](bug-new-disks-replaced-in-turn.md)
+- [Spark 4.3 could not read our cluster's HDFS in the documented way](bug-new-documented-login-of-spark.md)
+- [A `DROP TABLE` of a missing table counted as done in the second run](bug-new-drop-of-a-missing-table.md)
+- [A node ran in another user's folder, and three smaller ways around the secret](bug-new-folders-and-pages-without-the-secret.md)
+- [A glob missed a partition that a dead overwrite had set aside](bug-new-glob-misses-a-partition.md) **Open, wholly or in part.**
+- [An impostor at a stopped daemon's port was taken for the daemon](bug-new-impostor-at-a-stopped-port.md)
+- [A batch's interrupted append was doubled by a run with another checkpoint or text](bug-new-interrupted-line-under-another-name.md)
+- [Under dynamic allocation, kept matches exhausted the driver's heap](bug-new-kept-matches-exhaust-the-driver.md)
+- [A join failed under `spark.kryo.registrationRequired`](bug-new-kryo-with-required-registration.md)
+- [A cache or a broadcast under a side could still mix two computations](bug-new-mixed-cache-or-broadcast.md)
+- [The only coordinator, restored from a backup, could destroy newer blocks](bug-new-old-disk-noticed-too-late.md)
+- [An overwrite deleted a file that was rewritten after its submission](bug-new-overwrite-deletes-rewritten-file.md)
+- [Partition values that their text cannot tell apart were merged](bug-new-partition-values-without-a-name.md) **Open, wholly or in part.**
+- [A batch's declared table lacked some of its partitions](bug-new-partitions-that-a-repair-misses.md) **Open, wholly or in part.**
+- [`join` changed the precision of a time that Spark had written](bug-new-precision-of-times.md)
+- [On an object store, a fenced append could succeed, and a commit could fail another without need](bug-new-races-of-commits-on-a-store.md)
+- [A repeat of a job that 0.2 had got wrong reported that result as committed](bug-new-repeat-keeps-an-old-wrong-result.md)
+- [Three small faults of the SQL rules](bug-new-rules-that-took-too-much.md)
+- [A batch's second run gave a declared table other columns](bug-new-second-run-infers-other-columns.md)
+- [In a batch's second run, a table lacked a partition that a dead overwrite had set aside](bug-new-second-run-misses-a-partition.md)
+- [A write over a semi join failed on rows that the join removes](bug-new-semi-join-kept-above-a-bad-value.md) **Open, wholly or in part.**
+- [An interrupted shared join kept a job's lease](bug-new-shared-write-keeps-a-lease.md)
+- [`evenjoin sql` failed under the legacy parser of times](bug-new-sql-under-the-legacy-parser.md)
+- [`DATE 'today'` in a batch's `join` line was not the batch's time](bug-new-time-literals-in-join-lines.md)
+- [After an upgrade, the nodes of 0.2.0 could go on without the secret](bug-new-upgrade-left-old-nodes-open.md)
+- [`verify` rejected an exact result that computes with a float or divides decimals](bug-new-verify-computes-otherwise.md)
 
 ## The runs
 

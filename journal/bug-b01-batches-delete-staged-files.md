@@ -12,3 +12,5 @@ A statement with a setting of its own is now a join of ours that does not share.
 `RandomBatchTest` compares random batches with stock Spark, under dropped applications, lost locks and reruns. Eight seeds pass. The two that CI runs pass on 0.2 too, so it guards the new code and shows none of the old bugs.
 
 **Cost.** A batch refuses to write to JDBC, to Hive's own formats but Parquet and ORC, to Hive's bucketed tables, to a partition with a location of its own, over a symbolic link, and on an object store anything but plain Parquet. Files are forced to disk, and a folder that is written whole gets a `_manifest.json`.
+
+**Found by** the review of 0.2.0.

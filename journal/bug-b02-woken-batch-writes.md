@@ -19,3 +19,5 @@ That leaves a table in the user's database for good, needs the right to alter, a
 The case that first showed the bug pauses a driver once it sees Spark's `task_` folders, which no longer exist. Made to wait for staged files instead, it gives 16,000 rows of 16,000, and the woken batch exits with 4.
 
 **Cost.** With a metastore, or for a managed table on an object store, a drop that was interrupted or refused must be finished by hand.
+
+**Found by** the review of 0.2.0.

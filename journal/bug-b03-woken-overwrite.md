@@ -14,3 +14,5 @@ store, [has a baseline of another kind](bug-new-overwrite-of-partitions-deletes-
 `ChangedInputWriteTest.aWriteThatStartsOverDoesNotReplaceWhatCameMeanwhile`.
 
 **Cost.** A few more listings of the output. An overwrite that waits for its turn on a cluster now loses to one that commits meanwhile.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ for `--partition` too.
 **Test.** `BaselineTest.aJobThatReplacesItsOwnTableKeepsWhatCameAfterItsSnapshot`.
 
 **Cost.** Two more loads of the table's metadata.
+
+**Found by** the review of 0.2.0.

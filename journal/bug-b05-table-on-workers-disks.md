@@ -9,3 +9,5 @@
 **Test.** `WritesOfSparkTest.putsANewTableOnTheDefaultFileSystem` and `failsOnALocalFolderThatTheWorkersDoNotShare`.
 
 **Cost.** A default has changed: on HDFS, such tables are now under the user's home folder.
+
+**Found by** the review of 0.2.0.

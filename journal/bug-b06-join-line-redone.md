@@ -13,3 +13,5 @@ To apply it once more, name the snapshot. A batch that is submitted again also k
 **Test.** `SecondRunTest.skipsAJoinLineWhoseResultALaterLineHasChanged`, `OwnInputTest` and `DroppedBatchTest.replacesNothingThatAnotherWriterCommittedBeforeItWasSubmittedAgain`.
 
 **Cost.** With a checkpoint, a join line that is done is skipped even if its inputs have changed, and its summary has no row count. A checkpoint of 0.2 cannot be resumed.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `OrderTest.aPartitionThatExistsIsKeptIfTheStatementSaysSo`, `anEmptyPartitionValueIsAnErrorAsInSpark` and `aTableHasThePartitionsInItsFolderAlsoAfterReset`.
 
 **Cost.** One more listing of each partitioned table for each statement. Statements that read different partitions of a table no longer share a join, as with a Hive metastore.
+
+**Found by** the review of 0.2.0.

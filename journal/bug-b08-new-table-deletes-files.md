@@ -9,3 +9,5 @@
 **Test.** `WritesOfSparkTest.aNewTableReplacesNoFileThatIsHiddenOrComesLate`, `SecondRunTest.recognisesAFolderThatWasCommittedAndNotRecorded`.
 
 **Cost.** On an object store, a `CREATE TABLE AS` that was interrupted in its commit now fails until its folder is emptied.
+
+**Found by** the review of 0.2.0.

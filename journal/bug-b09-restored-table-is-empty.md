@@ -9,3 +9,5 @@
 **Test.** `SecondRunTest.findsItsTablesAndTheirOptionsFromAnotherDirectory`.
 
 **Cost.** The checkpoint's format has changed.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ A line is now recorded only when it reaches its commit, so one that failed earli
 **Test.** `SecondRunTest.replacesAResultOfAnotherTimeZone` and `refusesToSkipAStatementWhoseTableOrSettingsHaveChanged`.
 
 **Cost.** A second run must have the first one's `--conf`, apart from settings of speed.
+
+**Found by** the review of 0.2.0.

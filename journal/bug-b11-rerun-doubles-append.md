@@ -9,3 +9,5 @@
 **Test.** `SecondRunTest.completesAnAppendToATableThatLiesElsewhereThanTheLastCreateSays`, `WritesOfSparkTest.refusesATargetWithoutFiles`.
 
 **Cost.** A batch cannot write to JDBC.
+
+**Found by** the review of 0.2.0.

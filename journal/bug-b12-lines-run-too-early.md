@@ -10,3 +10,5 @@ The names still add to this, since they tell which mistakes can be reported at t
 **Test.** `OrderTest.aTableIsDeclaredAfterTheJoinLineThatWritesItsFolder` and `aStatementWaitsForAFolderHoweverItReadsIt`.
 
 **Cost.** Lines after one that reads a table which the batch has yet to make no longer share a join with lines before it. A statement that waits is analysed twice.
+
+**Found by** the review of 0.2.0.

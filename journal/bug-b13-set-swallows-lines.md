@@ -9,3 +9,5 @@
 **Test.** `OrderTest.aSettingWithoutItsSemicolonIsAnError`, `SecondRunTest.givesAllLinesOfAllRunsOneTime`.
 
 **Cost.** In a second run, `now()` is the time of the first.
+
+**Found by** the review of 0.2.0.

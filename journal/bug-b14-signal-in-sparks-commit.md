@@ -9,3 +9,5 @@
 **Test.** `WritesOfSparkTest.anAppendThatStoppedHalfwaySaysSoAndIsCompleted` and `anOverwriteThatFailsLeavesTheOldRows`.
 
 **Cost.** An overwrite needs room for the old rows and the new at once.
+
+**Found by** the review of 0.2.0.

@@ -19,3 +19,5 @@ The first case has been run again at a 20th of its rows and of the limit, and ga
 
 **Cost.** A join with that many matches has two more short stages in each round. After the loss of a worker, its tiles are joined a second time, which the report's load leaves out.
 A frozen worker that has bitmaps delays `gather` until Spark's fetch times out.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `ManyScanTasksTest`.
 
 **Cost.** One more short stage in a prediction.
+
+**Found by** the review of 0.2.0.

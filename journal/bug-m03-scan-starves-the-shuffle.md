@@ -9,3 +9,5 @@
 **Test.** `SplitReaderTest.manyLongColumnsShareWhatIsFetchedAhead`.
 
 **Cost.** A table of over 16 columns is read in smaller pieces.
+
+**Found by** the review of 0.2.0.

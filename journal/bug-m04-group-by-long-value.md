@@ -10,3 +10,5 @@ not fit in an array.
 **Test.** `UnusualQueriesTest.aGroupMayHaveALongValue`.
 
 **Cost.** One more pass over the lengths of an input's grouping columns.
+
+**Found by** the review of 0.2.0.

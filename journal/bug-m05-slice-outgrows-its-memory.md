@@ -9,3 +9,5 @@
 **Test.** `SpillableBufferTest`.
 
 **Cost.** Such a slice is deserialised twice, and read twice if it was spilled.
+
+**Found by** the review of 0.2.0.

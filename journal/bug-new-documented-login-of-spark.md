@@ -1,4 +1,4 @@
-# New: Spark 4.3 could not read our cluster's HDFS in the documented way
+# Spark 4.3 could not read our cluster's HDFS in the documented way
 
 **How it showed.** With the variables of [Other programs](../docs/cluster.md#other-programs), PySpark 4.3 and an embedded `evenjoin` failed at their start with
 "Unable to obtain password from user". Spark 3.5 and 4.1 got in.

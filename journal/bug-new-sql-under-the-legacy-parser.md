@@ -1,4 +1,4 @@
-# New: `evenjoin sql` failed under the legacy parser of times
+# `evenjoin sql` failed under the legacy parser of times
 
 **How it showed.** With `spark.sql.legacy.timeParserPolicy=LEGACY`, a query ended with `BAD_QUERY` and "Unrecognized datetime pattern", even if its answer had no time.
 

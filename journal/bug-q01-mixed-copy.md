@@ -18,3 +18,5 @@ only the checksums apply there.
 
 **Cost.** None without a loss. A loss before the copy is complete now repeats the side's stages after its first shuffle, and the copy, even if they
 would have come out the same. It counts as one of ten attempts.
+
+**Found by** the review of 0.2.0.

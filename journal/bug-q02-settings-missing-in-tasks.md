@@ -12,3 +12,5 @@ has them too. Spark's own jobs below a join, such as the broadcast of a lookup, 
 **Test.** `SessionStateTest.theSettingsReach` has the expression in a key, a condition, a projection and a side. `theSettingsReachAnRdd` reads a lazy join, also after a loss of its shuffle.
 
 **Cost.** Each stage's broadcast grows by the settings that are set, usually a few kilobytes.
+
+**Found by** the review of 0.2.0.

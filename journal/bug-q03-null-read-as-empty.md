@@ -11,3 +11,5 @@ some expressions look only at that.
 **Test.** `PairLoopTest.aFunctionGetsJavasNull`, and `concat_ws` in `givesSparksTextsAndDecimals`.
 
 **Cost.** One more test of a flag for each value that the loop reads. It was not measured.
+
+**Found by** the review of 0.2.0.

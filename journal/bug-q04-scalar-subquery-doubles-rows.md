@@ -13,3 +13,5 @@ says why.
 
 **Cost.** A write with such a subquery over its join uses Spark's writer and commit. A subquery with an aggregate, such as `max`, is a left join and
 is not affected.
+
+**Found by** the review of 0.2.0.

@@ -15,3 +15,5 @@ unless a hint or the mode says otherwise. Over a shuffled join the values may st
 
 **Cost.** Such a write profiles all keys, never broadcasts, and has a lazy join's bound on the load. One that Spark would broadcast has Spark's speed
 and commit. `uuid()` counts too, since a DataFrame fixes its seed.
+
+**Found by** the review of 0.2.0.

@@ -12,3 +12,5 @@ Spark's in every mode, and the plan says why. A side that calls them below the j
 **Test.** `UnusualQueriesTest.aJoinUnderAFunctionOfTheInputFileIsSparks`, and `aSideMayAskForItsInputFile` for the join that stays ours.
 
 **Cost.** Such a join and its write are Spark's. Calling the function before the join keeps them ours.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.theOlderNamesOfTheRebaseSettingsCount`, which has the older names on Spark 3.5.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

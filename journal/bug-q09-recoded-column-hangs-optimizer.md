@@ -15,3 +15,5 @@ It turns off Spark's dynamic partition pruning and Bloom filters, since they inl
 
 **Cost.** A join under such a chain gets no eager aggregation and no as-of plan, and one whose key is such a chain is not sampled. Spark's shuffle
 still shows its skew.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ be another column. Both are one stored column, which was then read as ids.
 **Test.** `UnusualQueriesTest.aSideMayHaveItsTextKeyTwice`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ than rows, and fastparquet ends a page with eight zeros, which are not a whole v
 **Test.** `PlainDecoderTest`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `SplitReaderTest.aBatchOfThousandsOfColumnsHasFewRows`.
 
 **Cost.** Smaller batches beyond 256 columns.
+
+**Found by** the review of 0.2.0.

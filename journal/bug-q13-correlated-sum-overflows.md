@@ -12,3 +12,5 @@ become a join (Q14).
 **Test.** The last query of `errors-in-correlated-subqueries.test`, on Spark 3.5.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -30,3 +30,5 @@ Each ends in Spark's own error for a value that is in the data, and never in a w
 **Cost.** Nothing at run time without an error. With one, the second run has Spark's speed and skew, without adaptive execution, and calls the UDFs again; the log has a warning. If Spark meets the error too, it comes that much later.
 The report of such a write is that of copying Spark's rows. A deferred column is computed after the join, as in Spark. A join that stays Spark's has Spark's skew, and an aggregate that is not pushed down makes its pairs;
 that includes one inside a correlated `EXISTS` or `IN`.
+
+**Found by** the review of 0.2.0.

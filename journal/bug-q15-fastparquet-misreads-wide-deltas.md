@@ -14,3 +14,5 @@ says so; `spark.evenjoin.deltaEncodings=false` avoids those.
 
 **Cost.** That result grew from 17.0 to 17.9 MB, by 5.7%. Such columns now go through zstd, which takes longer; the time was not measured, and the
 published benchmarks are from before this change.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.fieldIdsInsideAStructAreWritten`.
 
 **Cost.** Those writes are Spark's, and not atomic.
+
+**Found by** the review of 0.2.0.

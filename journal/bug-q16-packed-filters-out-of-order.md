@@ -13,3 +13,5 @@ into the products, where Spark's optimizer would reorder them again.
 **Test.** `ResultSourceTest.aFilterSeesOnlyTheRowsThatPassThoseBeforeIt`.
 
 **Cost.** An aggregate under such filters expands the pairs that pass. Writing the filter that may fail first avoids that.
+
+**Found by** the review of 0.2.0.

@@ -14,3 +14,5 @@ one. Where Spark itself computes a side twice, as when the uses read other colum
 **Test.** `ComputedTwiceTest`: self-joins under a write and under an aggregate, a limit, and two joins.
 
 **Cost.** Such a side is shuffled once more, and computed once less. An aggregate over such a join makes its pairs.
+
+**Found by** the review of 0.2.0.

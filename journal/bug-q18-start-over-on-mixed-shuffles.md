@@ -11,3 +11,5 @@ two of our joins failed ten times if the lower one differed.
 **Test.** `LostShuffleTest.ourWriteCommitsOneComputationOfTheSide` and `ourWriteStartsOverWhenAJoinUnderItDiffers`.
 
 **Cost.** An attempt after a loss computes more of the side again.
+
+**Found by** the review of 0.2.0.

@@ -11,3 +11,5 @@ Those jobs got the artifacts of all sessions at once, in the class loader that t
 **Test.** `SessionStateTest.aWriteRunsWithTheJarsOfItsOwnClient`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ Spark's.
 **Test.** `.ci/pyspark-udfs.py`, since only PySpark can make such a function.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

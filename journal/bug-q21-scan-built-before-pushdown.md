@@ -13,3 +13,5 @@ one.
 
 **Cost.** A write that joins a small V2 table has the versions of its other inputs pinned although it stays Spark's. A join under a join with a small
 V2 table counts as having its partitioning reused, so an even product in it stays Spark's.
+
+**Found by** the review of 0.2.0.

@@ -12,3 +12,5 @@ because a later `.config("spark.driver.memory", ...)` would then be ignored. A b
 **Test.** `python/tests/check_launch.py`, which `.ci/install` runs.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

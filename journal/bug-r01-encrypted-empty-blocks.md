@@ -12,3 +12,5 @@ that begins and has no end marker is always reported.
 **Test.** `EmptyBlocksTest`, for both settings. `DamagedShuffleTest` still shows that emptied and damaged files are made again.
 
 **Cost.** None. If a block is damaged at its very start while others are empty, and Spark knows only their average size, the wrong mapper may be run again first.
+
+**Found by** the review of 0.2.0.

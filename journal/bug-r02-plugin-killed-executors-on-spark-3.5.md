@@ -9,3 +9,5 @@
 **Test.** `PluginInUserJarTest`, which has the plugin only in `spark.jars`.
 
 **Cost.** On Spark 3.5 there are no fetch proxies unless the user names the shuffle manager. The failure detector works as before.
+
+**Found by** the review of 0.2.0.

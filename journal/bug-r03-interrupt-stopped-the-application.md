@@ -10,3 +10,5 @@ whose job Spark leaves running after an interrupt, removes its shuffle only afte
 **Test.** `CancellationTest.anInterruptedWriteKeepsItsShufflesUntilTheSchedulerHasSeenTheCancellation`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -12,3 +12,5 @@ An operator of Spark's that asks for the partitions while it makes its own RDD, 
 **Test.** `CancellationTest.aCacheIsFilledAlthoughTheFirstQueryToTryWasCancelled`.
 
 **Cost.** A lazy join that fails under `df.rdd` now does so at the first action, and not at that call.
+
+**Found by** the review of 0.2.0.

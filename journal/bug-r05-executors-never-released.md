@@ -9,3 +9,5 @@
 **Test.** `ElasticClusterTest.releasesItsExecutorsAfterAWrite`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

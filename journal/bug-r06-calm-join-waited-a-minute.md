@@ -10,3 +10,5 @@
 **Test.** `StagePlacementTest.aTaskForWhichNoWorkerHasRoomIsAdmittedAtOnce`.
 
 **Cost.** None: the same rule places the task, only earlier.
+
+**Found by** the review of 0.2.0.

@@ -14,3 +14,5 @@ Time in which a stage is offered no core still does not count as a stall. Otherw
 **Test.** In `SharedClusterTest`, `aSideThatMayDifferEachTimeIsJoinedWhileHalfTheCoresAreHeld` and `aLastTaskThatIsDeclinedOnlyNowAndThenStallsItsStage`.
 
 **Cost.** None now. At first a stage that used to starve gave up the load bound. The cap is no longer lifted, and the time between offers counts; see [R12](bug-r12-cap-lifted-beside-other-jobs.md).
+
+**Found by** the review of 0.2.0.

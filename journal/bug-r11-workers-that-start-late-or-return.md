@@ -24,3 +24,5 @@ The report's figure can now be lower or higher than before. It is lower where re
 `StagePlacementTest.theBoundHoldsWhenUnannouncedWorkersComeLate` shows the second limit, as an expected failure.
 
 **Cost.** Time. An application that has asked for over twice the executors that it gets waits once for a minute, and so does one that loses most of them. A stage that runs on barely a majority writes four times as many files.
+
+**Found by** the review of 0.2.0.

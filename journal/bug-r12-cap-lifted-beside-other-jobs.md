@@ -19,3 +19,5 @@ A declined attempt now waits four times as long each time that one worker gets t
 
 **Cost.** Availability. A join that used to finish unevenly now fails if other jobs hold half of the workers for a minute, or fewer where a stage has very few tasks. The command line waits an hour, since the other jobs are those of its own batch.
 A side that Spark calls indeterminate is no longer read where it lies.
+
+**Found by** the review of 0.2.0.

@@ -26,3 +26,5 @@ The last audit of 0.2 found these.
   `CheckReportTest` has a right one and a wrong one.
 - **Seed 23430090.** Spark's Parquet filter takes `-0.0` to be less than `0.0`, and loses rows. If the rows differ, the fuzzer now asks Spark again without those filters, and allows that for one query in 400.
 - **Seed 24430057.** The fuzzer put a value in place of a division that gives null, and no error, without ANSI mode. It now leaves such an expression as it is.
+
+**Found by** the review of 0.2.0.

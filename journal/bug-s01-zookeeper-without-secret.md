@@ -9,3 +9,5 @@
 **Test.** `StrangersIT.aPortOfSparkOrZooKeeperRefusesThem` reads as a client, votes, and asks to follow the leader, on every coordinator.
 
 **Cost.** Coordinators of 0.2.0 cannot form a quorum with newer ones: stop all three, and start them again. ZooKeeper's FIPS mode is off, since it forbids this kind of SASL.
+
+**Found by** the review of 0.2.0.

@@ -21,3 +21,5 @@ This fix left the clients open to [an impostor at a stopped daemon's port](bug-n
 **Test.** `StrangersIT` lists every port of a cluster that runs a job, and is refused at each in its own protocol. It also reads with Hadoop's shell, and waits for a standby's checkpoint. It tries Spark's handshake with a wrong secret too: `SecuredClusterIT` had done so through a worker, which is now refused earlier, at the master's page. `StoreServerTest` and `HttpDigestTest` try a wrong secret, an impostor and a replay.
 
 **Cost.** Programs that read the cluster's HDFS or its pages need the files in `access`. All nodes and clients must be upgraded together. Each node has one more port, 7017 or 7018. Each connection to a name node or a data node takes a handshake, and each request for a page two round trips; that was not timed. The installation has ten more jars, of Apache Kerby.
+
+**Found by** the review of 0.2.0.

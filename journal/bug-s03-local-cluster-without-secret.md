@@ -9,3 +9,5 @@
 **Test.** `StrangersIT` tries the master, the worker, the driver and the executor without the secret, and checks the modes. `RejoinIT.aClusterWithoutASecretGetsOneAndKeepsItsFiles`.
 
 **Cost.** A local cluster now encrypts Spark's traffic, as one on several machines always did; that was not timed. Another Spark application needs the secret to use its master. A client's folder of 0.2.0 without a secret must be written again by `node client`.
+
+**Found by** the review of 0.2.0.

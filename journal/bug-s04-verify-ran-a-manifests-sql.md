@@ -12,3 +12,5 @@ DuckDB is confined too. A manifest still names the inputs, which `verify` reads 
 **Test.** `ForgedManifestTest` plants six expressions, here and on workers. `DuckDbTest` tries the confinement by itself.
 
 **Cost.** An expression that the user restates may have no subquery either.
+
+**Found by** the review of 0.2.0.

@@ -16,3 +16,5 @@ abandoned after 75 s (`LocalFiles`).
 
 **Cost.** Under the sticky bit, what a dead job left is removed, or rolled back, only by its own user. If it died between an overwrite's two renames, a colleague's write fails with an explicit error until then.
 A file that is swapped for a pipe at the right moment delays a job for 75 s, and may fail it.
+
+**Found by** the review of 0.2.0.

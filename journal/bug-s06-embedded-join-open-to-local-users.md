@@ -9,3 +9,5 @@
 **Test.** `StrangersIT.anEmbeddedJoinRefusesThemOnEveryPort` and `anEmbeddedJoinHidesItsShuffleFiles`.
 
 **Cost.** None: an embedded join sends nothing through its ports.
+
+**Found by** the review of 0.2.0.

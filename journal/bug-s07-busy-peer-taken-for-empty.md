@@ -12,3 +12,5 @@ is forced before the first rename. A peer that was declared lost is asked like a
 **Test.** `CatchUpTest`: `aPeerThatIsReplacingItsJournalIsNotTakenForEmpty`, `aSnapshotFailsIfItsJournalIsReplacedMeanwhile` and `aPeerThatWasDeclaredLostCountsWhenItAnswers`.
 
 **Cost.** With `--lost`, a start waits up to 3 s for the lost peer.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ the next `up` finish that if this one is killed. The next `up` also mends a clus
 **Test.** `ClusterFolderIT.aClusterThatGrowsKeepsThreeCopiesOfOldAndNewFiles`.
 
 **Cost.** Such an `up` restarts the cluster, and takes as long as the copying does.
+
+**Found by** the review of 0.2.0.

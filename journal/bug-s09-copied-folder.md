@@ -11,3 +11,5 @@ New addresses for the copy would have been wrong: manifests and Iceberg tables i
 **Test.** `ClusterFolderIT.aCopyOfTheFolderDoesNotReachTheOriginal`.
 
 **Cost.** The refusal takes 10 s, since the daemons of a node that was just killed look the same for a moment.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ rename, and the parent after it.
 **Test.** `AtomicCopyTest`, which sees the forcing through the JVM's flight recorder.
 
 **Cost.** `get` waits for the disk.
+
+**Found by** the review of 0.2.0.

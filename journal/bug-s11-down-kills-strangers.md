@@ -10,3 +10,5 @@ a process that cannot be seen, `down` fails and says so, and `up` and `status` c
 **Test.** `NodeFolderTest`.
 
 **Cost.** None. `status` shows no pids of another user's nodes.
+
+**Found by** the review of 0.2.0.

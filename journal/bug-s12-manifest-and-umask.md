@@ -10,3 +10,5 @@ local files were readable by all. YARN's cluster mode put `--conf` secrets on a 
 **Test.** `PrivateResultTest` and `UmaskTest`.
 
 **Cost.** A report of such a result shows no keys. Each process that writes local files parses Hadoop's defaults once.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `BadOptionsTest.aSecretThatOthersMayReadOrChangeIsRefused`.
 
 **Cost.** Nodes and clients with such a file need `chmod 600`. Each user needs a copy of their own.
+
+**Found by** the review of 0.2.0.

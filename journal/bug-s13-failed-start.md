@@ -9,3 +9,5 @@
 **Test.** `LateMasterIT`.
 
 **Cost.** On our cluster, a start that fails for an unknown reason is tried three times.
+
+**Found by** the review of 0.2.0.

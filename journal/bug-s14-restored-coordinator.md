@@ -11,3 +11,5 @@ The first `up` marks its folder, and the next finishes it. `init` ignores the no
 **Test.** `ClusterFolderIT`, and `AtomicCopyTest.removesWhatAKilledCopyLeftButNotWhatALiveOneHas`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

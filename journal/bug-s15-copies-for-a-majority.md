@@ -20,3 +20,5 @@ What Spark's or a table format's own writers write, such as Iceberg's metadata, 
 
 **Cost.** A third more disk, and one more copy to write, in a local cluster of seven workers or more. With five to eight workers, a commit just after a worker's loss waits for HDFS, for up to a minute if HDFS first picks another lost worker.
 If too few of them are left for the copies, the commit fails after two minutes, where it used to settle for two.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ cannot tell the old result from one that another job has committed since.
 **Test.** `YarnIT.argumentsReachTheContainerAsTheyWereGiven` and `OutcomeFilesTest`.
 
 **Cost.** If YARN loses the driver of an overwrite before its commit, the command ends with exit code 5, and must be run again.
+
+**Found by** the review of 0.2.0.

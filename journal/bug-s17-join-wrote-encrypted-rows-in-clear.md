@@ -11,3 +11,5 @@ is always refused as the output. A file whose keys are missing is `NOT_AUTHENTIC
 **Test.** `EncryptionTest`. Its Iceberg table has the property of a key, but no key service; none was tried.
 
 **Cost.** At a site that sets the factory, every `join` needs the new option, even of plain inputs.
+
+**Found by** the review of 0.2.0.

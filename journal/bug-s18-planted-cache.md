@@ -9,3 +9,5 @@
 **Test.** `python/tests/check_cache.py`, which `.ci/install` runs.
 
 **Cost.** A cache below a folder that a shared group may write is refused.
+
+**Found by** the review of 0.2.0.

@@ -14,3 +14,5 @@ the statistics of another type, which a plain folder or a Delta table that is re
 plain folder. `anEvolvedTableIsWrittenAndReadByIds` expected our scan for a promoted int, and now expects Iceberg's.
 
 **Cost.** A query that reads a promoted column uses Iceberg's reader until the older files are rewritten.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ no files.
 **Test.** `WriteContract.anInputFileThatIsTouchedStartsOnlyTheWritingOfFilesOver`, for Iceberg and Delta.
 
 **Cost.** The new plan runs without adaptive execution. If it would not be our write, the statement fails with the first error.
+
+**Found by** the review of 0.2.0.

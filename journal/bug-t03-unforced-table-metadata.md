@@ -27,3 +27,5 @@ without evenjoin, and in a mount namespace of its own the reproduction passes.
 **Cost.** One `fsync` for each file of the metadata folder, 64 at a time, for each write to a local table, and a few more in turn for each file that the commit writes.
 Other threads that use the same session or catalog during a commit have their local files forced too. A plan of `CREATE TABLE AS` in Iceberg has
 one more node.
+
+**Found by** the review of 0.2.0.

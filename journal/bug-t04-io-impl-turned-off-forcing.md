@@ -11,3 +11,5 @@ manifests, and after it, for the metadata file.
 **Test.** `DurableMetadataTest` records the JVM's calls of `fsync` during a commit with each of three clients.
 
 **Cost.** Two passes of `fsync` over a local table's metadata folder for each commit.
+
+**Found by** the review of 0.2.0.

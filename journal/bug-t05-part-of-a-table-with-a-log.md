@@ -11,3 +11,5 @@ not read is passed over.
 **Test.** `BadInputTest.refusesAPartOfSuchATableAndAFolderThatHoldsOne`.
 
 **Cost.** Three look-ups for each folder, 64 at a time. A single file of such a table is refused too.
+
+**Found by** the review of 0.2.0.

@@ -11,3 +11,5 @@ two siblings stays the format's own.
 **Test.** `IcebergWriteSuite.aDamagedFileFailsTheJoinEvenIfSparksOwnSourcesWouldSkipIt` and `aRowsFileHasTheNameThatTheTableGivesIt`.
 
 **Cost.** None, except that a side which asks for its file's name is read by the format.
+
+**Found by** the review of 0.2.0.

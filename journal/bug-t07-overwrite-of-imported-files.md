@@ -10,3 +10,5 @@
 **Test.** `PinnedTableTest.noOverwriteReachesFilesThatAnInputTableHasImported`, with both of our readers.
 
 **Cost.** One resolved path for each file, as for a plain input.
+
+**Found by** the review of 0.2.0.

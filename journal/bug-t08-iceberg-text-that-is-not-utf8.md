@@ -13,3 +13,5 @@ read the table.
 
 **Cost.** The row reader copies each record once more, and no longer decodes text; it was not measured. An Avro file that really has U+FFFD is refused
 too.
+
+**Found by** the review of 0.2.0.

@@ -10,3 +10,5 @@ interval.
 **Test.** `UnusualInputsTest.sparksSchemaInAFooterCountsOnlyForColumnsThatAgreeWithIt`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

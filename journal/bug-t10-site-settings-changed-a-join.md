@@ -15,3 +15,5 @@ get a session of their own, and at such a site share no work.
 `ChangedInputTest` chose Spark's reader by `ignoreCorruptFiles`, and now does so by one more setting.
 
 **Cost.** A changed default: whoever relied on the site's time zone or ANSI mode for `join` must pass it with `--conf`.
+
+**Found by** the review of 0.2.0.

@@ -11,3 +11,5 @@ single null is an empty line.
 **Test.** `SqlCommandTest.printsEveryDigitOfATime` and `aSingleNullIsAnEmptyLine`.
 
 **Cost.** The output's times have more digits.
+
+**Found by** the review of 0.2.0.

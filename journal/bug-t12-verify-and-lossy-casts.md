@@ -13,3 +13,5 @@ expression, and asks for it in terms of `epoch_ns`. It does the same [for floats
 **Test.** `ExactValuesTest`, here and on workers, and in a packed result.
 
 **Cost.** One more pass over a nanosecond column that an expression computes with. Fingerprints that `--references` has kept are computed once more.
+
+**Found by** the review of 0.2.0.

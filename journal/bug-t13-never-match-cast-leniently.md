@@ -11,3 +11,5 @@ definition.
 **Test.** `NeverMatchTest.appliesOnlyWhereTheTypeHoldsItExactly`, which also verifies each result.
 
 **Cost.** Loose spellings, such as `2027-01` for a date or `no` for false, and values for an interval are now refused.
+
+**Found by** the review of 0.2.0.

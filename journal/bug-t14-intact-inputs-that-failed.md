@@ -13,3 +13,5 @@ all the table's schemas. `FixedQuery` looks for the filter, and `SideLayout` kno
 `PinnedTableTest.deletesByAColumnThatWasDroppedStillCount`.
 
 **Cost.** A command that reads such a list reads all nested columns row by row.
+
+**Found by** the review of 0.2.0.

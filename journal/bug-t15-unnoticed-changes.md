@@ -15,3 +15,5 @@ The second version of Spark's file sources builds its readers where no extension
 
 **Cost.** The name node's answers now hold block locations. The digest of an HDFS input has changed, so a repeat of a job that 0.2 committed gives
 `OUTPUT_EXISTS`. Hive's folders are listed once more, and `spark.sql.sources.useV1SourceList` has no effect on the inputs of our write.
+
+**Found by** the review of 0.2.0.

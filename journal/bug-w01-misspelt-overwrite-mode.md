@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.theOverwriteModeIsReadAsSparkReadsIt`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

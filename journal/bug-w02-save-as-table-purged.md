@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.saveAsTableKeepsItsRowsIfTheCatalogPurgesTheOldTable`, with a catalog that purges as Hive's does.
 
 **Cost.** An external table with a property of the user's own is missing while the query runs, and after a query that fails, as it is without the jar.
+
+**Found by** the review of 0.2.0.

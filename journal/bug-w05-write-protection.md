@@ -9,3 +9,5 @@
 **Test.** `WriteProtectionTest`, on HDFS. The check of a local disk has no test, because the tests run as root.
 
 **Cost.** Up to two calls to the name node for each folder that is replaced.
+
+**Found by** the review of 0.2.0.

@@ -13,3 +13,5 @@ statement of its own, and those stay ours.
 `ChangedInputWriteTest.aTouchDuringTheSecondOfTwoInsertsDoesNotRepeatTheFirst`.
 
 **Cost.** On Spark 4 such a statement has Spark's speed and Spark's commit.
+
+**Found by** the review of 0.2.0.

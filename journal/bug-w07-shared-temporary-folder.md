@@ -14,3 +14,5 @@ alike, as the author of the first fix noted. There `PrivateFolderCommitter` stan
 
 **Cost.** A job that dies before its commit leaves its folder, since nothing shows that it is dead. On ABFS and GCS the files are renamed by
 `FileOutputCommitter`, not by the manifest committer. With Hadoop 3.3, S3 copies each file once, even if the magic committer is chosen.
+
+**Found by** the review of 0.2.0.

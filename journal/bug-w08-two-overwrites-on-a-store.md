@@ -35,3 +35,5 @@ For the fixed names: `aLateRequestLeavesTheWinnersMarker`, `aLateRequestMarksNoM
 **Cost.** A second listing of the replaced folders, and about twenty more requests. A job that was overtaken may wait a minute before it fails. A folder in which a
 command was once interrupted keeps one `_pending-JOB` file. An overwrite's record also names its new files. Two overwrites that begin to commit at the same moment may both
 fail.
+
+**Found by** the review of 0.2.0.

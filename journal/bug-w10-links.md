@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.anOverwriteOfALinkKeepsWhatItPointsTo` and `aWriteGoesThroughALinkedPartition`. A partition on another device has no test.
 
 **Cost.** Those writes are not atomic. A write in place on a local disk lists the partition folders that it may touch.
+
+**Found by** the review of 0.2.0.

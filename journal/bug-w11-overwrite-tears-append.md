@@ -12,3 +12,5 @@ starts anew after a random pause. A run that completes an interrupted one waits 
 **Test.** `PartitionContract.anAppendAndAnOverwriteOfItsPartitionEndAsIfOneHadRunFirst` pauses either of the two at each call.
 
 **Cost.** One more listing in each such commit. An overwrite waits for an append to its partitions for up to 75 s, and then fences it.
+
+**Found by** the review of 0.2.0.

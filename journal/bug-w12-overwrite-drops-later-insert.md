@@ -9,3 +9,5 @@
 **Test.** `InterruptedOverwriteTest.aSlowOverwriteKeepsAPartitionThatWasWrittenAfterItsCommit` and `aPartitionThatAppearsAfterPlanningIsNotReplacedUnderIfNotExists`.
 
 **Cost.** Two listings for each partition that is dropped.
+
+**Found by** the review of 0.2.0.

@@ -12,3 +12,5 @@ the next write fails with `OUTPUT_EXISTS`, which names the old files.
 **Test.** `PartitionContract.aPowerLossLeavesEachReplacedPartitionOldOrNew` and `aPartitionThatWasSetAsideOutlivesADamagedRecord`.
 
 **Cost.** One more wait for a local disk in each append and each overwrite of partitions.
+
+**Found by** the review of 0.2.0.

@@ -15,3 +15,5 @@ Adding the partitions before the swap would need no record, but a scheduler that
 **Test.** `InterruptedOverwriteTest.theNextStatementTellsTheCatalogWhatADeadOverwriteHasCommitted`, `aDeadSaveAsTableLeavesAllOfItsRowsInTheOldTablesFolder` and `theNextStatementTellsTheCatalogOnceOfThePartitionsInAReplacedOne`. For two tables, `aReaderOfAnotherTableInTheSameFolderLeavesTheRecord` and the two after it; for the clash, `aClashInTheCatalogFailsNeitherTheWriterNorAReader`.
 
 **Cost.** A hidden folder in the result for a moment. Each query of a partitioned table of the catalog makes two more listings for this, on a local disk or HDFS.
+
+**Found by** the review of 0.2.0.

@@ -18,3 +18,5 @@ cannot find. So Spark with the jar compares each new listing of a flat local fol
 **Test.** `InterruptedOverwriteTest.aReaderPutsBackWhatADeadOverwriteHasSetAside`, `rowsThatWereRemovedWhileTheyWereSetAsideStayAway` and `rowsWhoseFolderWasMadeAgainNeitherReturnNorArePassedOver`. For the listing, `aListingAcrossARolledBackOverwriteIsMadeAgain` and `TableFilesTest`. The open part is the expected failure `LocalCommitTest.aListingAcrossARolledBackOverwriteIsWholeOrNamesAFileThatIsGone`.
 
 **Cost.** Each query lists the folder of each table that it reads once more, on a local disk or HDFS. A reader that meets an overwrite between its renames waits for it. A folder that was made again needs the user. The names in a flat local folder are read once more when Spark first lists it.
+
+**Found by** the review of 0.2.0.

@@ -17,3 +17,5 @@ the user may have seen that they had all arrived.
 
 **Cost.** After a driver has died in the middle of an append's commit, the statement's next loads fail too, until somebody reruns the interrupted one or sets `spark.evenjoin.ambiguousRerun`. So does the
 rerun of a statement with `now() AS loaded_at`. The records have one more field.
+
+**Found by** the review of 0.2.0.

@@ -11,3 +11,5 @@ the new layout, and could delete an old result that was set aside; it now ignore
 **Test.** `PartitionContract.stagedFilesLieAsDeepAsThoseOfSparksOwnWriter`. `TableWriteTest` recovers folders in the old layout.
 
 **Cost.** Two more folders for each job. Jobs of 0.2 do not see those of later versions, and must not write the same output at the same time.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.aSemiOrAntiJoinStaysUnderItsWrite` and `aSemiJoinThatIsNotOursMovesAsInSpark`.
 
 **Cost.** The left side of such a write is grouped, windowed or shuffled before the join has thinned it.
+
+**Found by** the review of 0.2.0.

@@ -9,3 +9,5 @@
 **Test.** `AsInSparkWriteTest.aWriteMaySetUpItsFileSystemByItsOptions` and `hdfsMayBeServedByAnotherClass`; `LocalCommitTest.aNameThatTheLocaleCannotSpellIsListed`.
 
 **Cost.** None.
+
+**Found by** the review of 0.2.0.

@@ -14,3 +14,5 @@ on an object store use `Concurrently.change`, which waits after an interrupt too
 **Test.** `ConcurrentlyTest`.
 
 **Cost.** An error is reported once the slowest call in progress has ended.
+
+**Found by** the review of 0.2.0.

@@ -11,3 +11,5 @@ version is compared. Other readers still fail with Spark's own error there, and 
 **Test.** `ChangedInputWriteTest.aFileThatGoesDuringAStageOfSparksIsNamedAsChanged` needs no race.
 
 **Cost.** One call to the file system for each such file that a task opens.
+
+**Found by** the review of 0.2.0.

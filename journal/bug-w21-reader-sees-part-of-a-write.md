@@ -44,3 +44,5 @@ Hiding the state in between behind a file that fails readers does not help the f
 With 1,000 partitions on a local disk of a busy machine, listing took 0.7 s instead of 0.3 s.
 After a crash in a commit, queries on the files of that commit fail until it is run again, where they used to get a part. On an object store that also happens if the job died
 just before it deleted its record, and its partitions are changed later; the error names the record to delete.
+
+**Found by** the review of 0.2.0.

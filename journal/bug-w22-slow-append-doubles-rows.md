@@ -12,3 +12,5 @@ files gone, does not report success. If files of its own arrived late, it writes
 **Test.** `ObjectStoreRaceTest.aSlowAppendAndItsRerunAddTheRowsOnceForEachSuccess`.
 
 **Cost.** Two more requests in each append.
+
+**Found by** the review of 0.2.0.

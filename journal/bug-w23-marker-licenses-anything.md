@@ -12,3 +12,5 @@ that it saw then, or one that marks no whole result.
 **Test.** `ObjectStoreRaceTest.aJoinWithoutOverwriteNeverTouchesTheResultOfOneThatOvertookIt` and `aMarkerThatHasStayedLetsNoJoinDeleteLaterRows`.
 
 **Cost.** One more listing. The marker has a new field, `replaces`; an overwrite that 0.2 left halfway must be run again with `--overwrite`.
+
+**Found by** the review of 0.2.0.

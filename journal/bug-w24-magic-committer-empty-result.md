@@ -9,3 +9,5 @@
 **Test.** `ObjectStoreWriteTest.anEmptyPartitionedResultReplacesTheOldOne` and `ObjectStoreRaceTest.anOverwriteRemovesLogsAndEmptiedPartitions`.
 
 **Cost.** A listing and a delete for each emptied folder.
+
+**Found by** the review of 0.2.0.

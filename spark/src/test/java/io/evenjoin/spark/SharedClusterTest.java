@@ -1,7 +1,5 @@
 package io.evenjoin.spark;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -26,9 +24,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -168,7 +168,8 @@ class SharedClusterTest {
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
         spark.sparkContext().setLocalProperty("spark.sql.execution.root.id", "1000000");
         JoinProgress releasing = (stage, fraction) -> CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS)
-                .execute(() -> List.of(folder.resolve("holders").toFile().listFiles()).forEach(File::delete));
+                .execute(() ->
+                        List.of(folder.resolve("holders").toFile().listFiles()).forEach(File::delete));
         try {
             assertThat(whileHolding(WORKERS - 1, () -> joinTo(spark.range(0, ROWS, 1, WORKERS), releasing)))
                     .isEqualTo(ROWS);
@@ -187,13 +188,14 @@ class SharedClusterTest {
                 .parallelize(IntStream.range(0, 200).boxed().toList(), 200)
                 .foreachAsync(task -> Thread.sleep(300));
 
-        assertThat(joinTo(spark.createDataset(ids.rdd(), Encoders.LONG()), JoinProgress.NONE)).isEqualTo(ROWS);
+        assertThat(joinTo(spark.createDataset(ids.rdd(), Encoders.LONG()), JoinProgress.NONE))
+                .isEqualTo(ROWS);
         other.get();
     }
 
     private long joinTo(Dataset<Long> ids, JoinProgress progress) {
-        Dataset<Row> joined = ids.toDF("a")
-                .join(spark.read().parquet(tables.resolve("ids").toString()), col("a").equalTo(col("id")));
+        Dataset<Row> joined =
+                ids.toDF("a").join(spark.read().parquet(tables.resolve("ids").toString()), col("a").equalTo(col("id")));
         WriteRequest request = new WriteRequest(folder.resolve("out").toString(), false, "l", "r", Map.of());
         return CommittedJoin.run(joined, request, progress).manifest().rows().longValue();
     }

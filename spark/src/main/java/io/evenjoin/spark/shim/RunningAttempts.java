@@ -1,11 +1,11 @@
 package io.evenjoin.spark.shim;
 
-import java.util.Set;
-import java.util.Properties;
-import java.util.stream.Collectors;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.Schedulable;
@@ -65,8 +65,10 @@ public final class RunningAttempts {
             return stagesIn(spark.taskScheduler().rootPool())
                     .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
                             .map(stage.taskInfos()::apply)
-                            .filter(attempt -> !hasPrefix(stage, prefix) || now - attempt.launchTime() > DECLINED_MILLIS)
-                            .filter(attempt -> attempt.launchTime() >= sinceMillis - DECLINED_MILLIS || isOf(stage, query)))
+                            .filter(attempt ->
+                                    !hasPrefix(stage, prefix) || now - attempt.launchTime() > DECLINED_MILLIS)
+                            .filter(attempt ->
+                                    attempt.launchTime() >= sinceMillis - DECLINED_MILLIS || isOf(stage, query)))
                     .map(TaskInfo::executorId)
                     .collect(Collectors.toSet());
         }
@@ -79,7 +81,8 @@ public final class RunningAttempts {
 
     private static boolean hasPrefix(TaskSetManager stage, String prefix) {
         Properties properties = stage.taskSet().properties();
-        return properties != null && properties.stringPropertyNames().stream().anyMatch(name -> name.startsWith(prefix));
+        return properties != null
+                && properties.stringPropertyNames().stream().anyMatch(name -> name.startsWith(prefix));
     }
 
     /** Returns the stages of the jobs that have this local property. The caller holds the scheduler's lock. */

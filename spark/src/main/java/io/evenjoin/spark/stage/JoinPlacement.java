@@ -1,7 +1,5 @@
 package io.evenjoin.spark.stage;
 
-import java.util.Set;
-import java.util.stream.Stream;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -18,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.Logger;
@@ -186,7 +186,10 @@ final class JoinPlacement {
         }
         boolean awaitsHeld = awaited().anyMatch(held::contains);
         // The second limit does not ask for the reason, so that every stall ends.
-        if (time.minus(renewed).compareTo(awaitsHeld ? busyWait : busyWait.multipliedBy(2).plus(BRIEF_WAIT)) >= 0) {
+        if (time.minus(renewed)
+                        .compareTo(
+                                awaitsHeld ? busyWait : busyWait.multipliedBy(2).plus(BRIEF_WAIT))
+                >= 0) {
             throw busyWorkers(stage, time);
         }
         pool.giveUpAllBut(held);
@@ -195,7 +198,9 @@ final class JoinPlacement {
     private boolean awaitsOneThatGetsOn(List<Worker> occupied) {
         Set<String> ids = RunningAttempts.executorsThatGetOn(spark, lastLookMillis, JOB_PROPERTY_PREFIX);
         lastLookMillis = System.currentTimeMillis();
-        List<Worker> gettingOn = workersOf(occupied.stream().filter(executor -> ids.contains(executor.id())).toList());
+        List<Worker> gettingOn = workersOf(occupied.stream()
+                .filter(executor -> ids.contains(executor.id()))
+                .toList());
         return awaited().anyMatch(gettingOn::contains);
     }
 
