@@ -7,6 +7,7 @@ import java.util.Collections
 import java.util.concurrent.ConcurrentHashMap
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
 import org.apache.commons.collections4.map.ReferenceIdentityMap
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -24,6 +25,8 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, va
 
   private var last: Listing = _
 
+  protected lazy val hadoop: Configuration = spark.sessionState.newHadoopConfWithOptions(options)
+
   protected def listed(): InMemoryFileIndex
 
   /** Returns an error if the listing has part of an interrupted commit. */
@@ -31,7 +34,7 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, va
     val whole = wholeListingsOf(index)
     if (whole.contains(fingerprint(listing()))) None
     else {
-      val incomplete = WholeListing.settle(spark.sessionState.newHadoopConfWithOptions(options), last, this).toScala
+      val incomplete = WholeListing.settle(hadoop, last, this).toScala
       if (incomplete.isEmpty) whole.add(fingerprint(last))
       incomplete
     }
@@ -52,6 +55,9 @@ private object CheckedListing {
 
   /** For each index of some partitions of a table, what the catalog would select now. */
   private val selections = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, () => Seq[Path]](WEAK, HARD))
+
+  /** For each index whose paths are unknown, the folders of the commits that it has met. A glob might match any of them. */
+  private val metFolders = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, java.util.Set[Path]](WEAK, HARD))
 
   final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String])
       extends CheckedListing(spark, scan, index, options) {
@@ -83,7 +89,19 @@ private object CheckedListing {
       super.restore()
     }
 
+    override def meet(folders: java.util.Set[Path]): Unit =
+      if (patterns.isEmpty) metFolders.computeIfAbsent(index, _ => ConcurrentHashMap.newKeySet[Path]()).addAll(folders)
+
+    override def hasGlobs(): Boolean = patterns.exists(_.globs.nonEmpty)
+
+    /** Once its listing has been whole, a DataFrame keeps its roots through a refresh, as in Spark. */
+    override def laterRoots(): java.util.Set[Path] =
+      if (!wholeListingsOf(index).isEmpty || selections.containsKey(index)) Collections.emptySet[Path]
+      else patterns.fold(metFolders.getOrDefault(index, Collections.emptySet[Path]))(_.expand(hadoop).asJava)
+
     override protected def listed(): InMemoryFileIndex = index
+
+    private def patterns = PathPatterns.of(scan, options)
 
     private def isEmptyTable = scan match {
       case table: LogicalRelation => table.catalogTable.nonEmpty && index.allFiles().isEmpty

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.function.FailableRunnable;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The table t has a row of Spark's in each of two partitions. Our writes have 30 rows in three. */
 class ReadWholeCommitsTest {
     private static final String ROWS = " t SELECT a, int(day) FROM l JOIN r ON a = b WHERE a < 30";
-    private static final AtomicReference<FailableRunnable<IOException>> WHILE_LISTING = new AtomicReference<>();
+    private static final AtomicReference<FailableRunnable<IOException>> WHILE_LISTING = new AtomicReference<>(() -> {});
 
     @AutoClose
     private static TestSessions sessions;
@@ -67,10 +68,54 @@ class ReadWholeCommitsTest {
     @ParameterizedTest
     @ValueSource(strings = {"parquet.`DIR`", "t", "t WHERE day < 5"})
     void aListingThatSpansAnAppendIsRepeated(String source) {
-        reader.conf().set("mapreduce.input.pathFilter.class", Meanwhile.class.getName());
-        WHILE_LISTING.set(() -> writer.sql("INSERT INTO" + ROWS));
+        appendAfterTheFirstPartitionIsListed();
 
         assertThat(count(source)).isEqualTo(32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SQL", "V1", "V2"})
+    void aGlobThatLacksANewFolderOfAnAppendFailsAndThenFindsIt(String api) {
+        reader.conf().set("spark.sql.sources.useV1SourceList", api.equals("V2") ? "" : "parquet");
+        LongSupplier count = () -> api.equals("SQL") ? count("parquet.`DIR/day=*` AS g") : read("day=*").count();
+        appendAfterTheFirstPartitionIsListed();
+
+        assertThatThrownBy(count::getAsLong).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThat(count.getAsLong()).isEqualTo(32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"day={0,1}", "day=0 day=1"})
+    void aReaderMayChooseSomeFoldersOfAnAppend(String paths) {
+        appendAfterTheFirstPartitionIsListed();
+
+        assertThat(read(paths.split(" ")).count()).isEqualTo(22);
+        assertThat(read(paths.split(" ")).count()).isEqualTo(22);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"day=*", "day=0 day=[1-9]"})
+    void globsThatMatchedPartOfAnInterruptedAppendStayAnErrorAfterItsRerun(String paths) throws IOException {
+        interruptAnAppend();
+        Dataset<Row> part = read(paths.split(" "));
+
+        writer.sql("INSERT INTO" + ROWS);
+
+        assertThatThrownBy(part::count).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThatThrownBy(part::count).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThat(read(paths.split(" ")).count()).isEqualTo(32);
+    }
+
+    @Test
+    void aCachedGlobDoesNotFailALaterAppend() {
+        Dataset<Row> cached = read("day=*").cache();
+        assertThat(cached.count()).isEqualTo(2);
+
+        writer.sql("INSERT INTO" + ROWS);
+        reader.catalog().refreshByPath(folder.toString());
+
+        assertThat(read("day=*").count()).isEqualTo(32);
+        cached.unpersist();
     }
 
     @Test
@@ -134,11 +179,37 @@ class ReadWholeCommitsTest {
     }
 
     @Test
+    void aGlobOfFilesDoesNotGivePartOfAnAppend() throws IOException {
+        interruptAnAppend();
+        Dataset<Row> part = read("day=*/*.parquet");
+
+        assertThatThrownBy(() -> count("parquet.`DIR/day=*/*.parquet`")).hasStackTraceContaining("[INCOMPLETE_INPUT]");
+
+        writer.sql("INSERT INTO" + ROWS);
+        assertThatThrownBy(part::count).hasStackTraceContaining("[INPUT_CHANGED]");
+        assertThat(count("parquet.`DIR/day=*/*.parquet`")).isEqualTo(32);
+    }
+
+    @Test
     @KnownBug("W21")
-    void aPatternThatMatchesFilesGivesAllOfAnAppendOrNone() throws IOException {
+    void severalGlobsOfFilesDoNotGivePartOfAnAppend() throws IOException {
         interruptAnAppend();
 
-        assertThat(count("parquet.`DIR/day=*/*.parquet`")).isIn(2L, 32L);
+        assertThatThrownBy(() -> read("day=0/*.parquet", "day=[1-9]/*.parquet").count())
+                .hasStackTraceContaining("[INCOMPLETE_INPUT]");
+    }
+
+    private void appendAfterTheFirstPartitionIsListed() {
+        reader.conf().set("mapreduce.input.pathFilter.class", Meanwhile.class.getName());
+        WHILE_LISTING.set(() -> writer.sql("INSERT INTO" + ROWS));
+    }
+
+    /** In Spark 3.5 a V2 source lists with the settings of the active session, so the filter is an option too. */
+    private Dataset<Row> read(String... paths) {
+        return reader.read()
+                .option("mapreduce.input.pathFilter.class", Meanwhile.class.getName())
+                .option("basePath", folder.toString())
+                .parquet(Stream.of(paths).map(path -> folder + "/" + path).toArray(String[]::new));
     }
 
     /** The third partition cannot move in, because a file has its name. */

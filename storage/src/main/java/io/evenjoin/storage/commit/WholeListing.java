@@ -41,6 +41,7 @@ public final class WholeListing {
 
     private static final String AS_IT_IS =
             "In Spark SQL, spark.evenjoin.readIncomplete=true reads the folder as it is.";
+    private static final String READ_AGAIN = "Read the paths again, after REFRESH TABLE if they are a table's.";
     private static final Pattern PARTITION = Pattern.compile("[^.].*=.*", Pattern.DOTALL);
 
     /** @param roots the folders, or single files, that were listed */
@@ -59,6 +60,19 @@ public final class WholeListing {
         default boolean finds(Set<Path> folders) {
             return true;
         }
+
+        /** Tells it the folders of a commit that was under way, or interrupted, and has files in its listing. */
+        default void meet(Set<Path> folders) {}
+
+        /** Whether files among its roots may be what a glob has matched, and not what it has asked for by name. */
+        default boolean hasGlobs() {
+            return false;
+        }
+
+        /** The paths that its globs may match by now. A glob is expanded once, so no new listing has them. */
+        default Set<Path> laterRoots() {
+            return Set.of();
+        }
     }
 
     private final Configuration hadoop;
@@ -70,15 +84,16 @@ public final class WholeListing {
     private final Set<Path> aboveOurFiles = new HashSet<>();
     private final Set<Path> filledFolders;
 
-    private WholeListing(Configuration hadoop, Listing listing) {
+    private WholeListing(Configuration hadoop, Listing listing, Reader reader) {
         this.hadoop = hadoop;
         this.listing = listing;
         this.filledFolders = listing.files().stream().map(Path::getParent).collect(toSet());
         Map<String, Path> folderOfJob = new HashMap<>();
+        boolean hasGlobs = reader.hasGlobs();
         for (Path file : listing.files()) {
             Optional<String> jobId = CommitterFolder.writerOf(file);
             // A reader that names a file gets what it asked for.
-            if (jobId.isPresent() && !listing.roots().contains(file)) {
+            if (jobId.isPresent() && (hasGlobs || !listing.roots().contains(file))) {
                 folderOfJob.merge(jobId.get(), file.getParent(), WholeListing::commonTable);
                 Path above = file.getParent();
                 while (above != null && aboveOurFiles.add(above)) {
@@ -114,7 +129,8 @@ public final class WholeListing {
         // A file that was there before a listing, and is not in it, is one that the reader filters out.
         Set<Path> filtered = new HashSet<>();
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
-            WholeListing check = new WholeListing(hadoop, listing);
+            requireFilesAmongRoots(first, listing);
+            WholeListing check = new WholeListing(hadoop, listing, reader);
             if (check.jobIds.isEmpty() && check.rootsToLookAt().isEmpty()) {
                 return Optional.empty();
             }
@@ -129,8 +145,9 @@ public final class WholeListing {
             Listing next = reader.listing();
             if (partial.isPresent() || next.equals(listing)) {
                 boolean hasNews =
-                        partial.isPresent() || filtered.addAll(check.lackingFiles(attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
+                        partial.isPresent() || filtered.addAll(check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
                 if (!hasNews) {
+                    check.requireAllRoots(reader);
                     return Optional.empty();
                 }
                 reader.refresh();
@@ -145,6 +162,16 @@ public final class WholeListing {
                 "Read it again when fewer write to it, or keep it in Iceberg or Delta. " + AS_IT_IS);
     }
 
+    /** A new listing passes over a root that has gone, where reading the old one would have failed. */
+    private static void requireFilesAmongRoots(Listing first, Listing now) {
+        for (Path root : first.roots()) {
+            if (first.files().contains(root) && !now.files().contains(root)) {
+                throw new EvenJoinException(
+                        ErrorCode.INPUT_CHANGED, root + " was deleted while it was listed.", READ_AGAIN);
+            }
+        }
+    }
+
     private static EvenJoinException interrupted(UnfinishedCommit commit) {
         return new EvenJoinException(
                 ErrorCode.INCOMPLETE_INPUT,
@@ -157,9 +184,9 @@ public final class WholeListing {
     private Optional<UnfinishedCommit> partialCommit(Reader reader) throws IOException {
         for (List<UnfinishedCommit> commits : Concurrently.map(List.copyOf(outputs), this::unfinishedIn)) {
             for (UnfinishedCommit commit : commits) {
-                if (commit.isHalfDone(listing.files())
-                        || !reader.finds(
-                                commit.files().stream().map(Path::getParent).collect(toSet()))) {
+                Set<Path> folders = commit.files().stream().map(Path::getParent).collect(toSet());
+                reader.meet(folders);
+                if (commit.isHalfDone(listing.files()) || !reader.finds(folders)) {
                     return Optional.of(commit);
                 }
             }
@@ -175,9 +202,28 @@ public final class WholeListing {
         }
     }
 
-    private List<Path> lackingFiles(boolean inNewFolders) throws IOException {
+    private void requireAllRoots(Reader reader) throws IOException {
+        if (jobIds.isEmpty()) {
+            return;
+        }
+        List<Path> missed = reader.laterRoots().stream().filter(folder -> !isUnderARoot(folder)).toList();
+        List<Path> lacking = lackingFiles(missed, false);
+        if (!lacking.isEmpty()) {
+            throw new EvenJoinException(
+                    ErrorCode.INPUT_CHANGED,
+                    "A write was committing while the paths to read were listed. They have some of its files, but lack "
+                            + lacking.get(0) + ".",
+                    READ_AGAIN);
+        }
+    }
+
+    private boolean isUnderARoot(Path folder) {
+        return folder != null && (listing.roots().contains(folder) || isUnderARoot(folder.getParent()));
+    }
+
+    private List<Path> lackingFiles(List<Path> roots, boolean inNewFolders) throws IOException {
         List<Path> lacking = new ArrayList<>();
-        for (List<Path> level = rootsToLookAt(); !level.isEmpty(); ) {
+        for (List<Path> level = roots; !level.isEmpty(); ) {
             List<Path> next = new ArrayList<>();
             for (List<FileStatus> entries : Concurrently.map(level, this::list)) {
                 for (FileStatus entry : entries) {
