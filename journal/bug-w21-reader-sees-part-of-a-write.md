@@ -16,7 +16,7 @@ It leaves ordinary reads alone:
 - A file that a reader's own filter leaves out is not missed, and a folder that it may not list is not checked.
 - It waits only if the listing has part of a commit, and for at most a minute for each. It fails with `INPUT_CHANGED` only if eight listings in a row each had such a part,
   or if the new listing has other partition columns.
-- A statement that writes the folder may read the part, since it is the rerun or a repair. `spark.evenjoin.readIncomplete=true` turns the check off.
+- A statement that writes the commit's table, or one of the commit's partitions, may read the part, since it is the rerun or a repair. `spark.evenjoin.readIncomplete=true` turns the check off.
 
 **Still open, with the jar.** A stream names its files, and gets those. Of several paths that are given to a V1 source Spark keeps no trace, so [globs among them](bug-new-glob-gets-half-a-commit.md) are checked only in part.
 Hive's own reader lists by itself. Writes that are Spark's own have no record. Two scans of one table in a query each get whole commits, but perhaps not the same ones.

@@ -2,7 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.commit.WholeListing
-import io.evenjoin.storage.commit.WholeListing.Listing
+import io.evenjoin.storage.commit.WholeListing.{Listing, Part}
+import java.net.URI
 import java.util.Collections
 import java.util.concurrent.ConcurrentHashMap
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
@@ -19,7 +20,7 @@ import scala.jdk.OptionConverters._
 import scala.util.hashing.byteswap64
 
 /** One of Spark's indexes as a reader of [[WholeListing]]. Each listing of an index is checked only once. */
-private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, val index: FileIndex, options: Map[String, String])
+private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, index: FileIndex, options: Map[String, String], outputs: Seq[Path])
     extends WholeListing.Reader {
   import CheckedListing._
 
@@ -29,8 +30,8 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, va
 
   protected def listed(): InMemoryFileIndex
 
-  /** Returns an error if the listing has part of an interrupted commit. */
-  def settle(): Option[EvenJoinException] = {
+  /** Returns the part of an interrupted commit that the listing has. */
+  def settle(): Option[Part] = {
     val whole = wholeListingsOf(index)
     if (whole.contains(fingerprint(listing()))) None
     else {
@@ -44,6 +45,8 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, va
     last = listingOf(listed())
     last
   }
+
+  override def writes(folders: java.util.Set[Path]): Boolean = outputs.exists(output => folders.asScala.exists(isSame(output, _)))
 
   override def refresh(): Unit = index.refresh()
 
@@ -59,8 +62,8 @@ private object CheckedListing {
   /** For each index whose paths are unknown, the folders of the commits that it has met. A glob might match any of them. */
   private val metFolders = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, java.util.Set[Path]](WEAK, HARD))
 
-  final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String])
-      extends CheckedListing(spark, scan, index, options) {
+  final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String], outputs: Seq[Path])
+      extends CheckedListing(spark, scan, index, options, outputs) {
     private var isRefreshed = false
 
     /** A statement that does not read the files, such as DESCRIBE, must neither fail on them nor restore a table. */
@@ -70,7 +73,7 @@ private object CheckedListing {
     }
 
     /** A new listing is of no use if the query was planned for other partition columns, or other partitions. */
-    override def settle(): Option[EvenJoinException] = {
+    override def settle(): Option[Part] = {
       val columns = index.partitionSchema
       val incomplete = super.settle()
       val selection = Option(selections.get(index)).filter(_ => isRefreshed)
@@ -110,7 +113,7 @@ private object CheckedListing {
   }
 
   /** It has the name of Spark's class, which plans show. */
-  final class CatalogFileIndex(spark: SparkSession, scan: LogicalPlan, sparks: datasources.CatalogFileIndex, acceptsPart: Boolean)
+  final class CatalogFileIndex(spark: SparkSession, scan: LogicalPlan, sparks: datasources.CatalogFileIndex, outputs: Seq[Path])
       extends datasources.CatalogFileIndex(spark, sparks.table, sparks.sizeInBytes) {
     override def refresh(): Unit = sparks.refresh()
 
@@ -118,9 +121,9 @@ private object CheckedListing {
       if (RestoreTables.isSuspended) sparks.filterPartitions(filters) else wholePartitions(filters)
 
     private def wholePartitions(filters: Seq[Expression]): InMemoryFileIndex = {
-      val partitions = new OfPartitions(spark, scan, sparks, filters)
+      val partitions = new OfPartitions(spark, scan, sparks, filters, outputs)
       val incomplete = partitions.settle()
-      for (error <- incomplete if !acceptsPart) throw error
+      for (part <- incomplete if !part.isBeingRepaired) throw part.error
       val selected = partitions.selected
       if (incomplete.isEmpty) wholeListingsOf(selected).add(fingerprint(listingOf(selected)))
       val table = sparks
@@ -129,8 +132,9 @@ private object CheckedListing {
     }
   }
 
-  private final class OfPartitions(spark: SparkSession, scan: LogicalPlan, index: datasources.CatalogFileIndex, filters: Seq[Expression])
-      extends CheckedListing(spark, scan, index, Map.empty) {
+  private final class OfPartitions(
+      spark: SparkSession, scan: LogicalPlan, index: datasources.CatalogFileIndex, filters: Seq[Expression], outputs: Seq[Path])
+      extends CheckedListing(spark, scan, index, Map.empty, outputs) {
     var selected: InMemoryFileIndex = _
 
     override def finds(folders: java.util.Set[Path]): Boolean = {
@@ -142,6 +146,12 @@ private object CheckedListing {
       selected = index.filterPartitions(filters)
       selected
     }
+  }
+
+  /** A default port may be left out. */
+  private def isSame(one: Path, other: Path): Boolean = {
+    def parts(uri: URI) = (uri.getScheme, Option(uri.getAuthority).map(_.stripSuffix(s":${uri.getPort}")), uri.getPath)
+    parts(one.toUri) == parts(other.toUri) && (Set(one.toUri.getPort, other.toUri.getPort) - -1).size <= 1
   }
 
   private def wholeListingsOf(index: FileIndex) = wholeListings.computeIfAbsent(index, _ => ConcurrentHashMap.newKeySet[Long]())

@@ -19,26 +19,28 @@ import scala.jdk.CollectionConverters._
  *   a catalog's partitions          whenever they are pruned or scanned           by an index that stands in for Spark's
  * }}}
  *
- * A statement that writes the folder may read part of an interrupted commit, because it is the rerun or a repair.
+ * A statement may read part of an interrupted commit if it writes that commit's table or one of its partitions, because
+ * it is the rerun or a repair.
  */
 final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
   import ReadWholeCommits._
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
-    for (listed <- plan.collect(Function.unlift(listing)); error <- listed.settle() if !acceptsPart(plan, listed.index)) throw error
+    val listings = plan.collect(Function.unlift(listing(outputsOf(plan))))
+    for (listed <- listings; part <- listed.settle() if !part.isBeingRepaired) throw part.error
     plan
   }
 
   /** A DataFrame keeps the files that it has now. Whether it may read part of a commit depends on how it is used. */
   def checkNewListings(plan: LogicalPlan): Unit =
-    plan.collectWithSubqueries(Function.unlift(listing)).foreach(_.settleIfNew())
+    plan.collectWithSubqueries(Function.unlift(listing(Nil))).foreach(_.settleIfNew())
 
   /** Must run before Spark prunes partitions. */
   object InCatalog extends Rule[LogicalPlan] {
     override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp { case scan: LogicalRelation =>
       Some(scan.relation).collect { case files: HadoopFsRelation => files -> files.location }.collect {
         case (files, index: CatalogFileIndex) if index.getClass == classOf[CatalogFileIndex] && isOn =>
-          val checked = new CheckedListing.CatalogFileIndex(spark, scan, index, acceptsPart(plan, index))
+          val checked = new CheckedListing.CatalogFileIndex(spark, scan, index, outputsOf(plan))
           scan.copy(
             relation = files.copy(location = checked)(files.sparkSession),
             catalogTable = scan.catalogTable.map(table => table.copy(ignoredProperties = table.ignoredProperties + Checked)))
@@ -46,16 +48,16 @@ final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
     }
   }
 
-  private def listing(node: LogicalPlan): Option[CheckedListing.OfFolders] = {
+  private def listing(outputs: => Seq[Path])(node: LogicalPlan): Option[CheckedListing.OfFolders] = {
     def of(index: FileIndex, options: Map[String, String]) = Some(index).collect {
       // A commit's own step in the catalog must not wait for that commit.
       case listed: InMemoryFileIndex if listed.getClass == classOf[InMemoryFileIndex] && isOn && !RestoreTables.isSuspended =>
-        new CheckedListing.OfFolders(spark, node, listed, options)
+        new CheckedListing.OfFolders(spark, node, listed, options, outputs)
     }
     node match {
       case scan: LogicalRelation if !scan.isStreaming =>
         Some(scan.relation).collect { case files: HadoopFsRelation => of(files.location, files.options) }.flatten
-      case scan: DataSourceV2ScanRelation => listing(scan.relation)
+      case scan: DataSourceV2ScanRelation => listing(outputs)(scan.relation)
       case scan: DataSourceV2Relation =>
         Some(scan.table).collect { case files: FileTable => of(files.fileIndex, scan.options.asCaseSensitiveMap.asScala.toMap) }.flatten
       case _ => None
@@ -65,13 +67,8 @@ final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
   private def isOn = Setting.READ_INCOMPLETE.choice(spark.sessionState.conf, "true", "false") == "false"
 
   /** The plan may be only a subquery of the statement. */
-  private def acceptsPart(plan: LogicalPlan, index: FileIndex): Boolean =
-    (plan +: RunningStatement.analyzed(spark).toSeq).exists(_.exists {
-      case write: InsertIntoHadoopFsRelationCommand => index.rootPaths.exists(overlap(_, write.outputPath))
-      case _ => false
-    })
-
-  private def overlap(one: Path, other: Path) = FolderTarget.isIn(one, other) || FolderTarget.isIn(other, one)
+  private def outputsOf(plan: LogicalPlan): Seq[Path] =
+    (plan +: RunningStatement.analyzed(spark).toSeq).flatMap(_.collect { case write: InsertIntoHadoopFsRelationCommand => write.outputPath })
 }
 
 private object ReadWholeCommits {

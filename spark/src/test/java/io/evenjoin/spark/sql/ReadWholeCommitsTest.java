@@ -77,7 +77,9 @@ class ReadWholeCommitsTest {
     @ValueSource(strings = {"SQL", "V1", "V2"})
     void aGlobThatLacksANewFolderOfAnAppendFailsAndThenFindsIt(String api) {
         reader.conf().set("spark.sql.sources.useV1SourceList", api.equals("V2") ? "" : "parquet");
-        LongSupplier count = () -> api.equals("SQL") ? count("parquet.`DIR/day=*` AS g") : read("day=*").count();
+        LongSupplier count = () -> api.equals("SQL")
+                ? count("parquet.`DIR/day=*` AS g")
+                : read("day=*").count();
         appendAfterTheFirstPartitionIsListed();
 
         assertThatThrownBy(count::getAsLong).hasStackTraceContaining("[INPUT_CHANGED]");
@@ -176,6 +178,34 @@ class ReadWholeCommitsTest {
         reader.conf().set(Setting.READ_INCOMPLETE.key(), true);
         assertThat(reader.sql("SELECT DISTINCT a FROM parquet.`" + folder + "`").count())
                 .isEqualTo(31);
+    }
+
+    @Test
+    void aWriteToAnotherFolderIsNoRepair(@TempDir Path elsewhere) throws IOException {
+        interruptAnAppend();
+        reader.conf()
+                .set(
+                        "fs.viewfs.mounttable.backup.link./" + folder.getName(0),
+                        elsewhere.toUri().toString());
+
+        for (String output : List.of("viewfs://backup" + folder, folder + "/_summary", folder + "/day=9")) {
+            for (Dataset<Row> rows : List.of(read(""), reader.table("t"))) {
+                assertThat(catchThrowable(() -> rows.select("a").write().parquet(output)))
+                        .as(output)
+                        .hasStackTraceContaining("[INCOMPLETE_INPUT]");
+            }
+        }
+    }
+
+    @Test
+    void aLinkToAPartitionIsCheckedLikeThePartition(@TempDir Path elsewhere) throws IOException {
+        interruptAnAppend();
+        Path link = Files.createSymbolicLink(elsewhere.resolve("latest"), folder.resolve("day=0"));
+
+        assertThatThrownBy(() -> count("parquet.`" + link + "`")).hasStackTraceContaining("[INCOMPLETE_INPUT]");
+
+        writer.sql("INSERT INTO" + ROWS);
+        assertThat(count("parquet.`" + link + "`")).isEqualTo(11);
     }
 
     @Test

@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Concurrently;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +50,9 @@ public final class WholeListing {
     /** @param roots the folders, or single files, that were listed */
     public record Listing(Set<Path> roots, Set<Path> files) {}
 
+    /** Part of an interrupted commit, which no waiting mends. Only the statement that repairs it may read it. */
+    public record Part(EvenJoinException error, boolean isBeingRepaired) {}
+
     public interface Reader {
         /** May be the same listing as last time, until {@link #refresh}. */
         Listing listing() throws IOException;
@@ -59,6 +65,11 @@ public final class WholeListing {
         /** Whether it would find files in all these folders. A reader of a catalog knows only the partitions there. */
         default boolean finds(Set<Path> folders) {
             return true;
+        }
+
+        /** Whether its statement writes one of these folders, and so may be the rerun or a repair of a commit in them. */
+        default boolean writes(Set<Path> folders) {
+            return false;
         }
 
         /** Tells it the folders of a commit that was under way, or interrupted, and has files in its listing. */
@@ -102,10 +113,28 @@ public final class WholeListing {
             }
         }
         this.jobIds = folderOfJob.keySet();
-        for (Path folder : folderOfJob.values()) {
-            for (Path above = folder; outputs.add(above) && isPartition(above); ) {
-                above = above.getParent();
-            }
+        folderOfJob.values().forEach(folder -> addUpToTable(folder, outputs));
+        for (Path folder : List.copyOf(outputs)) {
+            linkedPartition(folder).ifPresent(partition -> addUpToTable(partition.getParent(), outputs));
+        }
+    }
+
+    private static void addUpToTable(Path folder, Set<Path> folders) {
+        for (Path above = folder; folders.add(above) && isPartition(above); ) {
+            above = above.getParent();
+        }
+    }
+
+    /** The records for a link to a partition are above its target. */
+    private static Optional<Path> linkedPartition(Path folder) {
+        try {
+            File link = new File(folder.toUri().getPath());
+            return "file".equals(folder.toUri().getScheme()) && Files.isSymbolicLink(link.toPath())
+                    ? Optional.of(new Path("file", null, link.getCanonicalPath()))
+                            .filter(WholeListing::isPartition)
+                    : Optional.empty();
+        } catch (IOException | InvalidPathException unreadable) {
+            return Optional.empty();
         }
     }
 
@@ -118,12 +147,8 @@ public final class WholeListing {
         return common;
     }
 
-    /**
-     * Has the reader list again until its listing is whole. Returns an error instead if it has part of an interrupted commit,
-     * which no waiting mends.
-     */
-    public static Optional<EvenJoinException> settle(Configuration hadoop, Listing first, Reader reader)
-            throws IOException {
+    /** Has the reader list again until its listing is whole, unless it has part of an interrupted commit. */
+    public static Optional<Part> settle(Configuration hadoop, Listing first, Reader reader) throws IOException {
         Listing listing = first;
         Optional<Path> outwaited = Optional.empty();
         // A file that was there before a listing, and is not in it, is one that the reader filters out.
@@ -137,15 +162,16 @@ public final class WholeListing {
             Optional<UnfinishedCommit> partial = check.partialCommit(reader);
             if (partial.isPresent()) {
                 if (partial.map(UnfinishedCommit::list).equals(outwaited)) {
-                    return partial.map(WholeListing::interrupted);
+                    return partial.map(commit -> new Part(interrupted(commit), isRepaired(commit, reader)));
                 }
                 outwaited = partial.get().awaitEnd() ? Optional.empty() : partial.map(UnfinishedCommit::list);
             }
             reader.restore();
             Listing next = reader.listing();
             if (partial.isPresent() || next.equals(listing)) {
-                boolean hasNews =
-                        partial.isPresent() || filtered.addAll(check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
+                boolean hasNews = partial.isPresent()
+                        || filtered.addAll(
+                                check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
                 if (!hasNews) {
                     check.requireAllRoots(reader);
                     return Optional.empty();
@@ -181,17 +207,28 @@ public final class WholeListing {
                         + AS_IT_IS);
     }
 
+    private static boolean isRepaired(UnfinishedCommit commit, Reader reader) {
+        Set<Path> folders = new HashSet<>();
+        commit.files().forEach(file -> addUpToTable(file.getParent(), folders));
+        return reader.writes(folders);
+    }
+
+    /** One that the reader repairs must not hide another. */
     private Optional<UnfinishedCommit> partialCommit(Reader reader) throws IOException {
+        Optional<UnfinishedCommit> repaired = Optional.empty();
         for (List<UnfinishedCommit> commits : Concurrently.map(List.copyOf(outputs), this::unfinishedIn)) {
             for (UnfinishedCommit commit : commits) {
                 Set<Path> folders = commit.files().stream().map(Path::getParent).collect(toSet());
                 reader.meet(folders);
                 if (commit.isHalfDone(listing.files()) || !reader.finds(folders)) {
-                    return Optional.of(commit);
+                    if (!isRepaired(commit, reader)) {
+                        return Optional.of(commit);
+                    }
+                    repaired = repaired.or(() -> Optional.of(commit));
                 }
             }
         }
-        return Optional.empty();
+        return repaired;
     }
 
     private List<UnfinishedCommit> unfinishedIn(Path folder) {
@@ -206,7 +243,9 @@ public final class WholeListing {
         if (jobIds.isEmpty()) {
             return;
         }
-        List<Path> missed = reader.laterRoots().stream().filter(folder -> !isUnderARoot(folder)).toList();
+        List<Path> missed = reader.laterRoots().stream()
+                .filter(folder -> !isUnderARoot(folder))
+                .toList();
         List<Path> lacking = lackingFiles(missed, false);
         if (!lacking.isEmpty()) {
             throw new EvenJoinException(

@@ -2,7 +2,6 @@ package io.evenjoin.storage.table;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.MissingFiles;
 import io.evenjoin.storage.commit.WholeListing;
 import io.evenjoin.storage.commit.WholeListing.Listing;
@@ -26,9 +25,9 @@ final class WholeTable implements WholeListing.Reader {
 
     static TableFiles list(Configuration hadoop, String location) throws IOException {
         WholeTable reader = new WholeTable(hadoop, location);
-        Optional<EvenJoinException> incomplete = WholeListing.settle(hadoop, reader.listing(), reader);
+        Optional<WholeListing.Part> incomplete = WholeListing.settle(hadoop, reader.listing(), reader);
         if (incomplete.isPresent()) {
-            throw incomplete.get();
+            throw incomplete.get().error();
         }
         return reader.table;
     }
