@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -17,6 +18,7 @@ import org.apache.commons.lang3.function.Failable;
 /** TLS with a certificate that is just like a node's, but comes from another secret. It trusts everybody. */
 final class ForeignTls {
     static final SSLSocketFactory SOCKETS = Failable.call(ForeignTls::sockets);
+    static final SSLSocketFactory WITHOUT_CERTIFICATE = Failable.call(() -> socketsWith(new KeyManager[0]));
 
     private ForeignTls() {}
 
@@ -29,11 +31,15 @@ final class ForeignTls {
             char[] password = Tls.STORE_PASSWORD.toCharArray();
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keys.init(KeyStore.getInstance(store.toFile(), password), password);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(keys.getKeyManagers(), InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-            return context.getSocketFactory();
+            return socketsWith(keys.getKeyManagers());
         } finally {
             PathUtils.deleteDirectory(folder);
         }
+    }
+
+    private static SSLSocketFactory socketsWith(KeyManager[] keys) throws GeneralSecurityException {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        return context.getSocketFactory();
     }
 }

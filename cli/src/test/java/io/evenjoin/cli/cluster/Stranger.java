@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocketFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -120,10 +121,15 @@ record Stranger(InetSocketAddress address) {
         }
     }
 
-    /** A server that takes the certificate waits for a request. One that does not sends an alert, or hangs up. */
-    void isRefusedItsCertificate() throws IOException {
+    void isRefusedByTls() throws IOException {
+        assertNoSession(ForeignTls.SOCKETS);
+        assertNoSession(ForeignTls.WITHOUT_CERTIFICATE);
+    }
+
+    /** A server that takes the client waits for a request. One that does not sends an alert, or hangs up. */
+    private void assertNoSession(SSLSocketFactory tls) throws IOException {
         try (Socket plain = connect();
-                Socket socket = ForeignTls.SOCKETS.createSocket(plain, host(), address.getPort(), true)) {
+                Socket socket = tls.createSocket(plain, host(), address.getPort(), true)) {
             assertThat(socket.getInputStream().read()).as("%s", address).isNegative();
         } catch (SSLException | SocketException refused) {
             assertThat(refused)
@@ -138,7 +144,7 @@ record Stranger(InetSocketAddress address) {
             assertThatThrownBy(() -> client.getChildren("/", false), "%s", address)
                     .isInstanceOfAny(SessionClosedRequireAuthException.class, ConnectionLossException.class);
         }
-        isRefusedItsCertificate();
+        isRefusedByTls();
     }
 
     /** Sends a vote, which a peer would answer with its own. */
@@ -241,7 +247,7 @@ record Stranger(InetSocketAddress address) {
             Channels.newChannel(socket.getOutputStream()).write(request.clear());
             assertThat(firstBytes(socket)).as("%s", address).isIn("", ofRefusal);
         }
-        isRefusedItsCertificate();
+        isRefusedByTls();
     }
 
     private static String firstBytes(Socket socket) throws IOException {

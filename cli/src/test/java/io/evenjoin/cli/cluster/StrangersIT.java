@@ -205,7 +205,7 @@ class StrangersIT {
                 case NAME_NODE, JOURNAL_NODE, FAILOVER, DATA_NODE_CALLS -> stranger::isRefusedByHadoop;
                 case COORDINATOR_KDC, WORKER_KDC -> stranger::isRefusedTickets;
                 case DATA_NODE -> stranger::isRefusedBlocks;
-                case DATA_NODE_WEB -> stranger::isRefusedItsCertificate;
+                case DATA_NODE_WEB -> stranger::isRefusedByTls;
                 case NAME_NODE_WEB, JOURNAL_NODE_WEB -> () -> stranger.isRefusedPages("https");
                 case MASTER_WEB, WORKER_WEB, DATA_NODE_LOCAL_WEB, CATCH_UP -> () -> stranger.isRefusedPages("http");
             };
