@@ -81,10 +81,10 @@ class InterruptedAppendTest {
         interrupt(JOIN);
 
         append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
-        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(sorted(part())).isEqualTo(sessions.sparksRows(JOIN));
 
         append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)");
-        assertThat(sorted(table().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(sorted(part().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     @Test
@@ -97,7 +97,7 @@ class InterruptedAppendTest {
 
         append(query);
 
-        assertThat(sorted(table().where("day < 2"))).isEqualTo(seen);
+        assertThat(sorted(part().where("day < 2"))).isEqualTo(seen);
     }
 
     @Test
@@ -106,7 +106,7 @@ class InterruptedAppendTest {
 
         append(JOIN + " WHERE a + b > 1000000");
 
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
     }
 
     /** A function may look at anything, such as the rows that the table has already. */
@@ -158,7 +158,7 @@ class InterruptedAppendTest {
         List<String> seen = interrupt(query);
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "complete";
         append(query);
 
@@ -174,7 +174,7 @@ class InterruptedAppendTest {
 
         append(query.formatted("+"));
 
-        assertThat(table().count())
+        assertThat(part().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
     }
 
@@ -206,7 +206,7 @@ class InterruptedAppendTest {
         String rerun = query.replace("ATTEMPT", "2");
 
         assertThatThrownBy(() -> append(rerun)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "replace";
         append(rerun);
 
@@ -228,7 +228,7 @@ class InterruptedAppendTest {
         assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
         mode = "always";
         assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "replace";
         append(JOIN);
 
@@ -241,7 +241,7 @@ class InterruptedAppendTest {
         List<String> seen = interrupt(query.formatted("first", 0));
 
         assertThatThrownBy(() -> append(query.formatted("second", 1))).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "keep";
         append(query.formatted("second", 1));
 
@@ -269,7 +269,7 @@ class InterruptedAppendTest {
         List<String> seen = interrupt(query.formatted(first));
 
         assertThatThrownBy(() -> append(query.formatted(second))).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "keep";
         append(query.formatted(second));
 
@@ -294,7 +294,7 @@ class InterruptedAppendTest {
         zone = "+12:00"; // In this zone the moment has passed.
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         choice = "complete";
         append(query);
         append(query);
@@ -311,7 +311,7 @@ class InterruptedAppendTest {
         Files.createFile(folder.resolve("nothing is wanted"));
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
 
         choice = "complete";
         append(query);
@@ -363,9 +363,9 @@ class InterruptedAppendTest {
         long second = session().sql(query).count();
 
         assertThatThrownBy(() -> append(query)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", RERUN.key());
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
 
-        String[] arrived = table().inputFiles();
+        String[] arrived = part().inputFiles();
         choice = answer;
         append(query);
         assertThat(table().count())
@@ -400,7 +400,7 @@ class InterruptedAppendTest {
         zone = "+12:00";
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
     }
 
     /** The input's rows come in the other order, so every list does. */
@@ -419,7 +419,7 @@ class InterruptedAppendTest {
                 .parquet(input);
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
     }
 
     @Test
@@ -428,7 +428,7 @@ class InterruptedAppendTest {
 
         append("SELECT a, b, day FROM l JOIN r ON l.k = r.k");
 
-        assertThat(table().count())
+        assertThat(part().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
     }
 
@@ -446,7 +446,7 @@ class InterruptedAppendTest {
         }
 
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
     }
 
     @Test
@@ -458,7 +458,7 @@ class InterruptedAppendTest {
 
         append(query);
 
-        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(sorted(part())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     /** The rows behind an RDD have no version, and a rewritten file has another. */
@@ -484,7 +484,7 @@ class InterruptedAppendTest {
 
         mode = "never";
         assertThatThrownBy(() -> append(JOIN)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         mode = "auto";
         append(JOIN);
 
@@ -523,13 +523,13 @@ class InterruptedAppendTest {
         String query = JOIN + " WHERE is_wanted(a)";
         interrupt(query);
         FileUtil.fullyDelete(out().resolve("day=0").toFile());
-        List<String> seen = sorted(table());
+        List<String> seen = sorted(part());
         choice = "complete";
 
         Throwable failure = catchThrowable(() -> append(query));
 
         assertThat(failure).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(table())).isEqualTo(seen);
+        assertThat(sorted(part())).isEqualTo(seen);
         Files.delete(out().resolve(failure.getMessage().replaceAll("(?s).*files that (\\S+) in .*", "$1")));
         append(query);
         assertThat(table().count())
@@ -542,7 +542,7 @@ class InterruptedAppendTest {
         Path obstacle = Files.createFile(Files.createDirectory(out()).resolve("day=2"));
         assertThatThrownBy(() -> append(query)).hasMessageContaining("[COMMIT_UNKNOWN]");
         Files.delete(obstacle);
-        List<String> arrived = sorted(table());
+        List<String> arrived = sorted(part());
         assertThat(arrived).isNotEmpty();
         return arrived;
     }
@@ -570,6 +570,11 @@ class InterruptedAppendTest {
     }
 
     private Dataset<Row> table() {
+        return session().read().parquet(out().toString());
+    }
+
+    /** The table while the interrupted append has been neither completed nor given up. Other reads of it fail. */
+    private Dataset<Row> part() {
         SparkSession spark = session();
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
         return spark.read().parquet(out().toString());

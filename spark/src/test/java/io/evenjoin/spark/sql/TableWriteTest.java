@@ -149,7 +149,7 @@ class TableWriteTest {
         Files.delete(obstacle);
 
         spark.catalog().refreshTable(ours);
-        both(statement);
+        bothAfterAnInterruption(statement);
     }
 
     /** A function makes the rerun compare its rows, here under a constant folder whose name must be escaped. */
@@ -163,7 +163,7 @@ class TableWriteTest {
         assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[COMMIT_UNKNOWN]");
         Files.delete(obstacle);
 
-        both(statement);
+        bothAfterAnInterruption(statement);
     }
 
     /** It might be the next update, which completing the first would drop. */
@@ -180,7 +180,7 @@ class TableWriteTest {
 
         assertThatThrownBy(() -> spark.sql(statement.formatted(ours))).hasMessageContaining("[AMBIGUOUS_RERUN]");
         set("spark.evenjoin.ambiguousRerun", "complete");
-        both(statement);
+        bothAfterAnInterruption(statement);
     }
 
     @Test
@@ -410,9 +410,17 @@ class TableWriteTest {
         both((session, table) -> session.sql(statement.formatted(table)));
     }
 
-    /** Each session reads its table before the write too, so that it has a listing to refresh. */
     private void both(BiConsumer<SparkSession, String> write) throws IOException, SQLException {
-        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        both(write, false);
+    }
+
+    private void bothAfterAnInterruption(String statement) throws IOException, SQLException {
+        both((session, table) -> session.sql(statement.formatted(table)), true);
+    }
+
+    /** Each session reads its table before the write too, so that it has a listing to refresh. */
+    private void both(BiConsumer<SparkSession, String> write, boolean isInterrupted) throws IOException, SQLException {
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), isInterrupted);
         sorted(spark.table(ours));
         spark.conf().unset(Setting.READ_INCOMPLETE.key());
         write.accept(spark, ours);
