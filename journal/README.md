@@ -292,7 +292,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Overwrites of different partitions failed each other if their folder was new](bug-new-backfill-into-a-new-folder.md)
 - [`verify` called a file corrupt whose path has a backslash and `[` or `?`](bug-new-backslash-in-a-path.md)
 - [A data node whose clock was ten hours ahead would refuse every block](bug-new-block-tokens-and-clocks.md)
-- [A join failed with `WORKERS_BUSY` beside its own query, or beside short tasks](bug-new-busy-workers-that-get-on.md)
+- [A join failed with `WORKERS_BUSY` beside its own query, or beside short tasks](bug-new-busy-workers-that-get-on.md) **Open, wholly or in part.**
 - [A join discarded what had been read of a cache, so generated ids changed](bug-new-cache-discarded-without-a-fault.md)
 - [An Iceberg catalog's own Hadoop settings did not reach our scan and our writer](bug-new-catalogs-hadoop-settings.md)
 - [A checkpoint reported a line as committed whose result a later run had replaced](bug-new-checkpoint-skips-a-replaced-line.md)
@@ -324,6 +324,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [`DATE 'today'` in a batch's `join` line was not the batch's time](bug-new-time-literals-in-join-lines.md)
 - [After an upgrade, the nodes of 0.2.0 could go on without the secret](bug-new-upgrade-left-old-nodes-open.md)
 - [`verify` rejected an exact result that computes with a float or divides decimals](bug-new-verify-computes-otherwise.md)
+- [After a crash, the only coordinator took its own disk for an old one](bug-new-own-disk-looked-old.md)
 
 ## The runs
 
