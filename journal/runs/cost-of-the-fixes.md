@@ -15,3 +15,40 @@ The later build was slower in every turn, though the ranges of the times overlap
 The time was not traced to any one fix. Each bug's entry names its other costs.
 
 Not timed: the fixes after 50dd7408, a night's batch, Spark SQL, and a cluster's start and job with authentication.
+
+## Again at 7fa69ad0, with a cluster
+
+Again on an idle machine of 32 AMD EPYC cores. The two builds ran in turn, three times each, and read the same tables, which 0.2.0 generated.
+Each time is that of the whole command. No command failed, and both builds reported the same numbers of rows.
+
+The same two embedded joins, at `--scale 15 --seed 7`, after one run that does not count:
+
+| | 0.2.0 (f7e19290) | with the fixes (7fa69ad0) | ratio of the medians |
+| --- | --- | --- | --- |
+| `uniform`, seconds | 12.87, 11.50, 11.69 | 13.27, 13.38, 12.84 | 1.14 |
+| `nightly`, seconds | 14.35, 12.93, 13.24 | 14.34, 14.46, 14.64 | 1.09 |
+| CPU seconds of both | 630, 563, 578 | 637, 639, 635 | 1.10 |
+| `uniform`, GB written | 7.94, 7.93, 7.93 | 8.28, 8.30, 8.29 | 1.05 |
+| `nightly`, GB written | 8.00, 8.00, 7.98 | 8.37, 8.39, 8.39 | 1.05 |
+
+The later build was slower in five of the six pairs, and level in the other. The ranges of the times just overlap. In the run that does not count,
+0.2.0 took 16.51 and 14.64 s, and the later build 14.56 and 16.48 s. Three runs are too few to say whether the cost has grown since 50dd7408.
+
+A local cluster, which now has Kerberos, TLS and encrypted blocks. Each run made a new one with `cluster up --workers 4 --cores 4`, put in both tables of
+`generate nightly --scale 2 --seed 7` (1.13 GB), and wrote their full join on `device_id` (1.26 billion rows) into HDFS. Here every run counts: none came before these.
+
+| | 0.2.0 (f7e19290) | with the fixes (7fa69ad0) | ratio of the medians |
+| --- | --- | --- | --- |
+| `cluster up`, seconds | 16.19, 13.94, 14.25 | 15.71, 15.17, 15.25 | 1.07 |
+| `cluster put` of both tables, seconds | 4.83, 4.83, 5.11 | 7.90, 7.49, 7.26 | 1.55 |
+| `join`, seconds | 10.18, 10.23, 10.28 | 13.72, 13.19, 13.52 | 1.32 |
+| the join's own count of core-seconds, computing | 49.59, 48.75, 49.02 | 69.44, 66.41, 69.18 | 1.41 |
+| likewise, fetching | 1.61, 1.73, 1.35 | 4.64, 4.04, 2.74 | 2.51 |
+| likewise, writing | 27.43, 27.85, 31.55 | 34.78, 37.02, 40.27 | 1.33 |
+
+The two copies together take about 2.7 s longer and the join about 3.3 s, and those ranges do not overlap. The later build's times for `cluster up` lie within the range of 0.2.0's.
+The join was the first job of a new cluster, and small. With one size only, these runs cannot tell a fixed cost from one that grows with the data.
+The time was not traced to any one fix, so not all of it need be from the encryption.
+
+Not timed: any fix after 7fa69ad0, a night's batch, Spark SQL, Iceberg and Delta tables, `cluster get`, a cluster's later or larger jobs, three coordinators,
+seven or more workers (which keep four copies), several machines with a real network, and recovery from faults.
