@@ -46,6 +46,25 @@ The verdicts below are those of the commit that was checked.
 **The limits of this check.** The runs are short, so *held* often rests on one or two cases. Later commits were not checked. Three or four runs shared eight cores,
 so the verdicts on time are unsure, and that load may have raised the load ratios. No write to Iceberg or Delta ran under the failure of a node.
 
+## Repeated after the fixes
+
+On 6 January 2027 the check ran again on commit `7fa69ad0`, with new seeds and tables of the same size, each run once. Its readers now use HTTPS.
+
+| cluster | seed | what ran | faults | violations |
+| --- | --- | --- | --- | --- |
+| ours, three coordinators | 710701 | 13 commands and 22 whole reads, in 9 minutes | 7: three cuts of workers, a coordinator's emptied disk, a killed master, a SIGTERM in a commit, every node at once | none, but see P62 below |
+| ours, three coordinators | 710703 | 6 commands, among them a batch that shares a join; 18 whole reads; 7 probes of logins and refusals | 2: two workers killed, a driver killed in its commit | none |
+| stock Spark 4.3 | 710702 | 103 statements of three clients and 128 reads, in 10 minutes | 21: freezes, cuts, partial cuts, killed workers, executors and masters | none |
+
+No committed result had a wrong or lost row, and no reader saw part of one. No statement failed. Two commands did not commit: one lost a race, and one was killed, and committed when run again.
+The highest load ratio was 1.40 on our cluster and 1.73 on stock Spark.
+
+The checker flagged P62 for two jobs of 710701 that lost workers. It still averaged over the workers that stayed up, whereas `load_ratio` now averages over all, as [the promises](../../docs/promises.md) say.
+Both figures, 1.35 and 1.37, are right by that definition. All three records were judged again by it, and showed no violation.
+
+Limits: five workers on one busy machine, and few faults on our cluster. No run had a single coordinator, another line of Spark, the plugin, dynamic allocation, damaged files, a full disk,
+a paused driver or the loss of most workers. The single promises and the cases of the known bugs did not run again, so the verdicts of the first check were not revised. Later commits were not checked.
+
 ## The verdicts
 
 - *held:* exercised, and no violation was seen.

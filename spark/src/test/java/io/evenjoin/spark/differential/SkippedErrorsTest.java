@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.differential.Sessions.Event;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
@@ -180,6 +181,7 @@ class SkippedErrorsTest {
     @Test
     @KnownBug("Q14")
     void evenUnderAnAntiJoinWithAConstantKey() {
+        SparkLine.assumeAtLeast("4.0", "This bug");
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
         assertFinishesAsSparkDoes("""
                 SELECT * FROM (SELECT DISTINCT k, CAST(text AS INT) v FROM r WHERE k > 990) x

@@ -79,7 +79,7 @@ class RunsOnceTest {
     }
 
     @Test
-    void eachJoinOfAChainTriesEachPairOnce() {
+    void eachJoinOfAChainTriesEachPairOnceBesidesItsEstimate() {
         String query = """
                 SELECT l.a, r.b, again.b FROM l JOIN r ON l.k = r.k AND counted(a + r.b) >= 0
                 LEFT JOIN r again ON again.b = r.b""";
@@ -89,6 +89,8 @@ class RunsOnceTest {
 
         assertThat(rows).isEqualTo(sessions.sparksRows(query.replace("counted", "")));
         assertThat(CALLS).hasValue(rows.size());
+        // With tasks as tiny as these, the samples are about as large as the tiles.
+        assertThat(SAMPLED).hasValueLessThan(2L * rows.size());
     }
 
     @Test
