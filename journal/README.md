@@ -325,8 +325,9 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [After an upgrade, the nodes of 0.2.0 could go on without the secret](bug-new-upgrade-left-old-nodes-open.md)
 - [`verify` rejected an exact result that computes with a float or divides decimals](bug-new-verify-computes-otherwise.md)
 - [After a crash, the only coordinator took its own disk for an old one](bug-new-own-disk-looked-old.md)
-- [A glob got half of a commit](bug-new-glob-gets-half-a-commit.md)
+- [A glob got half of a commit](bug-new-glob-gets-half-a-commit.md) **Open, wholly or in part.**
 - [A write to a similar path was taken for a repair, and read part of a commit](bug-new-write-taken-for-a-repair.md)
+- [An overwrite from a cache that was not yet filled destroyed the table](bug-new-overwrite-from-an-unfilled-cache.md)
 
 ## The runs
 

@@ -1,9 +1,10 @@
 package io.evenjoin.spark.operator
 
+import scala.collection.mutable
 import scala.reflect.ClassTag
 import scala.util.control.NonFatal
 
-import org.apache.spark.{Dependency, OneToOneDependency, Partition, SparkContext, TaskContext}
+import org.apache.spark.{Dependency, NarrowDependency, OneToOneDependency, Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.execution.SQLExecution
 
@@ -38,6 +39,18 @@ private final class RetriedRdd[T: ClassTag](
 }
 
 object RetriedRdd {
+
+  /** Whether an RDD's own tasks read one, as those of a lazy checkpoint may. It throws no failure. */
+  def isUnder(rdd: RDD[_]): Boolean = {
+    val seen = mutable.Set.empty[Int]
+    val unseen = mutable.Queue[RDD[_]](rdd)
+    while (unseen.nonEmpty && !unseen.head.isInstanceOf[RetriedRdd[_]]) {
+      val next = unseen.dequeue()
+      if (seen.add(next.id)) unseen ++= next.dependencies.collect { case narrow: NarrowDependency[_] => narrow.rdd }
+    }
+    unseen.nonEmpty
+  }
+
   def unlessMade[T: ClassTag](spark: SparkContext)(make: => RDD[T]): RDD[T] =
     try make
     catch {

@@ -9,7 +9,7 @@ import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
 import org.apache.spark.sql.catalyst.optimizer.{PropagateEmptyRelation, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin}
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project, Repartition}
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ShuffleExchangeExec}
 import scala.concurrent.Await
@@ -50,7 +50,9 @@ private[spark] object SparksRun extends Logging {
     val moved = FixedPointRules("Move semi joins", spark.sessionState.conf.optimizerMaxIterations, MovesOfSemiJoins).execute(whole)
     if (empty.isEmpty && moved.fastEquals(whole) && !JoinPolicy.sparkMaySkipRows(join, query)) throw failure
     logWarning(s"Spark runs the join again, with its own skew, as it may skip the value that failed: ${JobFailures.gist(failure)}")
-    planned(spark, if (empty.isEmpty) moved else PropagateEmptyRelation(whole.transformDown {
+    // Spark has shuffled a side by the time that it drops the join, so an overwrite finds it read.
+    def shuffled = Repartition(spark.sessionState.conf.numShufflePartitions, shuffle = true, whole)
+    planned(spark, if (empty.isEmpty) moved else PropagateEmptyRelation(shuffled.transformDown {
       case side if empty.contains(side) => LocalRelation(side.output)
     }))
   }

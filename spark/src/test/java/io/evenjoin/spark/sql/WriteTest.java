@@ -197,6 +197,36 @@ class WriteTest {
         assertThat(written().count()).isEqualTo(spark.table("l").count());
     }
 
+    @Test
+    void aCacheThatIsNotYetFilledIsReadBeforeItsInputIsDeleted() {
+        spark.table("l").write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> both =
+                written().join(spark.table("r"), "k", "semi").union(written()).cache();
+        long rows = spark.sql("SELECT * FROM l SEMI JOIN r USING (k) UNION ALL TABLE l")
+                .count();
+
+        both.write().mode("overwrite").parquet(out.toString());
+
+        both.unpersist();
+        assertThat(written().count()).isEqualTo(rows);
+    }
+
+    @Test
+    void aJoinThatFailsBehindALazyCheckpointKeepsTheOldResult() {
+        spark.range(5).write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> failing = spark.sql("""
+                SELECT * FROM (SELECT k, if(a >= 0, raise_error('bad'), a) a FROM l)
+                FULL JOIN (SELECT * FROM r WHERE b % 1000 = 2000) USING (k)""");
+
+        assertThatThrownBy(() ->
+                        failing.localCheckpoint(false).write().mode("overwrite").parquet(out.toString()))
+                .hasStackTraceContaining("bad");
+
+        assertThat(written().count()).isEqualTo(5);
+    }
+
     /** Beside an empty side, Spark's second run is a mere scan. */
     @Test
     void sparksOwnOverwriteKeepsTheOldResultIfThatScanFails() {
