@@ -328,6 +328,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A glob got half of a commit](bug-new-glob-gets-half-a-commit.md) **Open, wholly or in part.**
 - [A write to a similar path was taken for a repair, and read part of a commit](bug-new-write-taken-for-a-repair.md)
 - [An overwrite from a cache that was not yet filled destroyed the table](bug-new-overwrite-from-an-unfilled-cache.md)
+- [Some globs still miss a partition, or read part of an append](bug-new-globs-that-are-still-missed.md) **Open, wholly or in part.**
 
 ## The runs
 

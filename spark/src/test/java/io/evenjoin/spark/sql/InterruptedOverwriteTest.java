@@ -3,7 +3,9 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.PackedRowCounts;
@@ -239,6 +241,20 @@ class InterruptedOverwriteTest {
         String paths = warehouse.resolve(table) + glob;
 
         assertThatThrownBy(() -> spark.read().parquet(paths)).hasMessageContaining("[INPUT_CHANGED]");
+
+        assertThat(spark.read().parquet(paths).count()).isEqualTo(40);
+    }
+
+    /** The glob matches nothing in the table that lacks the partition. A second read would do, as above. */
+    @Test
+    @KnownBug("W15")
+    void soDoesAGlobOverSeveralTables() throws IOException {
+        fill(true);
+        spark.sql(OLD).write().partitionBy("day").parquet(warehouse.resolve(table) + "-other");
+        setAside("day=1");
+        String paths = warehouse + "/{" + table + "," + table + "-other}/day=1";
+
+        var unused = catchThrowable(() -> spark.read().parquet(paths));
 
         assertThat(spark.read().parquet(paths).count()).isEqualTo(40);
     }

@@ -229,6 +229,15 @@ class ReadWholeCommitsTest {
                 .hasStackTraceContaining("[INCOMPLETE_INPUT]");
     }
 
+    @Test
+    @KnownBug("W21")
+    void norDoesAGlobOfFilesThatIsNamedByAnExpression() throws IOException {
+        interruptAnAppend();
+
+        assertThatThrownBy(() -> count("IDENTIFIER('parquet.`DIR/day=*/*.parquet`')"))
+                .hasStackTraceContaining("[INCOMPLETE_INPUT]");
+    }
+
     private void appendAfterTheFirstPartitionIsListed() {
         reader.conf().set("mapreduce.input.pathFilter.class", Meanwhile.class.getName());
         WHILE_LISTING.set(() -> writer.sql("INSERT INTO" + ROWS));
