@@ -602,12 +602,12 @@ class InterruptedAppendTest {
     }
 
     private Dataset<Row> table() {
-        return session().read().parquet(out().toString());
+        return sessions.newSession().read().parquet(out().toString());
     }
 
     /** The table while the interrupted append has been neither completed nor given up. Other reads of it fail. */
     private Dataset<Row> part() {
-        SparkSession spark = session();
+        SparkSession spark = sessions.newSession();
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
         return spark.read().parquet(out().toString());
     }

@@ -3,15 +3,20 @@ package io.evenjoin.spark.sql;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.StructType;
 
 /** Creates sessions with the extension and default settings. Their tables l and r are skewed, and count as large. */
 final class TestSessions implements AutoCloseable {
     private final SparkSession spark;
     private final Path folder;
+    /** To infer a schema takes a job, and some tests make hundreds of sessions. */
+    private final Map<String, StructType> schemas = new HashMap<>();
 
     TestSessions(Path folder) {
         this.folder = folder;
@@ -34,9 +39,7 @@ final class TestSessions implements AutoCloseable {
 
     SparkSession newSession() {
         SparkSession session = spark.newSession();
-        for (String table : List.of("l", "r")) {
-            session.read().parquet(folder.resolve(table).toString()).createOrReplaceTempView(table);
-        }
+        schemas.forEach((table, schema) -> session.read().schema(schema).parquet(folder.resolve(table).toString()).createOrReplaceTempView(table));
         return session;
     }
 
@@ -65,5 +68,6 @@ final class TestSessions implements AutoCloseable {
                 .selectExpr(columns)
                 .write()
                 .parquet(folder.resolve(table).toString());
+        schemas.put(table, spark.read().parquet(folder.resolve(table).toString()).schema());
     }
 }
