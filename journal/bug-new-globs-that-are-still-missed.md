@@ -10,21 +10,11 @@ Also missed were a folder that is no partition, as in `logs/2027-*`, and a deepe
 no files of its own, or through the whole tree of a recursive read. The markers are gone. A query on a catalog's table looks only at those of its pruned partitions that it finds empty.
 The read fails once with `INPUT_CHANGED` only if its glob now matches more than it did. A live overwrite may have ended before the search, so a new match that has files of ours counts too.
 
-That needs the globs. On Spark 4, `GivenPaths` notes them before Spark's own rules run, however they are named. On Spark 3.5 they are in the options or in the text of the SQL, but for the forms below.
-If they are unknown, files among the roots count as a glob's matches, and the search covers the tables of the matched partitions, and the folders beside the other matches.
-
-**Still open.** Spark 3.5 expands several paths of a V1 source, and a name that is given to `spark.table` or computed in `IDENTIFIER`, before any extension runs, and keeps only the matches. If such a glob has matched nothing
-in a table, as `d/*/day=1` may, nothing leads there. Any level of the matches may have been a wildcard, so only a search of the whole file system would be sure. For the same reason such a read misses
-the rest of a commit that ends between Spark's expansion and the check.
-
-On any Spark, a folder of another program's files may be put back between Spark's expansion and the search, by another reader or by an overwrite that fails. It then looks like a folder that has just been added.
-Failing on those would fail ordinary reads beside any program that adds folders. Its age does not tell either, since such programs rename finished folders into place.
-`InterruptedOverwriteTest.norOneOfAnotherProgramsFiles` shows it, as an expected failure.
+That needs the globs. This fix knew only some on Spark 3.5, and took a folder of another program's files for new if it came back during the listing. [A later one](bug-new-globs-that-spark-forgets.md) mends both.
 
 **Test.** In `InterruptedOverwriteTest`: `aGlobThatHasMissedAnyFolderFailsAndThenFindsIt`, `soDoesAGlobOverSeveralTablesHoweverItIsGiven`, `aRecursiveReaderAboveTheTablePutsBackAnyFolder`,
-`aReaderDoesNotMissAFolderThatWasAwayForAMoment` and `aStatementPutsBackADeeperPartitionWithoutATraceAboveIt`; `andOnSpark35` is an expected failure.
+`aReaderDoesNotMissAFolderThatWasAwayForAMoment` and `aStatementPutsBackADeeperPartitionWithoutATraceAboveIt`.
 `TableFilesTest.soIsAFolderThatIsNoPartition`, for the command line, whose listing is recursive. `WriteProtectionTest.aReaderFindsAPartitionThatWasSetAsideByAUserWhoMayNotWriteAboveIt`. In `ReadWholeCommitsTest`: `severalGlobsOfFilesDoNotGivePartOfAnAppend` and the two after it.
 
 **Cost,** on a local disk or HDFS. The driver expands each glob once more, and lists the tree of a recursive read once more. A write into a partitioned folder, a command on its table, a read by its path and a scan by Hive's own reader
 list all its levels but the last, 64 folders at a time. An overwrite no longer makes markers. A read by a glob fails once if a job of ours adds a matching folder while Spark lists.
-On Spark 3.5, a read of several folders fails once if one beside them is set aside ([every time](bug-new-neighbour-fails-a-read.md), if its user may not write there), and a read that names several files of an interrupted commit fails with `INCOMPLETE_INPUT`.

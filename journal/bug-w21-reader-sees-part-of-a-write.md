@@ -19,7 +19,7 @@ It leaves ordinary reads alone:
 - A statement that writes the commit's table, or one of the commit's partitions, may read the part, since it is the rerun or a repair. `spark.evenjoin.readIncomplete=true` turns the check off.
 
 **Still open, with the jar.** A stream may get a commit in several batches, and gets all of it in the end. Spark chooses a batch's files and logs them before any extension sees them, and `maxFilesPerTrigger` cuts
-even a finished commit. A batch that we failed would be run again with the same files, for good. Of some globs Spark 3.5 keeps no trace, so [those](bug-new-globs-that-are-still-missed.md) are checked only in part.
+even a finished commit. A batch that we failed would be run again with the same files, for good.
 Hive's own reader lists by itself. Writes that are Spark's own have no record. Two scans of one table in a query each get whole commits, but perhaps not the same ones.
 
 **Still open, without the jar.** No fix can hold for these readers:

@@ -11,11 +11,11 @@ import io.evenjoin.spark.operator.{
 import io.evenjoin.spark.operator.ReplanFailedCaches
 import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.{GivenPaths, SinceSpark40}
+import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
   EvenJoinStrategy, FallbackReasons, FillLateCaches, JoinBeforeOverwrite, KeepRerunOurs, KeepWriteSafe, PinInputVersions, ReplaceTableStrategy,
   ResolveHints, RestoreOutput}
-import io.evenjoin.spark.sql.{KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
+import io.evenjoin.spark.sql.{GlobExpansions, KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap
@@ -53,7 +53,7 @@ private object Warnings {
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
-    GivenPaths.inject(extensions)
+    GlobExpansions.watch()
     extensions.injectPostHocResolutionRule(new RestorePaths(_))
     extensions.injectPostHocResolutionRule(new RelistFolders(_))
     extensions.injectPlanNormalizationRule(_ => KeepJoinUnderWrite.Before)

@@ -69,9 +69,6 @@ private object CheckedListing {
   /** For each index of some partitions of a table, what the catalog would select now. */
   private val selections = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, () => Seq[Path]](WEAK, HARD))
 
-  /** For each index whose paths are unknown, the folders of the commits that it has met. A glob might match any of them. */
-  private val metFolders = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, java.util.Set[Path]](WEAK, HARD))
-
   final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String], outputs: Seq[Path])
       extends CheckedListing(spark, scan, index, options, outputs) {
     private var isRefreshed = false
@@ -97,14 +94,11 @@ private object CheckedListing {
       super.restore()
     }
 
-    override def meet(folders: java.util.Set[Path]): Unit =
-      if (patterns.isEmpty) metFolders.computeIfAbsent(index, _ => ConcurrentHashMap.newKeySet[Path]()).addAll(folders)
-
-    override def hasGlobs(): Boolean = patterns.forall(_.globs.nonEmpty)
+    override def hasGlobs(): Boolean = patterns.globs.nonEmpty
 
     /** A DataFrame keeps its roots through a refresh, and those may have only some folders of a later commit. */
     def failureAfterRefresh: Option[EvenJoinException] =
-      patterns.filter(_.globs.nonEmpty && wholeListings.containsKey(index) && !selections.containsKey(index)).flatMap { globs =>
+      Some(patterns).filter(_.globs.nonEmpty && wholeListings.containsKey(index) && !selections.containsKey(index)).flatMap { globs =>
         val now = listing()
         try {
           if (wholeListingsOf(index).asScala.exists(_ != fingerprint(now))) WholeListing.requireAllRoots(hadoop, now, () => globs.expand(hadoop).asJava)
@@ -115,14 +109,14 @@ private object CheckedListing {
     /** Once its listing has been whole, [[failureAfterRefresh]] does this check. */
     override def laterRoots(): java.util.Set[Path] =
       if (!wholeListingsOf(index).isEmpty || selections.containsKey(index)) Collections.emptySet[Path]
-      else patterns.fold(metFolders.getOrDefault(index, Collections.emptySet[Path]))(_.expand(hadoop).asJava)
+      else patterns.expand(hadoop).asJava
 
     override protected def listed(): InMemoryFileIndex = index
 
     override protected def refreshedGlobs: Seq[Path] =
-      if (wholeListingsOf(index).isEmpty || selections.containsKey(index)) Nil else patterns.toSeq.flatMap(_.qualified(hadoop))
+      if (wholeListingsOf(index).isEmpty || selections.containsKey(index)) Nil else patterns.qualified(hadoop)
 
-    private def patterns = PathPatterns.of(scan, index, options)
+    private def patterns = PathPatterns.of(index, options)
 
     private def isEmptyTable = scan match {
       case table: LogicalRelation => table.catalogTable.nonEmpty && index.allFiles().isEmpty

@@ -6,6 +6,7 @@ import io.evenjoin.storage.commit.WholeListing.Listing
 import java.util.Collections
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
 import org.apache.commons.collections4.map.ReferenceIdentityMap
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -27,7 +28,7 @@ final class RestorePaths(spark: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = {
     if (!RestoreTables.isSuspended) plan.foreach {
       case scan: LogicalRelation if !scan.isStreaming =>
-        try Some(scan.relation).collect { case files: HadoopFsRelation => restoreOnce(scan, files.location, files.options, scan.catalogTable.nonEmpty) }
+        try Some(scan.relation).collect { case files: HadoopFsRelation => restoreOnce(files.location, files.options, scan.catalogTable.nonEmpty) }
         catch {
           case NonFatal(failure) =>
             // The session keeps a table's index.
@@ -36,56 +37,66 @@ final class RestorePaths(spark: SparkSession) extends Rule[LogicalPlan] {
         }
       case scan: DataSourceV2Relation =>
         Some(scan.table).collect { case files: FileTable =>
-          restoreOnce(scan, files.fileIndex, scan.options.asCaseSensitiveMap.asScala.toMap, isTable = false)
+          restoreOnce(files.fileIndex, scan.options.asCaseSensitiveMap.asScala.toMap, isTable = false)
         }
       case _ =>
     }
     plan
   }
 
-  private def restoreOnce(scan: LogicalPlan, index: FileIndex, options: Map[String, String], isTable: Boolean): Unit = index match {
+  private def restoreOnce(index: FileIndex, options: Map[String, String], isTable: Boolean): Unit = index match {
     case listed: InMemoryFileIndex if listed.getClass == classOf[InMemoryFileIndex] && !options.get("__globPaths__").contains("false") =>
-      val patterns = PathPatterns.of(scan, index, options)
+      val patterns = PathPatterns.of(index, options)
       val isRecursive = options.exists { case (key, value) => key.equalsIgnoreCase("recursiveFileLookup") && value.equalsIgnoreCase("true") }
       // RestoreTables does any other table, and only for a statement that needs its files.
-      if (!isTable || isRecursive || patterns.exists(_.globs.nonEmpty)) index.synchronized {
+      if (!isTable || isRecursive || patterns.globs.nonEmpty) index.synchronized {
         if (!outcomes.containsKey(index)) outcomes.put(index, Try(restore(listed, options, patterns, isRecursive)))
         outcomes.get(index).get
       }
     case _ =>
   }
 
-  private def restore(index: InMemoryFileIndex, options: Map[String, String], patterns: Option[PathPatterns], isRecursive: Boolean): Unit = {
+  private def restore(index: InMemoryFileIndex, options: Map[String, String], patterns: PathPatterns, isRecursive: Boolean): Unit = {
     val listing = CheckedListing.listingOf(index)
     val roots = listing.roots.asScala.toSet
-    val unfilled = withoutOwnFiles(listing)
-    if (isRecursive || unfilled.nonEmpty || patterns.forall(_.globs.nonEmpty)) {
-      val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
-      val search = new MissingFileSearch(hadoop)
-      def lacksAFolder(paths: Iterable[Path]) =
-        paths.nonEmpty && ReadWholeCommits.isOn(spark) && WholeListing.lacksAFolder(hadoop, listing, paths.toList.asJava)
-      val missed = patterns match {
-        case Some(known) =>
-          val matches = known.qualified(hadoop).flatMap(search.along(_).asScala).filterNot(roots)
-          matches.find(isIn(search.found.asScala)).orElse(matches.headOption.filter(_ => lacksAFolder(matches)))
-        case None =>
-          searchAround(search, roots.map(root => if (listing.files.contains(root)) root.getParent else root))
-          search.found.asScala.find(!isIn(roots)(_))
-      }
-      for (path <- missed) {
-        throw new EvenJoinException(
-          ErrorCode.INPUT_CHANGED,
-          s"The paths to read may have missed files in $path, which an overwrite had set aside, or a job was committing. They are there now.",
-          "Read them again.")
-      }
-      val files = if (isRecursive) search.inTreesOf((roots -- listing.files.asScala).asJava).asScala else Nil
-      if (!isRecursive) search.inPartitionsOf(unfilled.asJava)
-      if (!search.found.isEmpty || lacksAFolder(files.filterNot(listing.files.contains))) {
-        val columns = index.partitionSchema
-        index.refresh()
-        if (index.partitionSchema != columns) throw CheckedListing.partitionsChanged(index)
-      }
+    val folders = roots -- listing.files.asScala
+    val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
+    val search = new MissingFileSearch(hadoop)
+    val isOn = ReadWholeCommits.isOn(spark)
+
+    val matches = patterns.qualified(hadoop).flatMap(search.along(_).asScala).filterNot(roots)
+    val missed = matches.find(isIn(search.found.asScala)).orElse(if (isOn) notNew(matches, index, patterns, hadoop) else None)
+      .orElse(matches.headOption.filter(_ => isOn && WholeListing.lacksAFolder(hadoop, listing, matches.asJava)))
+    for (path <- missed) {
+      throw new EvenJoinException(
+        ErrorCode.INPUT_CHANGED,
+        s"The paths to read may have missed files in $path, which an overwrite had set aside, or a job was committing. They are there now.",
+        "Read them again.")
     }
+
+    val lacksFiles =
+      if (isRecursive) {
+        val filled = listing.files.asScala.map(_.getParent)
+        search.inTreesOf(folders.asJava).asScala.exists(file => isOn && !filled(file.getParent))
+      } else {
+        // A table whose partitions were all away looks flat, if its root has a file.
+        val unfilled = withoutOwnFiles(listing)
+        val takenForFlat = search.withPartitions((folders -- unfilled).asJava).asScala
+        search.inPartitionsOf((unfilled ++ takenForFlat).asJava)
+        takenForFlat.nonEmpty
+      }
+    if (lacksFiles || !search.found.isEmpty) {
+      val columns = index.partitionSchema
+      index.refresh()
+      if (index.partitionSchema != columns) throw CheckedListing.partitionsChanged(index)
+    }
+  }
+
+  /** One of the further matches that was there before Spark's expansion. Some are never found by Hadoop, such as checksum files. */
+  private def notNew(matches: Seq[Path], index: FileIndex, patterns: PathPatterns, hadoop: Configuration): Option[Path] = {
+    lazy val expansions = GlobExpansions.of(index)
+    lazy val foundByHadoop = patterns.expand(hadoop)
+    matches.find(path => MissingFileSearch.isVisible(path) && expansions.exists(_.mayHaveMissed(path)) && foundByHadoop(path))
   }
 }
 
@@ -98,16 +109,5 @@ private object RestorePaths {
   def withoutOwnFiles(listing: Listing): Set[Path] =
     listing.roots.asScala.toSet -- listing.files.asScala -- listing.flatFolders.asScala
 
-  /** The folders may be what unknown globs have matched. Those most likely range over partitions, or over the folders beside these. */
-  private def searchAround(search: MissingFileSearch, folders: Set[Path]): Unit = {
-    val (partitions, others) = folders.partition(isPartition)
-    search.inPartitionsOf(partitions.map(tableOf).asJava)
-    search.among(others.flatMap(folder => Option(folder.getParent)).asJava)
-  }
-
-  private def isIn(folders: collection.Set[Path])(path: Path): Boolean = path != null && (folders(path) || isIn(folders)(path.getParent))
-
-  private def isPartition(folder: Path): Boolean = folder.getName.matches("(?s)[^.].*=.*")
-
-  private def tableOf(folder: Path): Path = if (isPartition(folder)) tableOf(folder.getParent) else folder
+  def isIn(folders: collection.Set[Path])(path: Path): Boolean = path != null && (folders(path) || isIn(folders)(path.getParent))
 }

@@ -4,10 +4,8 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.evenjoin.core.KnownBug;
-import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.PackedRowCounts;
@@ -262,7 +260,7 @@ class InterruptedOverwriteTest {
         assertThat(spark.read().parquet(paths).count()).isEqualTo(40);
     }
 
-    /** Each of the four days has 10 rows. Spark 3.5 keeps no trace of a glob that is a name, or one of several paths. */
+    /** Each of the four days has 10 rows. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             eu/y=1/day=1 | */y=1/day=1           | 20 | path
@@ -294,17 +292,7 @@ class InterruptedOverwriteTest {
     @ParameterizedTest
     @ValueSource(strings = {"name", "paths", "expression"})
     void soDoesAGlobOverSeveralTablesHoweverItIsGiven(String api, @TempDir Path tables) throws IOException {
-        SparkLine.assumeAtLeast("4.0", "A rule that runs before paths are expanded");
-
         aGlobThatHasMissedAnyFolderFailsAndThenFindsIt("eu/y=1/day=1", "*/y=1/day=1", 20, api, tables);
-    }
-
-    @Test
-    @KnownBug("W15")
-    void andOnSpark35(@TempDir Path tables) throws IOException {
-        assumeFalse(SparkLine.isAtLeast("4.0"));
-
-        aGlobThatHasMissedAnyFolderFailsAndThenFindsIt("eu/y=1/day=1", "*/y=1/day=1", 20, "paths", tables);
     }
 
     @ParameterizedTest
@@ -330,6 +318,26 @@ class InterruptedOverwriteTest {
         if (isAll) {
             assertThatThrownBy(count::getAsLong).hasMessageContaining("[INPUT_CHANGED]");
         }
+        assertThat(count.getAsLong()).isEqualTo(20);
+    }
+
+    /** Spark passes over such a file for as long as the table has a partition. */
+    @ParameterizedTest
+    @CsvSource({"y=1, false", "y=1/day=0 y=1/day=1, false", "y=1, true"})
+    void aFileInTheRootIsNotTakenForATableWhosePartitionsAreAllAside(String aside, boolean isBackSoon, @TempDir Path tables)
+            throws IOException {
+        fillRegions(tables);
+        Path file = Path.of(URI.create(spark.read().parquet(tables + "/us").inputFiles()[0]));
+        Files.copy(file, tables.resolve("eu/part-sample.parquet"));
+        for (String partition : aside.split(" ")) {
+            setAsideWhole(tables.resolve("eu/" + partition));
+        }
+        if (isBackSoon) {
+            putBackWhileSparkLists(tables.resolve("eu/" + aside));
+        }
+        LongSupplier count = readerOf(tables, "eu", "path");
+
+        assertThatThrownBy(count::getAsLong).hasMessageContaining("[INPUT_CHANGED]");
         assertThat(count.getAsLong()).isEqualTo(20);
     }
 
@@ -405,11 +413,9 @@ class InterruptedOverwriteTest {
         cached.unpersist();
     }
 
-    /** A reader who may not write there cannot put the folder back, and so fails every time. */
+    /** A reader who may not write there cannot put the folder back, and so would fail every time. */
     @Test
-    @KnownBug("W15")
-    void severalPathsOnSpark35DoNotFailForAFolderBesideThem(@TempDir Path tables) throws IOException {
-        assumeFalse(SparkLine.isAtLeast("4.0"));
+    void severalPathsDoNotFailForAFolderBesideThem(@TempDir Path tables) throws IOException {
         for (String name : List.of("a", "b", "other")) {
             spark.sql(OLD).write().parquet(tables + "/" + name);
         }
@@ -420,15 +426,39 @@ class InterruptedOverwriteTest {
     }
 
     /** A reader who may not write there would wait in vain. */
-    @Test
-    @KnownBug("W15")
-    void aGlobLeavesAloneAnOverwriteOfOtherPartitions() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"day=0/*.parquet", "day=[02]", "day=0"})
+    void aGlobLeavesAloneAnOverwriteOfOtherPartitions(String glob) throws IOException {
         fill(true);
         setAside("day=1");
 
-        assertThat(readerOf(warehouse, table + "/day=0/*.parquet", "path").getAsLong())
+        assertThat(readerOf(warehouse, table + "/" + glob, "path").getAsLong())
                 .isEqualTo(20);
         assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
+    }
+
+    /** A reader who may not write there waits in vain. */
+    @Test
+    @KnownBug("W15")
+    void soDoesAQueryThatFiltersThemOut() throws IOException {
+        fill(true);
+        setAside("day=1");
+
+        assertThat(spark.table(table).where("day = 0").count()).isEqualTo(20);
+        assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
+    }
+
+    /** The overwrite might come to the reader's partition next. */
+    @Test
+    void aGlobUndoesAnOverwriteThatReplacesItsPartitionToo() throws IOException {
+        fill(true);
+        setAside("day=1");
+        Files.writeString(
+                warehouse.resolve(table + "/._append.evenjoin-0123456789abcdef.staging/moves.json"),
+                "{\"statement\": \"\", \"replaced\": [\"day=1\", \"day=0\"]}");
+
+        assertThat(readerOf(warehouse, table + "/day=[0]", "path").getAsLong()).isEqualTo(20);
+        assertThat(warehouse.resolve(table + "/day=1")).exists();
     }
 
     @Test
@@ -458,23 +488,46 @@ class InterruptedOverwriteTest {
         assertThat(count.getAsLong()).isEqualTo(rows);
     }
 
-    /** An error would do. */
-    @Test
-    @KnownBug("W15")
-    void norOneOfAnotherProgramsFiles(@TempDir Path tables) throws IOException {
-        spark.sql(OLD).write().parquet(tables + "/us");
-        spark.sql(OLD).write().parquet(tables + "/_away");
-        spark.conf().set("mapreduce.input.pathFilter.class", ReadWholeCommitsTest.Meanwhile.class.getName());
-        ReadWholeCommitsTest.WHILE_LISTING.set(() -> Files.move(tables.resolve("_away"), tables.resolve("eu")));
+    /** Another reader puts it back after Spark has gone by, which leaves no trace of the job. */
+    @ParameterizedTest
+    @CsvSource({
+        "eu, ??, recursive, true",
+        "eu, ??, recursive paths, true",
+        "eu, */y=1/*/part-*, name, true",
+        "eu/y=1/day=1, */*/*/*.parquet, path, true",
+        "eu, '', recursive, false",
+        "eu/y=1/day=1, ??, recursive, false"
+    })
+    void norOneOfAnotherProgramsFiles(String aside, String glob, String api, boolean fails, @TempDir Path tables) throws IOException {
+        fillRegions(tables);
+        setAsideWhole(tables.resolve(aside));
+        putBackWhileSparkLists(tables.resolve(aside));
+        LongSupplier count = readerOf(tables, glob, api);
 
-        long rows;
-        try {
-            rows = readerOf(tables, "??", "recursive").getAsLong();
-        } catch (EvenJoinException refusal) {
-            rows = readerOf(tables, "??", "recursive").getAsLong();
+        if (fails) {
+            assertThatThrownBy(count::getAsLong).hasMessageContaining("[INPUT_CHANGED]");
         }
+        assertThat(count.getAsLong()).isEqualTo(40);
+    }
 
-        assertThat(rows).isEqualTo(80);
+    @Test
+    void norDoesAReaderOfTheTablesFolder(@TempDir Path tables) throws IOException {
+        fillRegions(tables);
+        setAsideWhole(tables.resolve("eu/y=1/day=1"));
+        putBackWhileSparkLists(tables.resolve("eu/y=1/day=1"));
+
+        assertThat(readerOf(tables, "eu", "path").getAsLong()).isEqualTo(20);
+    }
+
+    @Test
+    void aGlobDoesNotFailForAFolderThatAnotherProgramAddsMeanwhile(@TempDir Path tables) {
+        spark.sql(OLD).write().parquet(tables + "/us");
+        spark.sql(OLD).write().parquet(tables + "/_new");
+        spark.conf().set("mapreduce.input.pathFilter.class", ReadWholeCommitsTest.Meanwhile.class.getName());
+        ReadWholeCommitsTest.WHILE_LISTING.set(() -> Files.move(tables.resolve("_new"), tables.resolve("eu")));
+
+        assertThat(readerOf(tables, "??", "recursive").getAsLong()).isEqualTo(40);
+        assertThat(tables.resolve("eu")).exists();
     }
 
     /** Nothing in the table's folder leads there, as after a job of version 0.2, or of a user who may not write there. */
@@ -754,6 +807,11 @@ class InterruptedOverwriteTest {
                 folder.resolveSibling("." + folder.getFileName() + ".evenjoin-v2-0123456789abcdef.staging/_job/_files");
         Files.createDirectories(dead.resolve("result"));
         Files.move(folder, Files.createDirectory(dead.resolve("aside")).resolve("previous"));
+    }
+
+    private void putBackWhileSparkLists(Path folder) {
+        spark.conf().set("mapreduce.input.pathFilter.class", ReadWholeCommitsTest.Meanwhile.class.getName());
+        ReadWholeCommitsTest.WHILE_LISTING.set(() -> assertThat(FolderOutput.of(new Configuration(), folder.toString()).recover()).isTrue());
     }
 
     /** Overwrites a folder in the table, and then gives the table the files that it had between the two renames. */

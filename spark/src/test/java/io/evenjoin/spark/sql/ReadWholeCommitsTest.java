@@ -73,12 +73,15 @@ class ReadWholeCommitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SQL", "V1", "V2"})
+    @ValueSource(strings = {"SQL", "V1", "V2", "paths", "name"})
     void aGlobThatLacksANewFolderOfAnAppendFailsAndThenFindsIt(String api) {
         reader.conf().set("spark.sql.sources.useV1SourceList", api.equals("V2") ? "" : "parquet");
-        LongSupplier count = () -> api.equals("SQL")
-                ? count("parquet.`DIR/day=*` AS g")
-                : read("day=*").count();
+        LongSupplier count = () -> switch (api) {
+            case "SQL" -> count("parquet.`DIR/day=*` AS g");
+            case "paths" -> read("day=0", "day=[1-9]").count();
+            case "name" -> reader.table("parquet.`" + folder + "/day=*`").count();
+            default -> read("day=*").count();
+        };
         appendAfterTheFirstPartitionIsListed();
 
         assertThatThrownBy(count::getAsLong).hasStackTraceContaining("[INPUT_CHANGED]");

@@ -39,9 +39,13 @@ import org.slf4j.LoggerFactory;
 public final class MissingFileSearch {
     private record Entry(Path path, boolean isFolder) {}
 
+    private static final Predicate<Path> ALL = path -> true;
+
     private final Configuration hadoop;
     private final FailableConsumer<MissingFiles, IOException> action;
     private final Set<Path> found = new HashSet<>();
+    /** The folders that it has passed while a job was writing them, or while they were gone. */
+    private final Set<Path> unsettled = new HashSet<>();
 
     public MissingFileSearch(Configuration hadoop) {
         this(hadoop, MissingFiles::restore);
@@ -63,16 +67,16 @@ public final class MissingFileSearch {
         return this;
     }
 
-    /** Looks at the folders and those directly in them that are not hidden. */
-    public void among(Set<Path> folders) throws IOException {
-        enter(folders, MissingFileSearch::isVisible);
+    /** Looks at folders that seem flat. Returns those that have partitions after all, or have got them back. */
+    public Set<Path> withPartitions(Set<Path> folders) throws IOException {
+        return foldersAmong(enter(folders, MissingFileSearch::isPartition, path -> isIn(folders, path.getParent()))).stream().map(Path::getParent).collect(toSet());
     }
 
     /** Looks at the folders and all their partitions. It does not list the last level of those. */
     public MissingFileSearch inPartitionsOf(Set<Path> folders) throws IOException {
         List<Path> level = foldersAmong(enter(folders, MissingFileSearch::isPartition));
         while (!level.isEmpty() && !isLast(level)) {
-            level = foldersAmong(visit(withoutLoops(level), MissingFileSearch::isPartition, any -> false));
+            level = foldersAmong(visit(withoutLoops(level), MissingFileSearch::isPartition, any -> false, ALL));
         }
         return this;
     }
@@ -83,7 +87,7 @@ public final class MissingFileSearch {
         List<Entry> level = enter(folders, MissingFileSearch::isVisible);
         while (!level.isEmpty()) {
             level.stream().filter(entry -> !entry.isFolder()).forEach(entry -> files.add(entry.path()));
-            level = visit(withoutLoops(foldersAmong(level)), MissingFileSearch::isVisible, any -> false);
+            level = visit(withoutLoops(foldersAmong(level)), MissingFileSearch::isVisible, any -> false, ALL);
         }
         return files;
     }
@@ -99,13 +103,26 @@ public final class MissingFileSearch {
             while (fixed < names.size() - 1 && !isGlob(names.get(fixed))) {
                 start = Location.child(start, names.get(fixed++));
             }
-            List<Entry> level = enter(Set.of(start), matching(names.get(fixed)));
+            Predicate<Path> isRead = onTheWayOf(names);
+            List<Entry> level = enter(Set.of(start), matching(names.get(fixed)), isRead);
             for (String name : names.subList(fixed + 1, names.size())) {
-                level = visit(foldersAmong(level), matching(name), any -> false);
+                level = visit(foldersAmong(level), matching(name), any -> false, isRead);
             }
             level.forEach(match -> matches.add(match.path()));
         }
         return matches;
+    }
+
+    /**
+     * What the glob matches, and the folders on its way that an overwrite may have set aside. Any later match that lies in none
+     * of these is new. Changes nothing and waits for nobody.
+     */
+    public static Set<Path> presentAlong(Configuration hadoop, Path glob) throws IOException {
+        MissingFileSearch search = new MissingFileSearch(hadoop, missing -> {});
+        Set<Path> present = search.along(glob);
+        present.addAll(search.unsettled);
+        present.addAll(search.found);
+        return present;
     }
 
     /** As Spark tells a glob from a plain path. */
@@ -113,22 +130,31 @@ public final class MissingFileSearch {
         return path.chars().anyMatch(character -> "{}[]*?\\".indexOf(character) >= 0);
     }
 
-    /** A reader may begin below its table's folder, where that table's jobs have theirs. */
     private List<Entry> enter(Set<Path> folders, Predicate<Path> isWanted) throws IOException {
+        Set<Path> above = WholeListing.foldersAbove(folders);
+        return enter(folders, isWanted, path -> above.contains(path) || isIn(folders, path));
+    }
+
+    /** A reader may begin below its table's folder, where that table's jobs have theirs. */
+    private List<Entry> enter(Set<Path> folders, Predicate<Path> isWanted, Predicate<Path> isRead) throws IOException {
         List<Path> own = folders.stream().filter(this::canLackFiles).toList();
         Set<Path> parents = own.stream()
                 .filter(MissingFileSearch::isPartition)
                 .map(Path::getParent)
                 .collect(toSet());
         if (!parents.isEmpty()) {
-            enter(parents, folders::contains);
+            enter(parents, folders::contains, isRead);
         }
         // One partition may be a symbolic link, whose job lies elsewhere.
-        return visit(own, isWanted, empty -> !isPartition(empty) || own.size() == 1);
+        return visit(own, isWanted, empty -> !isPartition(empty) || own.size() == 1, isRead);
     }
 
-    /** Returns the wanted entries of the folders, those that it has restored included. */
-    private List<Entry> visit(List<Path> folders, Predicate<Path> isWanted, Predicate<Path> mayBeAside)
+    /**
+     * Returns the wanted entries of the folders, those that it has restored included.
+     *
+     * @param isRead tells whether the reader goes through a partition at any depth, or begins in it
+     */
+    private List<Entry> visit(List<Path> folders, Predicate<Path> isWanted, Predicate<Path> mayBeAside, Predicate<Path> isRead)
             throws IOException {
         List<List<Entry>> listings =
                 folders.size() == 1 ? List.of(list(folders.get(0))) : Concurrently.map(folders, this::list);
@@ -140,7 +166,11 @@ public final class MissingFileSearch {
                     ? Set.of(folder)
                     : outputsOfJobs(folder, entries, isWanted);
             for (Path output : outputs) {
-                look(output, output);
+                look(output, output, isRead);
+            }
+            unsettled.addAll(outputs);
+            if (entries.isEmpty() && !isEmptyFolder(folder)) {
+                unsettled.add(folder);
             }
             List<Path> links = entries.stream()
                     .filter(entry -> !entry.isFolder() && isWanted.test(entry.path()) && dangles(entry.path()))
@@ -148,7 +178,7 @@ public final class MissingFileSearch {
                     .toList();
             for (Path link : links) {
                 for (Path output : outputsBehind(link)) {
-                    look(output, link);
+                    look(output, link, ALL);
                 }
             }
             (outputs.isEmpty() && links.isEmpty() ? entries : list(folder))
@@ -157,11 +187,31 @@ public final class MissingFileSearch {
         return wanted;
     }
 
-    private void look(Path output, Path readAs) throws IOException {
-        Optional<MissingFiles> missing = MissingFiles.find(hadoop, output);
+    private void look(Path output, Path readAs, Predicate<Path> isRead) throws IOException {
+        Optional<MissingFiles> missing = MissingFiles.find(hadoop, output, partition -> isRead.test(Location.child(output, partition)));
         if (missing.isPresent()) {
             action.accept(missing.get());
             found.add(readAs);
+        }
+    }
+
+    private static boolean isIn(Set<Path> folders, Path path) {
+        return path != null && (folders.contains(path) || isIn(folders, path.getParent()));
+    }
+
+    /** Whether a path's names match those of a glob, as far as both go. */
+    private static Predicate<Path> onTheWayOf(List<String> glob) {
+        List<Predicate<Path>> levels = glob.stream().map(MissingFileSearch::matching).toList();
+        return path -> Stream.iterate(path, above -> !above.isRoot(), Path::getParent)
+                .filter(above -> above.depth() <= levels.size())
+                .allMatch(above -> levels.get(above.depth() - 1).test(above));
+    }
+
+    private boolean isEmptyFolder(Path folder) {
+        try {
+            return folder.getFileSystem(hadoop).listStatus(folder).length == 0;
+        } catch (IOException | RuntimeException gone) {
+            return false;
         }
     }
 
@@ -291,7 +341,8 @@ public final class MissingFileSearch {
         return isVisible(path) && PartitionFolders.isPartition(path.getName());
     }
 
-    private static boolean isVisible(Path path) {
+    /** Whether readers do not skip this name. */
+    public static boolean isVisible(Path path) {
         String name = path.getName();
         return !name.startsWith(".") && (!name.startsWith("_") || name.contains("="));
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.slf4j.LoggerFactory;
@@ -19,8 +20,15 @@ public final class MissingFiles {
     private final InPlaceOutput output;
     private final FolderOutput folder;
     private final FolderOutput inside;
+    private final Predicate<String> isRead;
 
     MissingFiles(Configuration hadoop, String out) {
+        this(hadoop, out, partition -> true);
+    }
+
+    /** @param isRead tells the partitions that matter. An overwrite that replaces none of them is passed over. */
+    private MissingFiles(Configuration hadoop, String out, Predicate<String> isRead) {
+        this.isRead = isRead;
         this.output = InPlaceOutput.withoutStatement(hadoop, out);
         this.folder = FolderOutput.of(hadoop, out);
         this.inside = output.stagingOutput();
@@ -38,12 +46,12 @@ public final class MissingFiles {
     }
 
     /** A folder that cannot even be looked at is for the caller's own use of it to fail on. */
-    static Optional<MissingFiles> find(Configuration hadoop, Path folder) {
+    static Optional<MissingFiles> find(Configuration hadoop, Path folder, Predicate<String> isRead) {
         try {
             if (!FolderOutput.supports(hadoop, folder)) {
                 return Optional.empty();
             }
-            MissingFiles files = new MissingFiles(hadoop, folder.toString());
+            MissingFiles files = new MissingFiles(hadoop, folder.toString(), isRead);
             return files.exist() ? Optional.of(files) : Optional.empty();
         } catch (IOException | RuntimeException e) {
             LoggerFactory.getLogger(MissingFiles.class).debug("Could not look for an interrupted overwrite", e);
@@ -83,9 +91,9 @@ public final class MissingFiles {
         }
     }
 
-    private static boolean hasPartitionAside(JobFolder job) throws IOException {
+    private boolean hasPartitionAside(JobFolder job) throws IOException {
         List<String> replaced = job.moves().map(Moves::replaced).orElse(List.of());
-        return new ReplacedPartitions(job.store(), job.staging(), replaced).anyIsMissing()
-                || new ReplacedPartitions(job.store(), job.fenced(), replaced).anyIsMissing();
+        return replaced.stream().anyMatch(isRead) && (new ReplacedPartitions(job.store(), job.staging(), replaced).anyIsMissing()
+                || new ReplacedPartitions(job.store(), job.fenced(), replaced).anyIsMissing());
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  *   the listing --> await the jobs that have files in it --> await partitions that are set aside --> look at the folders again
  *        ^                                                                                                  |
- *        `------- list again, if one of those jobs has more files, or a folder that it lacks has ours ------'
+ *        `------- list again, if one of those jobs has more files, or a folder that it lacks has any -------'
  * </pre>
  *
  * <p>A job that is in the listing, and has no record afterwards, has finished. So the second look finds all its files,
@@ -87,9 +88,6 @@ public final class WholeListing {
             return false;
         }
 
-        /** Tells it the folders of a commit that was under way, or interrupted, and has files in its listing. */
-        default void meet(Set<Path> folders) {}
-
         /** Whether files among its roots may be what a glob has matched, and not what it has asked for by name. */
         default boolean hasGlobs() {
             return false;
@@ -135,7 +133,7 @@ public final class WholeListing {
         }
     }
 
-    private static Set<Path> foldersAbove(Set<Path> paths) {
+    static Set<Path> foldersAbove(Set<Path> paths) {
         Set<Path> folders = new HashSet<>();
         for (Path path : paths) {
             Path above = path.getParent();
@@ -198,7 +196,7 @@ public final class WholeListing {
             if (partial.isPresent() || next.equals(listing)) {
                 boolean hasNews = partial.isPresent()
                         || filtered.addAll(
-                                check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS));
+                                check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS ? MissingFileSearch::isVisible : file -> false));
                 if (!hasNews) {
                     check.requireAllRoots(reader::laterRoots, false);
                     return Optional.empty();
@@ -221,7 +219,7 @@ public final class WholeListing {
      */
     public static boolean lacksAFolder(Configuration hadoop, Listing listing, List<Path> paths) throws IOException {
         WholeListing check = new WholeListing(hadoop, listing, false);
-        return check.lackingFiles(paths, true).stream()
+        return check.lackingFiles(paths, WholeListing::isOurs).stream()
                 .anyMatch(file -> !check.filledFolders.contains(file.getParent()));
     }
 
@@ -256,7 +254,6 @@ public final class WholeListing {
         for (List<UnfinishedCommit> commits : Concurrently.map(List.copyOf(outputs), this::unfinishedIn)) {
             for (UnfinishedCommit commit : commits) {
                 Set<Path> folders = commit.files().stream().map(Path::getParent).collect(toSet());
-                reader.meet(folders);
                 if (commit.isHalfDone(listing.files()) || !reader.finds(folders)) {
                     if (!isRepaired(commit, reader)) {
                         return Optional.of(commit);
@@ -308,7 +305,7 @@ public final class WholeListing {
         List<Path> missed = laterRoots.get().stream()
                 .filter(folder -> !isUnderARoot(folder))
                 .toList();
-        List<Path> lacking = lackingFiles(missed, ofAnyJob);
+        List<Path> lacking = lackingFiles(missed, file -> ofAnyJob && isOurs(file));
         if (!lacking.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.INPUT_CHANGED,
@@ -322,7 +319,8 @@ public final class WholeListing {
         return folder != null && (listing.roots().contains(folder) || isUnderARoot(folder.getParent()));
     }
 
-    private List<Path> lackingFiles(List<Path> roots, boolean inNewFolders) throws IOException {
+    /** The other files of the listing's jobs, and the chosen files of the folders in which it has none. */
+    private List<Path> lackingFiles(List<Path> roots, Predicate<Path> inNewFolders) throws IOException {
         List<Path> lacking = new ArrayList<>();
         for (List<Path> level = roots; !level.isEmpty(); ) {
             List<Path> next = new ArrayList<>();
@@ -344,12 +342,14 @@ public final class WholeListing {
         return lacking;
     }
 
-    private boolean isLacking(Path file, boolean inNewFolders) {
+    private boolean isLacking(Path file, Predicate<Path> inNewFolders) {
         return !listing.files().contains(file)
-                && CommitterFolder.writerOf(file)
-                        .filter(jobId ->
-                                jobIds.contains(jobId) || (inNewFolders && !filledFolders.contains(file.getParent())))
-                        .isPresent();
+                && (CommitterFolder.writerOf(file).filter(jobIds::contains).isPresent()
+                        || (inNewFolders.test(file) && !filledFolders.contains(file.getParent())));
+    }
+
+    private static boolean isOurs(Path file) {
+        return CommitterFolder.writerOf(file).isPresent();
     }
 
     private List<Path> rootsToLookAt() {
