@@ -29,25 +29,26 @@ public final class GlobHook {
     public static synchronized void install(Listener toTell) throws IllegalAccessException {
         // It is local because Scala reads the declarations of this file, and would not find the superclass.
         final class Hook extends SparkHadoopUtil {
-        private SparkHadoopUtil sparks;
-        private Listener listener;
+            private SparkHadoopUtil sparks;
+            private Listener listener;
 
-    @Override
-    public Seq<Path> globPath(FileSystem files, Path glob) {
-        return listener.around(files, glob, () -> sparks.globPath(files, glob).toList());
-    }
+            @Override
+            public Seq<Path> globPath(FileSystem files, Path glob) {
+                return listener.around(
+                        files, glob, () -> sparks.globPath(files, glob).toList());
+            }
 
-    /** A stream calls this for each batch. */
-    @Override
-    public Seq<Path> globPathIfNecessary(FileSystem files, Path glob) {
-        return sparks.globPathIfNecessary(files, glob).toList();
-    }
+            /** A stream calls this for each batch. */
+            @Override
+            public Seq<Path> globPathIfNecessary(FileSystem files, Path glob) {
+                return sparks.globPathIfNecessary(files, glob).toList();
+            }
 
-    @Override
-    public String logName() {
-        return sparks.logName();
-    }
-}
+            @Override
+            public String logName() {
+                return sparks.logName();
+            }
+        }
 
         SparkHadoopUtil original = SparkHadoopUtil.get();
         if (original instanceof Hook) {

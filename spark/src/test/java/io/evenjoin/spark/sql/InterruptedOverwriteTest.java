@@ -324,12 +324,12 @@ class InterruptedOverwriteTest {
     /** Spark passes over such a file for as long as the table has a partition. */
     @ParameterizedTest
     @CsvSource({"y=1, false", "y=1/day=0 y=1/day=1, false", "y=1, true"})
-    void aFileInTheRootIsNotTakenForATableWhosePartitionsAreAllAside(String aside, boolean isBackSoon, @TempDir Path tables)
-            throws IOException {
+    void aFileInTheRootIsNotTakenForATableWhosePartitionsAreAllAside(
+            String aside, boolean isBackSoon, @TempDir Path tables) throws IOException {
         fillRegions(tables);
         Path file = Path.of(URI.create(spark.read().parquet(tables + "/us").inputFiles()[0]));
         Files.copy(file, tables.resolve("eu/part-sample.parquet"));
-        for (String partition : aside.split(" ")) {
+        for (String partition : aside.split(" ", -1)) {
             setAsideWhole(tables.resolve("eu/" + partition));
         }
         if (isBackSoon) {
@@ -374,6 +374,27 @@ class InterruptedOverwriteTest {
         setAside("day=1");
 
         assertThat(readerOf(tables, "eu", "path").getAsLong()).isEqualTo(40);
+    }
+
+    /** The link's target is there, and the job's folder lies above it. */
+    @ParameterizedTest
+    @CsvSource({"this-year, path, false", "links, path, false", "links, recursive, false", "links/y=*/day=*, path, true"
+    })
+    void aReaderBehindALinkPutsBackADeeperPartition(String glob, String api, boolean fails, @TempDir Path tables)
+            throws IOException {
+        Path year = warehouse.resolve(table + "/y=1");
+        spark.sql(OLD).write().partitionBy("day").parquet(year.toString());
+        Files.createSymbolicLink(tables.resolve("this-year"), year);
+        Files.createSymbolicLink(Files.createDirectory(tables.resolve("links")).resolve("y=1"), year);
+        setAside("y=1/day=1");
+        Files.createDirectories(
+                warehouse.resolve(table + "/._append.evenjoin-0123456789abcdef.staging/result/y=1/day=1"));
+        LongSupplier count = readerOf(tables, glob, api);
+
+        if (fails) {
+            assertThatThrownBy(count::getAsLong).hasMessageContaining("[INPUT_CHANGED]");
+        }
+        assertThat(count.getAsLong()).isEqualTo(40);
     }
 
     @Test
@@ -432,8 +453,7 @@ class InterruptedOverwriteTest {
         fill(true);
         setAside("day=1");
 
-        assertThat(readerOf(warehouse, table + "/" + glob, "path").getAsLong())
-                .isEqualTo(20);
+        assertThat(readerOf(warehouse, table + "/" + glob, "path").getAsLong()).isEqualTo(20);
         assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
     }
 
@@ -498,7 +518,8 @@ class InterruptedOverwriteTest {
         "eu, '', recursive, false",
         "eu/y=1/day=1, ??, recursive, false"
     })
-    void norOneOfAnotherProgramsFiles(String aside, String glob, String api, boolean fails, @TempDir Path tables) throws IOException {
+    void norOneOfAnotherProgramsFiles(String aside, String glob, String api, boolean fails, @TempDir Path tables)
+            throws IOException {
         fillRegions(tables);
         setAsideWhole(tables.resolve(aside));
         putBackWhileSparkLists(tables.resolve(aside));
@@ -811,7 +832,9 @@ class InterruptedOverwriteTest {
 
     private void putBackWhileSparkLists(Path folder) {
         spark.conf().set("mapreduce.input.pathFilter.class", ReadWholeCommitsTest.Meanwhile.class.getName());
-        ReadWholeCommitsTest.WHILE_LISTING.set(() -> assertThat(FolderOutput.of(new Configuration(), folder.toString()).recover()).isTrue());
+        ReadWholeCommitsTest.WHILE_LISTING.set(() -> assertThat(
+                        FolderOutput.of(new Configuration(), folder.toString()).recover())
+                .isTrue());
     }
 
     /** Overwrites a folder in the table, and then gives the table the files that it had between the two renames. */

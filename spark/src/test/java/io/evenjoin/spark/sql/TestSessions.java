@@ -39,7 +39,10 @@ final class TestSessions implements AutoCloseable {
 
     SparkSession newSession() {
         SparkSession session = spark.newSession();
-        schemas.forEach((table, schema) -> session.read().schema(schema).parquet(folder.resolve(table).toString()).createOrReplaceTempView(table));
+        schemas.forEach((table, schema) -> session.read()
+                .schema(schema)
+                .parquet(folder.resolve(table).toString())
+                .createOrReplaceTempView(table));
         return session;
     }
 
@@ -68,6 +71,7 @@ final class TestSessions implements AutoCloseable {
                 .selectExpr(columns)
                 .write()
                 .parquet(folder.resolve(table).toString());
-        schemas.put(table, spark.read().parquet(folder.resolve(table).toString()).schema());
+        schemas.put(
+                table, spark.read().parquet(folder.resolve(table).toString()).schema());
     }
 }

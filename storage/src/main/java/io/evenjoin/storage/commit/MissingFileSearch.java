@@ -39,8 +39,6 @@ import org.slf4j.LoggerFactory;
 public final class MissingFileSearch {
     private record Entry(Path path, boolean isFolder) {}
 
-    private static final Predicate<Path> ALL = path -> true;
-
     private final Configuration hadoop;
     private final FailableConsumer<MissingFiles, IOException> action;
     private final Set<Path> found = new HashSet<>();
@@ -69,14 +67,17 @@ public final class MissingFileSearch {
 
     /** Looks at folders that seem flat. Returns those that have partitions after all, or have got them back. */
     public Set<Path> withPartitions(Set<Path> folders) throws IOException {
-        return foldersAmong(enter(folders, MissingFileSearch::isPartition, path -> isIn(folders, path.getParent()))).stream().map(Path::getParent).collect(toSet());
+        return foldersAmong(enter(folders, MissingFileSearch::isPartition, path -> isIn(folders, path.getParent())))
+                .stream()
+                .map(Path::getParent)
+                .collect(toSet());
     }
 
     /** Looks at the folders and all their partitions. It does not list the last level of those. */
     public MissingFileSearch inPartitionsOf(Set<Path> folders) throws IOException {
         List<Path> level = foldersAmong(enter(folders, MissingFileSearch::isPartition));
         while (!level.isEmpty() && !isLast(level)) {
-            level = foldersAmong(visit(withoutLoops(level), MissingFileSearch::isPartition, any -> false, ALL));
+            level = foldersAmong(visit(withoutLoops(level), MissingFileSearch::isPartition, any -> false, any -> true));
         }
         return this;
     }
@@ -87,7 +88,7 @@ public final class MissingFileSearch {
         List<Entry> level = enter(folders, MissingFileSearch::isVisible);
         while (!level.isEmpty()) {
             level.stream().filter(entry -> !entry.isFolder()).forEach(entry -> files.add(entry.path()));
-            level = visit(withoutLoops(foldersAmong(level)), MissingFileSearch::isVisible, any -> false, ALL);
+            level = visit(withoutLoops(foldersAmong(level)), MissingFileSearch::isVisible, any -> false, any -> true);
         }
         return files;
     }
@@ -103,7 +104,7 @@ public final class MissingFileSearch {
             while (fixed < names.size() - 1 && !isGlob(names.get(fixed))) {
                 start = Location.child(start, names.get(fixed++));
             }
-            Predicate<Path> isRead = onTheWayOf(names);
+            Predicate<Path> isRead = onTheWayOfGlob(names);
             List<Entry> level = enter(Set.of(start), matching(names.get(fixed)), isRead);
             for (String name : names.subList(fixed + 1, names.size())) {
                 level = visit(foldersAmong(level), matching(name), any -> false, isRead);
@@ -131,8 +132,7 @@ public final class MissingFileSearch {
     }
 
     private List<Entry> enter(Set<Path> folders, Predicate<Path> isWanted) throws IOException {
-        Set<Path> above = WholeListing.foldersAbove(folders);
-        return enter(folders, isWanted, path -> above.contains(path) || isIn(folders, path));
+        return enter(folders, isWanted, onTheWayOf(folders));
     }
 
     /** A reader may begin below its table's folder, where that table's jobs have theirs. */
@@ -154,8 +154,12 @@ public final class MissingFileSearch {
      *
      * @param isRead tells whether the reader goes through a partition at any depth, or begins in it
      */
-    private List<Entry> visit(List<Path> folders, Predicate<Path> isWanted, Predicate<Path> mayBeAside, Predicate<Path> isRead)
+    private List<Entry> visit(
+            List<Path> folders, Predicate<Path> isWanted, Predicate<Path> mayBeAside, Predicate<Path> isRead)
             throws IOException {
+        for (Path folder : folders) {
+            lookAboveTheTarget(folder);
+        }
         List<List<Entry>> listings =
                 folders.size() == 1 ? List.of(list(folders.get(0))) : Concurrently.map(folders, this::list);
         List<Entry> wanted = new ArrayList<>();
@@ -178,7 +182,7 @@ public final class MissingFileSearch {
                     .toList();
             for (Path link : links) {
                 for (Path output : outputsBehind(link)) {
-                    look(output, link, ALL);
+                    look(output, link, any -> true);
                 }
             }
             (outputs.isEmpty() && links.isEmpty() ? entries : list(folder))
@@ -187,8 +191,20 @@ public final class MissingFileSearch {
         return wanted;
     }
 
+    /** If the folder is a link to a partition, the jobs of that partition's table may have set deeper ones aside. */
+    private void lookAboveTheTarget(Path folder) throws IOException {
+        Optional<Path> target = WholeListing.linkedPartition(folder);
+        if (target.isPresent()) {
+            unsettled.add(folder);
+            for (Path below = target.get(); isPartition(below); below = below.getParent()) {
+                look(below.getParent(), folder, onTheWayOf(Set.of(target.get())));
+            }
+        }
+    }
+
     private void look(Path output, Path readAs, Predicate<Path> isRead) throws IOException {
-        Optional<MissingFiles> missing = MissingFiles.find(hadoop, output, partition -> isRead.test(Location.child(output, partition)));
+        Optional<MissingFiles> missing =
+                MissingFiles.find(hadoop, output, partition -> isRead.test(Location.child(output, partition)));
         if (missing.isPresent()) {
             action.accept(missing.get());
             found.add(readAs);
@@ -199,9 +215,16 @@ public final class MissingFileSearch {
         return path != null && (folders.contains(path) || isIn(folders, path.getParent()));
     }
 
+    /** Whether a path leads to one of the folders, or lies in one. */
+    private static Predicate<Path> onTheWayOf(Set<Path> folders) {
+        Set<Path> above = WholeListing.foldersAbove(folders);
+        return path -> above.contains(path) || isIn(folders, path);
+    }
+
     /** Whether a path's names match those of a glob, as far as both go. */
-    private static Predicate<Path> onTheWayOf(List<String> glob) {
-        List<Predicate<Path>> levels = glob.stream().map(MissingFileSearch::matching).toList();
+    private static Predicate<Path> onTheWayOfGlob(List<String> glob) {
+        List<Predicate<Path>> levels =
+                glob.stream().map(MissingFileSearch::matching).toList();
         return path -> Stream.iterate(path, above -> !above.isRoot(), Path::getParent)
                 .filter(above -> above.depth() <= levels.size())
                 .allMatch(above -> levels.get(above.depth() - 1).test(above));

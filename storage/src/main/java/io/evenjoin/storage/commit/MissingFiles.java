@@ -93,7 +93,8 @@ public final class MissingFiles {
 
     private boolean hasPartitionAside(JobFolder job) throws IOException {
         List<String> replaced = job.moves().map(Moves::replaced).orElse(List.of());
-        return replaced.stream().anyMatch(isRead) && (new ReplacedPartitions(job.store(), job.staging(), replaced).anyIsMissing()
-                || new ReplacedPartitions(job.store(), job.fenced(), replaced).anyIsMissing());
+        return replaced.stream().anyMatch(isRead)
+                && (new ReplacedPartitions(job.store(), job.staging(), replaced).anyIsMissing()
+                        || new ReplacedPartitions(job.store(), job.fenced(), replaced).anyIsMissing());
     }
 }

@@ -151,7 +151,7 @@ public final class WholeListing {
     }
 
     /** The records for a link to a partition are above its target. */
-    private static Optional<Path> linkedPartition(Path folder) {
+    static Optional<Path> linkedPartition(Path folder) {
         try {
             File link = new File(folder.toUri().getPath());
             return "file".equals(folder.toUri().getScheme()) && Files.isSymbolicLink(link.toPath())
@@ -195,8 +195,9 @@ public final class WholeListing {
             Listing next = reader.listing();
             if (partial.isPresent() || next.equals(listing)) {
                 boolean hasNews = partial.isPresent()
-                        || filtered.addAll(
-                                check.lackingFiles(check.rootsToLookAt(), attempt <= ATTEMPTS_FOR_NEW_FOLDERS ? MissingFileSearch::isVisible : file -> false));
+                        || filtered.addAll(check.lackingFiles(
+                                check.rootsToLookAt(),
+                                attempt <= ATTEMPTS_FOR_NEW_FOLDERS ? MissingFileSearch::isVisible : file -> false));
                 if (!hasNews) {
                     check.requireAllRoots(reader::laterRoots, false);
                     return Optional.empty();
