@@ -12,6 +12,7 @@ And it [let an overwrite delete a table](bug-new-overwrite-behind-a-lazy-checkpo
 
 **Still open.** The DataFrame whose own `collect` was cancelled keeps its plan, so a second `collect` throws the old failure. Any DataFrame that is derived from it afterwards works. One that was planned over a cache before that failed does not.
 Spark's own join does the same under adaptive execution, but not without it. To avoid that, every join would have to run while its plan is prepared, which Spark also does for plans that it never runs.
+To keep only a cancellation back in the RDD would let a lazy checkpoint return as if the join had run, and so bring back the deleted table. Every operator above ours remembers the failure too, in a private field.
 `CancellationTest.aCancelledDataFrameWithAShuffleAboveTheJoinCanBeCollected` is an expected failure.
 
 **Test.** `CancellationTest.aCacheIsFilledAlthoughTheFirstQueryToTryWasCancelled` and `soIsOneWithSparksOperatorsAboveTheJoin`.

@@ -10,6 +10,7 @@ import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.operator.RddLeaves;
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.SessionScope;
@@ -246,10 +247,11 @@ public final class CommittedJoin {
                     join,
                     commit,
                     join.sizeEstimator(field -> !request.partitioning().takes(field)));
-            return publish(
-                    new StagedJoin(writing, withUnchangedInputs(scans, () -> bounded.run(writing.sinks(), progress))),
-                    latch,
-                    progress);
+            StagedJoin staged =
+                    new StagedJoin(writing, withUnchangedInputs(scans, () -> bounded.run(writing.sinks(), progress)));
+            // The commit may replace the files that they are computed from.
+            RddLeaves.completeCheckpoints(inputs.query());
+            return publish(staged, latch, progress);
         }
     }
 

@@ -2,7 +2,8 @@ package io.evenjoin.spark.operator
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.execution.{LateDuplicates, StaleShuffles, UnwatchedCaches}
-import io.evenjoin.spark.shim.{CachedPlans, MapOutputs}
+import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.shim.{CachedPlans, LazyCheckpoints, MapOutputs}
 import java.util.{Collections, WeakHashMap}
 import org.apache.spark.{Dependency, ShuffleDependency}
 import org.apache.spark.rdd.RDD
@@ -42,14 +43,28 @@ object RddLeaves extends Rule[LogicalPlan] {
     if (LateJoins.mayJoin(query) && !query.exists(_.isInstanceOf[LogicalQueryStage])) UnlessOff(this)(query): Unit
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
-    plan.collectWithSubqueries { case node => node }.foreach {
-      case leaf: LogicalRDD => look(leaf, leaf.rdd)
-      case leaf: ExternalRDD[_] => look(leaf, leaf.rdd)
-      case cached: InMemoryRelation => apply(CachedPlans.of(cached))
-      case _ =>
-    }
+    foreachRdd(plan)(look)
     plan
   }
+
+  /** Completes the lazy checkpoints that our write has read, as the job of Spark's write would. None may keep a mixture unnoticed. */
+  def completeCheckpoints(query: LogicalPlan): Unit = foreachRdd(ScannedFiles.withoutStages(query)) { (leaf, rdd) =>
+    leaf.getTagValue(Before).filter(_.hasLostOutput).foreach { _ =>
+      StaleShuffles.newestUnder(rdd)
+      new Look(rdd).caches.foreach(UnwatchedCaches.age)
+    }
+    val before = new Look(rdd)
+    LazyCheckpoints.complete(rdd)
+    if (before.hasLostOutput) before.newCheckpoints.foreach(mixed.add(_))
+  }
+
+  private def foreachRdd(plan: LogicalPlan)(visit: (LogicalPlan, RDD[_]) => Unit): Unit =
+    plan.collectWithSubqueries { case node => node }.foreach {
+      case leaf: LogicalRDD => visit(leaf, leaf.rdd)
+      case leaf: ExternalRDD[_] => visit(leaf, leaf.rdd)
+      case cached: InMemoryRelation => foreachRdd(CachedPlans.of(cached))(visit)
+      case _ =>
+    }
 
   /** Whether the operator reads an RDD that has shuffles. */
   def hasShuffles(scan: SparkPlan): Boolean = lookOf(scan).exists(_.shuffles.nonEmpty)

@@ -240,6 +240,30 @@ class LostShuffleTest {
         }
     }
 
+    /** The join has its copy of the side by then, and loses nothing itself. */
+    @Test
+    void norOneThatOurWriteCompletesAfterALoss() {
+        try {
+            spark.sql(SALTED).localCheckpoint(false).createOrReplaceTempView("cached");
+            MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+            int salted = (Integer) Collections.max(CollectionConverters.asJava(tracker.shuffleStatuses().keySet()), null);
+            UDF1<Long, Long> lose = value -> {
+                if (!Callers.estimateOutput() && LOSS.compareAndSet("late", null)) {
+                    ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).unregisterAllMapAndMergeOutput(salted);
+                    loseLastCachedPartitions();
+                }
+                return value;
+            };
+            spark.udf().register("lose", udf(lose, LongType));
+
+            written("late", "SELECT lose(k + m + r.id) n FROM cached FULL JOIN range(120) r ON k = r.id");
+
+            assertExact(counts(spark.table("cached")));
+        } finally {
+            unpersistAll();
+        }
+    }
+
     @Test
     void norACacheWhoseBroadcastHasReadAnRddDuringALoss() {
         try {

@@ -281,6 +281,25 @@ class WriteTest {
         assertThat(sorted(written())).isEqualTo(sessions.sparksRows(semi + " UNION ALL TABLE l"));
     }
 
+    /** A checkpoint that is not complete would read the files that have been replaced. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void ourWriteCompletesALazyCheckpoint(boolean cached, boolean overwritesItsInput, @TempDir Path checkpoints) {
+        spark.table("l").write().parquet(out.toString());
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.sparkContext().setCheckpointDir(checkpoints.toString());
+        Dataset<Row> saved = written().checkpoint(false);
+        Dataset<Row> side = saved.where("a IS NOT NULL");
+        Path result = overwritesItsInput ? out : out.resolveSibling("result");
+
+        (cached ? side.cache() : side).join(spark.table("r"), "k").write().mode("overwrite").parquet(result.toString());
+
+        assertThat(result.resolve(Manifest.FILE_NAME)).exists();
+        side.unpersist();
+        spark.range(1).write().mode("overwrite").parquet(out.toString());
+        assertThat(sorted(saved)).isEqualTo(sessions.sparksRows("TABLE l"));
+    }
+
     @Test
     void aCacheThatFailsAboveTheJoinKeepsTheOldResultBehindALazyCheckpoint() {
         spark.range(5).write().parquet(out.toString());
