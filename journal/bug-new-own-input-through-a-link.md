@@ -6,7 +6,7 @@ With `readIncomplete=true` it succeeded, and 7,000 of 10,000 rows had got 2.
 **Cause.** `OwnInput` compared paths as text, so [the overwrite recorded no digest](bug-new-own-input-behind-a-cache.md).
 
 **Fix.** Local paths are also compared behind their links. The rerun still needs `readIncomplete`, and then completes the first run.
-For a catalog's table whose partitions Spark has not yet listed, only the table's folder is resolved.
+The partitions of a catalog's table [came later](bug-new-own-input-under-another-name.md).
 
 **Test.** `HiddenOwnInputTest.aRerunThatReadsThroughALinkCompletesIt`.
 

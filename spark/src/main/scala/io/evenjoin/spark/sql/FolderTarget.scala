@@ -10,7 +10,7 @@ import io.evenjoin.storage.commit.{
   Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, PendingCatalog, RerunPolicy, Statement}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.store.Location
-import java.io.{File, FileNotFoundException}
+import java.io.FileNotFoundException
 import java.util.{Locale, Optional}
 import java.util.function.Consumer
 import org.apache.hadoop.fs.Path
@@ -24,7 +24,6 @@ import org.apache.spark.sql.execution.command.CommandUtils
 import org.apache.spark.sql.execution.datasources.{FileIndex, InsertIntoHadoopFsRelationCommand}
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
-import scala.util.Try
 
 /**
  * A folder of Parquet files, which may be a table of Spark's or Hive's. Spark's own command deletes
@@ -79,6 +78,12 @@ final class FolderTarget private (
 
   private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
+  private lazy val mayReadItsFolder =
+    spark.withActive(new OwnInput(spark, root, new RealPaths(hadoop)).isPossible(query, RunningStatement.query(spark)))
+
+  /** Whatever its plan shows, the program may then have read a part of an interrupted commit, and put what it found into the query. */
+  private def mayRestOnAPart: Boolean = !ReadWholeCommits.isOn(spark) && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP
+
   override def query: LogicalPlan = command.query
 
   override def columns: Seq[NamedExpression] = command.columns
@@ -108,10 +113,12 @@ final class FolderTarget private (
 
   override def finishInterrupted(): Option[Committed] = {
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
-    if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && OwnInput.isPossible(root, query)) {
+    if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && (mayRestOnAPart || mayReadItsFolder)) {
       throughCommitter.requireNoInterruptedOverwrite()
     }
-    if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
+    val finished = if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
+    if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoOverwriteWithoutDigest()
+    finished
   }
 
   override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {
@@ -139,7 +146,7 @@ final class FolderTarget private (
 
   private def hasInterruptedRun: Boolean =
     if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
-    else inPlace.hasInterruptedRun
+    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.overwriteWithoutDigest.isPresent)
 
   /** For files that another writer has laid out. A swap of the named partition would leave out any others. */
   def requireWithinPartition(files: Seq[DataFile]): Unit =
@@ -197,12 +204,13 @@ final class FolderTarget private (
    * simply run again.
    */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
-    if (effect.overwrites && !OwnInput.isPossible(root, query)) None
+    if (effect.overwrites && !mayReadItsFolder) None
     else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
-      val folders = for (base <- Seq(root, withoutLinks(root)).distinct; folder <- replaced) yield Location.child(base, folder)
-      def isReplaced(file: Path) = folders.nonEmpty && Seq(file, withoutLinks(file)).distinct.exists(path => folders.exists(isIn(path, _)))
+      val real = new RealPaths(hadoop)
+      val folders = for (base <- Seq(root, real.ofFolder(root)).distinct; folder <- replaced) yield Location.child(base, folder)
+      def isReplaced(file: Path) = folders.nonEmpty && Seq(file, real.ofFile(file)).distinct.exists(path => folders.exists(isIn(path, _)))
       Some(StatementDigest.of(spark, query, RunningStatement.query(spark), change, ignored = isReplaced))
     }
 
@@ -281,12 +289,9 @@ object FolderTarget extends SQLConfHelper {
   /** Whether one of the paths holds the folder or lies in it, as they are written or behind symbolic links. */
   private[sql] def overlaps(folder: Path, paths: Seq[Path]): Boolean = {
     def nested(one: Path, other: Path) = isIn(one, other) || isIn(other, one)
-    val real = withoutLinks(folder)
-    paths.exists(path => nested(path, folder) || nested(withoutLinks(path), real))
+    val real = RealPaths.withoutLinks(folder)
+    paths.exists(path => nested(path, folder) || nested(RealPaths.withoutLinks(path), real))
   }
-
-  private def withoutLinks(path: Path): Path =
-    if (path.toUri.getScheme != "file") path else Try(new Path("file", null, new File(path.toUri.getPath).getCanonicalPath)).getOrElse(path)
 
   private def foldersOf(files: java.util.List[DataFile]): Seq[String] = files.asScala.map(_.folder).toSeq.distinct.sorted
 

@@ -3,36 +3,54 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.CachedPlans
 import org.apache.hadoop.fs.Path
-import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan}
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition, HiveTableRelation}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
-import org.apache.spark.sql.execution.datasources.{FileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, FileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
+import scala.util.Try
 
 /** Tells whether a query's rows may come from the folder that it writes. */
-private object OwnInput {
-  def isPossible(root: Path, query: LogicalPlan): Boolean =
-    ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => leaf }.exists(mayRead(root, _))
+private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
 
-  private def mayRead(root: Path, leaf: LogicalPlan): Boolean = {
-    def overlaps(paths: Seq[Path]) = FolderTarget.overlaps(root, paths)
-    leaf match {
+  /** @param written the query before the optimizer, which drops the sources that are empty in this run, and makes local rows of its own */
+  def isPossible(query: LogicalPlan, written: Option[LogicalPlan]): Boolean =
+    written.exists(plan => hasLocalRows(plan) || ScannedFiles.indexes(plan).exists(index => overlaps(index.rootPaths))) || mayRead(query)
+
+  /** A program may have collected them from the folder. Those of a VALUES clause have a place in the text of their statement. */
+  private def hasLocalRows(written: LogicalPlan): Boolean =
+    written.collectWithSubqueries { case rows: LocalRelation => rows }.exists(_.origin.line.isEmpty)
+
+  private def mayRead(query: LogicalPlan): Boolean =
+    ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
       // A checkpoint has forgotten where its rows came from.
       case _: LogicalRDD | _: ExternalRDD[_] => true
-      case cached: InMemoryRelation => isPossible(root, CachedPlans.of(cached))
-      case scan: LogicalRelation => Some(scan.relation).collect { case files: HadoopFsRelation => pathsOf(files.location) }.exists(overlaps)
-      case scan: DataSourceV2ScanRelation => mayRead(root, scan.relation)
-      case scan: DataSourceV2Relation => Some(scan.table).collect { case files: FileTable => pathsOf(files.fileIndex) }.exists(overlaps)
-      case table: HiveTableRelation => overlaps(table.tableMeta.storage.locationUri.map(new Path(_)).toSeq)
+      case cached: InMemoryRelation => mayRead(CachedPlans.of(cached))
+      case scan: LogicalRelation => Some(scan.relation).collect { case files: HadoopFsRelation => files.location }.exists(overlaps)
+      case scan: DataSourceV2ScanRelation => mayRead(scan.relation)
+      case scan: DataSourceV2Relation => Some(scan.table).collect { case files: FileTable => files.fileIndex }.exists(overlaps)
+      case table: HiveTableRelation => overlaps(table.tableMeta, table.prunedPartitions)
       case _ => false
     }
-  }
 
-  /** Any local file, or folder above it, may be a link. */
-  private def pathsOf(index: FileIndex): Seq[Path] = index match {
-    case listed: InMemoryFileIndex if index.rootPaths.exists(_.toUri.getScheme == "file") =>
-      index.rootPaths ++ listed.allFiles().map(_.getPath)
-    case _ => index.rootPaths
+  /** Any local file, or folder above it, may be a link, and any folder of a viewfs may be mounted. */
+  private def overlaps(index: FileIndex): Boolean = overlaps(index.rootPaths) || (index match {
+    case listed: InMemoryFileIndex if index.rootPaths.exists(path => path.toUri.getScheme == "file" || RealPaths.isMounted(path)) =>
+      FolderTarget.overlaps(real.ofFolder(root), listed.allFiles().map(file => real.ofFile(file.getPath)))
+    case unlisted: CatalogFileIndex => overlaps(unlisted.table, None)
+    case _ => false
+  })
+
+  private def overlaps(folders: Seq[Path]): Boolean =
+    FolderTarget.overlaps(root, folders) || FolderTarget.overlaps(real.ofFolder(root), folders.map(real.ofFolder))
+
+  /** A partition may lie anywhere. A metastore may refuse to list them all. */
+  private def overlaps(table: CatalogTable, selected: Option[Seq[CatalogTablePartition]]): Boolean = {
+    def all = if (table.partitionColumnNames.isEmpty) Nil else spark.sessionState.catalog.listPartitions(table.identifier)
+    Try(selected.getOrElse(all)).toOption.forall { partitions =>
+      overlaps((table.storage +: partitions.map(_.storage)).flatMap(_.locationUri).map(new Path(_)))
+    }
   }
 }

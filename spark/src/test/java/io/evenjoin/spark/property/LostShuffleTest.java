@@ -245,8 +245,10 @@ class LostShuffleTest {
     void norOneThatOurWriteCompletesAfterALoss() {
         try {
             spark.sql(SALTED).localCheckpoint(false).createOrReplaceTempView("cached");
-            MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
-            int salted = (Integer) Collections.max(CollectionConverters.asJava(tracker.shuffleStatuses().keySet()), null);
+            MapOutputTrackerMaster tracker =
+                    (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+            int salted = (Integer) Collections.max(
+                    CollectionConverters.asJava(tracker.shuffleStatuses().keySet()), null);
             UDF1<Long, Long> lose = value -> {
                 if (!Callers.estimateOutput() && LOSS.compareAndSet("late", null)) {
                     ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).unregisterAllMapAndMergeOutput(salted);

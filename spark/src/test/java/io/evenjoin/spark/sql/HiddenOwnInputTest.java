@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,7 +43,7 @@ class HiddenOwnInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cache", "checkpoint"})
+    @ValueSource(strings = {"cache", "checkpoint", "collect"})
     void itsRerunAsksAndThenCompletesIt(String way) throws IOException {
         interrupt(read(way));
         // A cache or a checkpoint is filled by a query of its own, which is no rerun.
@@ -67,6 +68,88 @@ class HiddenOwnInputTest {
     }
 
     @Test
+    void soDoesOneThatReadsThroughAMountTable() throws IOException {
+        spark.conf()
+                .set(
+                        "fs.viewfs.mounttable.own.link./data",
+                        folder.getParent().toUri().toString());
+        String alias = "viewfs://own/data/" + folder.getFileName();
+        interrupt(spark.read().parquet(alias));
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+
+        addOne(spark.read().parquet(alias));
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    /** Spark lists a catalog's partitions ahead of the scan only if a filter prunes them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneThatReadsThePartitionsOfAnotherTable(boolean linked, @TempDir Path other) throws IOException {
+        String table = "other_" + linked;
+        spark.sql(
+                "CREATE TABLE %s (k LONG, v LONG, day INT, hour INT) USING parquet PARTITIONED BY (day, hour) LOCATION '%s'"
+                        .formatted(table, other));
+        for (int day = 0; day < 2; day++) {
+            Path target = folder.resolve("day=" + day);
+            Path location = linked ? Files.createSymbolicLink(other.resolve("day=" + day), target) : target;
+            spark.sql("ALTER TABLE %s ADD PARTITION (day = %d, hour = 0) LOCATION '%s/hour=0'"
+                    .formatted(table, day, location));
+        }
+        interrupt(spark.table(table));
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        spark.catalog().refreshTable(table);
+
+        addOne(spark.table(table));
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    /** The scan of the first run has no paths. */
+    @Test
+    void andOneThatReadsPartitionsWhichTheFirstRunDidNotFind() throws IOException {
+        spark.sql(
+                "CREATE TABLE own (k LONG, v LONG, day INT, hour INT) USING parquet PARTITIONED BY (day, hour) LOCATION '%s'"
+                        .formatted(folder));
+        String query = """
+                SELECT id AS k, coalesce(v, 0) AS v, int(id % 2) AS day, 0 AS hour
+                FROM range(0, 40, 1, 1) LEFT JOIN (SELECT * FROM own WHERE hour = 0) ON id = k""";
+        interrupt(spark.sql(query));
+        spark.catalog().recoverPartitions("own");
+
+        addOne(spark.sql(query));
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    /** Nothing in the plan shows where a constant came from. */
+    @Test
+    void aRerunThatMayReadIncompleteRowsAsksWhateverItsInput() throws IOException {
+        interrupt(rowsWithTheGreatestValue());
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+
+        assertThatThrownBy(() -> addOne(rowsWithTheGreatestValue())).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.MODE.key(), "never");
+        assertThatThrownBy(() -> addOne(rowsWithTheGreatestValue())).hasStackTraceContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+        addOne(rows());
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    @Test
+    void anOverwriteFromTheValuesOfAStatementSimplyRunsAgain() throws IOException {
+        String query =
+                "SELECT id AS k, v, int(id %% 2) AS day, 0 AS hour FROM range(0, 40, 1, 1), VALUES (%dL) AS t(v)";
+        interrupt(spark.sql(query.formatted(0)));
+
+        addOne(spark.sql(query.formatted(5)));
+
+        assertThat(counts()).isEqualTo("[[6,40]]");
+    }
+
+    @Test
     void anOverwriteFromACacheOfOtherRowsSimplyRunsAgain() throws IOException {
         Dataset<Row> other = rows().cache();
         interrupt(other);
@@ -80,10 +163,20 @@ class HiddenOwnInputTest {
         return spark.sql("SELECT id AS k, 0L AS v, int(id % 2) AS day, 0 AS hour FROM range(0, 40, 1, 1)");
     }
 
+    private Dataset<Row> rowsWithTheGreatestValue() {
+        Row greatest =
+                spark.read().parquet(folder.toString()).selectExpr("max(v)").first();
+        return rows().withColumn("v", lit(greatest.getLong(0)));
+    }
+
     private Dataset<Row> read(String way) {
         spark.catalog().clearCache();
         Dataset<Row> table = spark.read().parquet(folder.toString());
-        return way.equals("cache") ? table.cache() : table.localCheckpoint();
+        return switch (way) {
+            case "cache" -> table.cache();
+            case "checkpoint" -> table.localCheckpoint();
+            default -> spark.createDataFrame(table.collectAsList(), table.schema());
+        };
     }
 
     /** The third partition cannot move in, because a file has the name of its parent. */

@@ -16,6 +16,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -161,6 +163,10 @@ class ObjectStoreWriteTest {
                 .parquet(out.toString());
 
         assertThatThrownBy(rerun::run).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        Dataset<Row> asManyAsItHas =
+                spark.range(spark.read().parquet(out.toString()).count()).join(spark.range(8), "id");
+        assertThatThrownBy(() -> asManyAsItHas.write().mode("overwrite").parquet(out.toString()))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
 
         spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
         rerun.run();

@@ -292,7 +292,11 @@ class WriteTest {
         Dataset<Row> side = saved.where("a IS NOT NULL");
         Path result = overwritesItsInput ? out : out.resolveSibling("result");
 
-        (cached ? side.cache() : side).join(spark.table("r"), "k").write().mode("overwrite").parquet(result.toString());
+        (cached ? side.cache() : side)
+                .join(spark.table("r"), "k")
+                .write()
+                .mode("overwrite")
+                .parquet(result.toString());
 
         assertThat(result.resolve(Manifest.FILE_NAME)).exists();
         side.unpersist();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
@@ -142,6 +143,37 @@ public final class InPlaceOutput implements Output {
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }
+    }
+
+    /** The list of the files of an interrupted overwrite that saw no sign of reading this folder. No rerun can complete it. */
+    public Optional<Path> overwriteWithoutDigest() {
+        Predicate<Moves> such =
+                moves -> moves.replacesPartitions() && moves.statement().isEmpty();
+        try {
+            ConcurrentWriters writers = stagingOutput.writers();
+            writers.awaitMoves(such);
+            for (JobFolder dead : writers.interrupted()) {
+                if (dead.moves().filter(such).isPresent()) {
+                    return Optional.of(Location.child(folder.path(), dead.manifestFile()));
+                }
+            }
+            return Optional.empty();
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    /** For an overwrite that may have read the part which that one has left, and would then apply its change twice. */
+    public void requireNoOverwriteWithoutDigest() {
+        overwriteWithoutDigest().ifPresent(list -> {
+            throw new EvenJoinException(
+                    ErrorCode.AMBIGUOUS_RERUN,
+                    "An overwrite of " + folder + " was interrupted, so some partitions may be old and others new, and"
+                            + " this overwrite may rest on them. " + list
+                            + " lists the new files. It has written nothing.",
+                    "Mend the folder and delete that list. Or, if nothing in this statement comes from those rows, run it"
+                            + " once with " + RerunPolicy.SETTING + "=keep.");
+        });
     }
 
     /** See {@link InPlaceCommit#finishInterrupted}. */

@@ -1,0 +1,25 @@
+# The rerun of an overwrite applied twice if its own input had another name, or had been collected
+
+**How it showed.** A dynamic overwrite that added 1 to 40 rows of its own folder was interrupted in its commit. Its rerun succeeded, and left 39 rows that had got 2. It had read the folder
+
+- through a viewfs mount table,
+- through a catalog's table whose partitions have their `LOCATION` there, or are links to it, or
+- through `collect` and `createDataFrame`, where the rerun did not ask.
+
+It also added 2 if the first run had found none of the partitions that it read, and the table was repaired before the rerun. All but that form and the catalog's needed `readIncomplete=true`.
+
+**Cause.** `OwnInput` saw no sign of the folder, so [the overwrite recorded no digest](bug-new-own-input-behind-a-cache.md), and simply ran again.
+
+**Fix.** `OwnInput` resolves mount tables, asks the catalog where a table's partitions lie, and looks at the query before the optimizer too. Those reruns complete the first run.
+It takes local rows for possible rows of the folder, unless they stand in a `VALUES` clause. Such a rerun completes the first run if they are the same rows, and otherwise asks.
+
+No plan shows every way: a constant may come from `max` of the folder. But a Spark with the jar reads an interrupted commit only in the statement that writes it, or under `readIncomplete`.
+So under that setting an overwrite fails with `AMBIGUOUS_RERUN` if its folder has an interrupted overwrite that recorded no digest, whatever its inputs. `keep` lets it run.
+That leaves a program which reads the folder without the jar, or turns the setting off again before it writes, and makes constants of what it found. It cannot be told from one that was given those constants, and gets what its query says.
+
+**Test.** `HiddenOwnInputTest`, and `ObjectStoreWriteTest.theRerunOfAnOverwriteOfItsOwnCachedRowsAsks`.
+
+**Cost.** After an interrupted commit, the rerun of an overwrite of partitions asks if it has local rows and any input or constant has changed, or if `readIncomplete` is on.
+An overwrite asks the catalog once more for the partitions of a table that it reads without pruning, and resolves each viewfs folder that it reads.
+
+**Found by** a developer, by reading. A tester found the partitions' locations.
