@@ -1,12 +1,12 @@
 package io.evenjoin.spark.operator
 
 import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionWithRandomSeed, MonotonicallyIncreasingID, Nondeterministic}
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Sample}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, AttachDistributedSequence, LogicalPlan, Sample, Sort, Window}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 
 /**
- * Tags the operators whose rows get a value from their position, by `monotonically_increasing_id`, `rand` or a sample.
+ * Tags the operators whose rows get a value from their position, by `monotonically_increasing_id`, `rand`, an index or a sample.
  * Spark's broadcast join leaves each row in its place, whichever columns a query reads, so two queries over one
  * DataFrame agree on such values. Our tiles depend on the width of the rows.
  */
@@ -34,7 +34,12 @@ object TagNumberedRows extends Rule[LogicalPlan] {
   def dependsOnPosition(expression: Expression): Boolean =
     !expression.deterministic && expression.exists(_.isInstanceOf[Nondeterministic])
 
-  private def numbers(node: LogicalPlan): Boolean = node.isInstanceOf[Sample] || node.expressions.exists(dependsOnPosition)
+  private def numbers(node: LogicalPlan): Boolean = node match {
+    // The second is `zipWithIndex`, and the default index of the pandas API.
+    case _: Sample | _: AttachDistributedSequence => true
+    case window: Window if window.orderSpec.nonEmpty && (window.partitionSpec ++ window.orderSpec.map(_.child)).forall(_.foldable) => true
+    case _ => node.expressions.exists(dependsOnPosition)
+  }
 
   /** A DataFrame fixes the seeds. Other nondeterministic expressions include the counters of Delta's `MERGE`. */
   private def isRepeatable(expression: Expression): Boolean = !expression.deterministic && expression.exists {
@@ -48,6 +53,10 @@ object TagNumberedRows extends Rule[LogicalPlan] {
 
   private def mark(plan: LogicalPlan, tag: TreeNodeTag[Unit]): Unit = if (plan.getTagValue(tag).isEmpty) {
     plan.setTagValue(tag, ())
-    TagLimitedPlans.streamedChildren(plan).foreach(mark(_, tag))
+    plan match {
+      // Ties keep their order. No write of ours has a sort over its join, so the other tag ends here.
+      case sort: Sort if !sort.global && tag == Numbered => mark(sort.child, tag)
+      case _ => TagLimitedPlans.streamedChildren(plan).foreach(mark(_, tag))
+    }
   }
 }

@@ -23,6 +23,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.expressions.DistributedSequenceID;
 import org.apache.spark.sql.expressions.UserDefinedFunction;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
@@ -238,23 +239,38 @@ class ComputedTwiceTest {
         assertThat(written(query).count()).isEqualTo(2000);
     }
 
-    @Test
-    void idsOverAJoinThatSparkWouldBroadcastDoNotDependOnTheColumnsRead() {
+    @ParameterizedTest
+    @ValueSource(strings = {"generated", "generated after a local sort", "row number", "index"})
+    void idsOverAJoinThatSparkWouldBroadcastDoNotDependOnTheColumnsRead(String ids) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "1m");
         spark.sql("SELECT IF(a % 10 = 0, a, 0) k, a, repeat(text, 100) text FROM l")
                 .write()
                 .parquet(path("wide"));
         spark.sql("SELECT IF(b < 200, 0, b) k, b FROM r WHERE b < 400").write().parquet(path("small"));
-        String join = "SELECT *%s FROM parquet.`%s` JOIN parquet.`%s` USING (k)";
-        assertThat(explain(spark, join.formatted("", path("wide"), path("small"))))
-                .contains("EvenJoin INNER");
-        Dataset<Row> numbered =
-                spark.sql(join.formatted(", monotonically_increasing_id() id", path("wide"), path("small")));
+        String join = "SELECT * FROM parquet.`%s` JOIN parquet.`%s` USING (k)".formatted(path("wide"), path("small"));
+        assertThat(explain(spark, join)).contains("EvenJoin INNER");
+        Dataset<Row> numbered = withIds(spark.sql(join), ids);
         String digest = "sum(hash(id, a, b))";
 
         assertThat(numbered.selectExpr(digest, "max(text)").head().get(0))
                 .isEqualTo(numbered.selectExpr(digest).head().get(0));
         assertThat(numbered.queryExecution().executedPlan().toString()).doesNotContain("EvenJoin INNER");
+    }
+
+    private static Dataset<Row> withIds(Dataset<Row> rows, String ids) {
+        return switch (ids) {
+            case "generated" -> rows.selectExpr("*", "monotonically_increasing_id() id");
+            case "generated after a local sort" -> withIds(rows.sortWithinPartitions("k"), "generated");
+            case "row number" -> rows.coalesce(1).selectExpr("*", "row_number() OVER (ORDER BY 1 + 1) id");
+            // The default index of the pandas API has no function in SQL.
+            default -> {
+                rows.sparkSession()
+                        .sessionState()
+                        .functionRegistry()
+                        .createOrReplaceTempFunction("pandas_index", none -> new DistributedSequenceID(), "scala_udf");
+                yield rows.selectExpr("pandas_index() id", "*");
+            }
+        };
     }
 
     /** Spark 3.5 runs each insert as a statement of its own, and so has another answer than Spark 4. */
