@@ -8,7 +8,7 @@
 is in the listing, the read fails with `INPUT_CHANGED`, since an index cannot be given other roots. Globs that match files are now checked like folders. A reader that has chosen some folders of a commit is not disturbed.
 
 A DataFrame keeps its roots through a refresh, as in Spark, and may then have only the part of a later commit that lies in them. A write refreshes the cached ones and plans them again, so an error in planning would fail the write.
-The scan gets a filter that raises `INPUT_CHANGED` when a query reads it.
+The scan gives way to a filter that raises `INPUT_CHANGED` when a query reads it.
 
 **Test.** `ReadWholeCommitsTest.aGlobThatLacksANewFolderOfAnAppendFailsAndThenFindsIt`, `globsThatMatchedPartOfAnInterruptedAppendStayAnErrorAfterItsRerun`, `aGlobOfFilesDoesNotGivePartOfAnAppend`,
 `aRefreshedGlobDoesNotGivePartOfALaterAppend` and `norDoesACacheThatTheAppendItselfRefreshes`.

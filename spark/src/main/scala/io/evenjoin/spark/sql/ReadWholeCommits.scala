@@ -34,9 +34,7 @@ final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
       for (listed <- listings; part <- listed.settle() if !part.isBeingRepaired) throw part.error
     }
     plan.transformUp { case scan: LeafNode =>
-      val failing = for (listed <- listing(Nil)(scan); failure <- listed.failureAfterRefresh)
-        yield if (listed.listing().files.isEmpty) failingWithoutRows(scan, failure) else failingOnUse(scan, failure)
-      failing.getOrElse(scan)
+      listing(Nil)(scan).flatMap(_.failureAfterRefresh).fold[LogicalPlan](scan)(failingOnUse(scan, _))
     }
   }
 
@@ -94,18 +92,15 @@ private[spark] object ReadWholeCommits {
   }
 
   /**
-   * A write plans the cached queries of its folder again, and must not fail for them. The id makes the condition
-   * non-deterministic, so that Spark does not evaluate it to prune partitions.
+   * A write plans the cached queries of its folder again, and must not fail for them. So a filter fails in the scan's place, on
+   * a row of its own, since the files may have none. The id keeps Spark from folding any condition, and dropping the filter.
    */
-  private def failingOnUse(scan: LogicalPlan, failure: EvenJoinException): LogicalPlan =
-    Filter(Or(LessThan(SparkPartitionID(), Literal(0)), IsNull(new RaiseError(Literal(failure.getMessage)))), scan)
-
-  /** A filter needs a row to fail on. The id keeps Spark from folding a condition on these columns, and dropping the filter. */
-  private def failingWithoutRows(scan: LogicalPlan, failure: EvenJoinException): LogicalPlan = {
+  private def failingOnUse(scan: LogicalPlan, failure: EvenJoinException): LogicalPlan = {
     val columns = scan.output.map { column =>
       val nothing = Literal(null, column.dataType)
       Alias(If(LessThan(SparkPartitionID(), Literal(0)), nothing, nothing), column.name)(column.exprId, column.qualifier)
     }
-    Project(columns, failingOnUse(OneRowRelation(), failure))
+    val fails = Or(LessThan(SparkPartitionID(), Literal(0)), IsNull(new RaiseError(Literal(failure.getMessage))))
+    Project(columns, Filter(fails, OneRowRelation()))
   }
 }

@@ -434,6 +434,19 @@ class InterruptedOverwriteTest {
         cached.unpersist();
     }
 
+    @Test
+    void norIfItsOtherFilesHaveNoRows(@TempDir Path tables) {
+        spark.sql(OLD).write().parquet(tables + "/a");
+        spark.sql(OLD + " WHERE id < 0").write().parquet(tables + "/b");
+        Dataset<Row> cached = spark.read().parquet(tables + "/*/*.parquet").cache();
+        assertThat(cached.count()).isEqualTo(40);
+
+        spark.sql(JOIN).write().mode("overwrite").parquet(tables + "/a");
+
+        assertThatThrownBy(cached::count).hasStackTraceContaining("[INPUT_CHANGED]");
+        cached.unpersist();
+    }
+
     /** A reader who may not write there cannot put the folder back, and so would fail every time. */
     @Test
     void severalPathsDoNotFailForAFolderBesideThem(@TempDir Path tables) throws IOException {
