@@ -28,11 +28,21 @@ So `_SUCCESS` stays away from a whole result if the late job then dies, and `_ma
 
 **Why no fix exists** on a store without a conditional delete:
 
-1. An overwrite must send that deletion. `_SUCCESS` must go before the first new file comes, or it would mark a mix. `_manifest.json` must go because a store's rename replaces nothing, and a plain write that came late would leave a false manifest, which is worse.
+1. An overwrite must send that deletion, at least for `_SUCCESS`. `_SUCCESS` must go before the first new file comes, or it would mark a mix. `_manifest.json` must go because a store's rename replaces nothing, and a plain write that came late would leave a false manifest, which is worse.
    Moving either file away is a copy and the same deletion.
 2. The request names only the file, so it deletes whatever has that name when it arrives. Readers know both files by their names, so the winner cannot use others.
 3. A job that died just before the request, and one that is paused in it, leave the same files. So a later job must treat them alike. If it waits or refuses, one crash blocks the folder for good.
    If it commits, the request may arrive after it has ended, and its sender may then die. No process is left that could put the file back.
+
+**What was tried.** Amazon's SDK can send a deletion with `If-Match`, though Hadoop's `FileSystem` cannot, and its S3 connector, up to 3.5.0, sets no such header. We sent such requests to S3Proxy 2.6.0, the only store that we can run:
+
+| the late request | the answer |
+| --- | --- |
+| `DELETE _manifest.json` with `If-Match` of the older manifest's tag | 204, and the winner's manifest was gone |
+| `DELETE _SUCCESS?versionId=` with another version | 204, and the file was gone; versioning itself is refused with 501 |
+
+Nor does the tag tell two jobs' `_SUCCESS` apart, since both are empty. So a fix can exist for a store that honours the header: it would call that store's own SDK, and put the job's id into `_SUCCESS`.
+On S3, the manifest could also be replaced by a multipart upload, which a later job can abort. Neither was built. We could not test the first at all, each covers one kind of store, and no row is at stake.
 
 Only a sender that lives could put the manifest back, as it does `_SUCCESS`. That was not built, since our commands read the winner's `_pending-` copy in its place.
 

@@ -11,12 +11,16 @@ cannot find. So Spark with the jar compares each new listing of a flat local fol
 
 **Still open,** for a reader without the jar. It reads the names, looks each one up, and later opens those that it has found, with pauses of any length in between. Say that the folder's name is ever empty, and the old files later
 have their paths again. Then a reader can look up one file before that gap and another within it, and open the first afterwards. It takes no lock and reads nothing else, so no wait or marker of the writer's reaches it.
-A writer must therefore prevent the gap or the return. These are all its ways, and each is out of reach or worse:
+A writer must therefore prevent the gap or the return. These are all its ways, and each fails or is worse:
 
-- *Never leave the name empty.* Only Linux's exchange of two folders in one call does that, and NFS does not have it. Java 17 cannot make that call without native code, which the jar does not have, and Spark brings no library for such calls.
-  `mv --exchange` is too new for common systems; coreutils 9.1 lacks it. A link can be replaced in one step, but a folder cannot be replaced by a link.
-- *Never move the old files back.* If the second rename is what fails, the table would be missing for good. And a job that finds that it has set another job's result aside must put that back.
-- *Move them back under new names.* Then every failed overwrite would break the folder's manifest or log, and a stream that reads the folder would read all its rows again.
+- *Never leave the name empty.* Only Linux's exchange of two folders in one call does that, and NFS does not have it. We tried it, through Java 17's incubating foreign linker. A JVM without two more flags, such as Spark's, cannot load that; a child JVM did
+  the exchange in 0.4 s. But no rename is conditional, so a job learns only afterwards that it has displaced another writer's files, and must exchange them back. Across those two exchanges a listing had one of two old files, and that file was there afterwards. So this makes the bug rarer, and does not end it.
+- *Never move the old files back.* We tried a rollback that moves the new result in instead. The expected failure then passed, but jobs that were stopped, or had lost to another, published their rows:
+  `aJobThatIsStoppedKeepsTheOldResult` and `aJobThatHasLostPublishesNothingInALaterJobsSwapWindow` were among the 12 other cases of `LocalCommitTest` that failed. And if the second rename is what fails, the table would be missing for good.
+- *Move them back under new names.* We tried that too, and the expected failure passed. But the folder's manifest then names files that are gone, and 12 other cases failed. Ours could be rewritten, though not in the same step; another program's log could not.
+  Every reader that had listed the folder before would fail, and a stream that reads it would read all its rows again.
+
+No other way of putting the files back, by links, by copies or one by one, can differ from these: the reader sees only whether the path that it has found leads to the old file afterwards.
 
 **Test.** `InterruptedOverwriteTest.aReaderPutsBackWhatADeadOverwriteHasSetAside`, `rowsThatWereRemovedWhileTheyWereSetAsideStayAway` and `rowsWhoseFolderWasMadeAgainNeitherReturnNorArePassedOver`. For the listing, `aListingAcrossARolledBackOverwriteIsMadeAgain` and `TableFilesTest`. The open part is the expected failure `LocalCommitTest.aListingAcrossARolledBackOverwriteIsWholeOrNamesAFileThatIsGone`.
 
