@@ -4,6 +4,7 @@ import io.evenjoin.cli.console.UsageErrors;
 import io.evenjoin.cli.join.JobOptions;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.definition.SqlText;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -26,8 +27,9 @@ record BatchFile(List<Line> lines) {
 
     private static final Pattern SQL_START = Pattern.compile(
             "(?i)\\s*(/\\*|(insert|create|with|select|from|set|reset|use|drop|msck|merge|alter|update|delete|truncate)([\\s;]|$))");
-    private static final Pattern SQL_TOKEN = Pattern.compile(
-            "'(?:[^'\\\\]++|\\\\.)*+'|\"(?:[^\"\\\\]++|\\\\.)*+\"|`[^`]*`|--.*|(?s:/\\*.*?\\*/)|(?m:;[ \\t]*(?:--.*)?$)");
+    private static final Pattern SETTING = Pattern.compile("(?i)\\s*set\\s.*");
+    private static final Pattern SQL_TOKEN =
+            Pattern.compile(SqlText.QUOTED + "|" + SqlText.COMMENT + "|(?m:;[ \\t]*(?:--.*)?$)");
 
     /** @param words the arguments of a join; none if it is a statement */
     record Line(int number, List<String> words, Optional<String> statement) {
@@ -65,7 +67,13 @@ record BatchFile(List<Line> lines) {
         for (int next = 0; next < text.size(); ) {
             int first = next;
             if (SQL_START.matcher(text.get(first)).lookingAt()) {
-                String statement = statement(String.join("\n", text.subList(first, text.size())));
+                String rest = String.join("\n", text.subList(first, text.size()));
+                // A setting's value, such as a glob, may look like the start of a comment or a string.
+                String statement = Optional.of(text.get(first))
+                        .filter(SETTING.asMatchPredicate())
+                        .flatMap(BatchFile::statement)
+                        .or(() -> statement(rest))
+                        .orElse(rest);
                 next += statement.split("\n", -1).length;
                 lines.add(new Line(first + 1, List.of(), Optional.of(statement)));
                 continue;
@@ -86,14 +94,13 @@ record BatchFile(List<Line> lines) {
      * The statement at the start of the text. It ends at the first semicolon that is the last thing on its line, apart
      * from a comment. Semicolons in strings, quoted names and comments do not count.
      */
-    private static String statement(String rest) {
+    private static Optional<String> statement(String rest) {
         return SQL_TOKEN
                 .matcher(rest)
                 .results()
                 .filter(token -> token.group().startsWith(";"))
                 .findFirst()
-                .map(end -> rest.substring(0, end.start()))
-                .orElse(rest);
+                .map(end -> rest.substring(0, end.start()));
     }
 
     private static List<String> words(String line) {

@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCommandTest {
     private Workspace work;
@@ -93,6 +95,27 @@ class BatchCommandTest {
                         .get(0)
                         .words())
                 .containsExactly("a", "b \"c", "--d=e #f", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT r'\\'",
+                "SELECT R\"\\\"",
+                "SELECT 1 FROM t WHERE a OR'\\';\n'",
+                "SELECT 'a\\\n'",
+                "SELECT /* /* a */ it's;\n */ 1",
+                "SELECT /* a /*+ b */ 1",
+                "SET folder=/a/*",
+                "SET words=it's"
+            })
+    void findsTheEndOfAStatementAsSparkWould(String first) {
+        String second = "SELECT /*+ a */ 'b', \"c\"";
+
+        assertThat(BatchFile.parse((first + ";\n" + second + ";").lines().toList())
+                        .lines())
+                .extracting(line -> line.statement().orElse("a join"))
+                .containsExactly(first, second);
     }
 
     @Test

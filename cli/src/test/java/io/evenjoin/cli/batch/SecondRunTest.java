@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Run;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -251,5 +252,57 @@ class SecondRunTest {
                         night.rows(
                                 "SELECT t, count(*) FROM read_parquet('DIR/times/*/*.parquet', union_by_name = true) GROUP BY t"))
                 .isEqualTo(micros + " 11");
+    }
+
+    /** The first run began at the second 01:30 of that night. */
+    @Test
+    void theTimeMayLieInTheRepeatedHourOfAutumn() throws Exception {
+        beginAt("2020-11-01T09:30:00Z");
+        night.run("""
+                SET spark.sql.session.timeZone=America/Los_Angeles;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/1' USING parquet SELECT 1 n, TIMESTAMP 'now' = now() a,
+                TIMESTAMP_LTZ 'now' = now() b, TIMESTAMP_NTZ 'now' = localtimestamp() c, DATE 'now' = current_date() d;
+                SET spark.sql.timestampType=TIMESTAMP_NTZ;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/2' USING parquet SELECT 2 n, TIMESTAMP 'now' = localtimestamp() a,
+                TIMESTAMP_LTZ 'now' = now() b, typeof(TIMESTAMP 'now') = 'timestamp_ntz' c, TIMESTAMP 'today' = '2020-11-01' d;
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/out/*/*.parquet'")).isEqualTo("1 true true true true, 2 true true true true");
+    }
+
+    @Test
+    void aNameInDoubleQuotesIsNoTime() throws Exception {
+        beginAt("2020-11-01T12:00:00Z");
+        night.run("""
+                SET spark.sql.ansi.doubleQuotedIdentifiers=true;
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet
+                SELECT t.date "today", DATE 'today' AS literal FROM (SELECT 7 AS date) t;
+                """).succeeded();
+
+        assertThat(night.rows("SELECT column_name FROM (DESCRIBE FROM 'DIR/out/*.parquet')"))
+                .isEqualTo("literal, today");
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("7 2020-11-01");
+    }
+
+    @Test
+    void theTimeGoesIntoEveryLiteralAndIntoNoString() throws Exception {
+        beginAt("2020-11-01T12:00:00Z");
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/out/1' USING parquet SELECT 1 n, r'\\' other, DATE 'today' day, 'date "now"' text;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/2' USING parquet SELECT 2 n, /* /* a */ it's */ DATE 'today' day, 'date "now"' text;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/3' USING parquet SELECT 3 n, DATE /* a */ r'today' day, 'date "now"' text;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/4' USING parquet SELECT 4 n, DATE 'today UTC' day, 'date "now"' text;
+                INSERT OVERWRITE DIRECTORY 'DIR/out/5' USING parquet SELECT 5 n, date('today UTC') day, 'date "now"' text;
+                """).succeeded();
+
+        assertThat(night.rows("""
+                SELECT day, text, list(n ORDER BY n)::TEXT FROM read_parquet('DIR/out/*/*.parquet', union_by_name = true) GROUP BY ALL
+                """)).isEqualTo("2020-11-01 date \"now\" [1, 2, 3, 4, 5]");
+    }
+
+    /** Gives the checkpoint a first run that began then. */
+    private void beginAt(String time) throws Exception {
+        Files.createDirectories(
+                night.work().path("checkpoint/first-run/" + Instant.parse(time).toEpochMilli() + "-first"));
     }
 }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.write
 
-import java.time.{Instant, LocalDate, LocalDateTime}
+import io.evenjoin.storage.definition.SqlText
+import java.time.{Instant, LocalDate, LocalDateTime, ZoneOffset}
 import java.util.Locale
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -21,11 +22,12 @@ object FixedTime extends Rule[LogicalPlan] {
 
   private val DaysAhead = Map("yesterday" -> -1L, "today" -> 0L, "tomorrow" -> 1L)
 
+  private val Gap = """(?:\s|""" + SqlText.COMMENT + ")*+"
+
   /** A literal such as `DATE 'today'`, a call that reads the clock, a parenthesis, or else a string, a name or a comment, in which none is looked for. */
-  private val Token = ("""(?i)\b(?<kind>date|timestamp(?:_[ln]tz)?)\s*['"]\s*(?<word>now|today|tomorrow|yesterday)\s*['"]""" +
+  private val Token = ("""(?i)\b(?<kind>date|timestamp(?:_[ln]tz)?)\b""" + Gap + "(?<value>" + SqlText.QUOTED + ")" +
     """|(?<![.\w])(?<clock>(?:now|curdate|localtimestamp|unix_timestamp|current_date|current_timestamp)(?=\s*\(\s*\))|current_(?:date|timestamp)\b)(?:\s*\(\s*\))?""" +
-    """|(?<early>\b(?:identifier|range|pivot)(?:\s|--.*|(?s:/\*.*?\*/))*+\()|[()]""" +
-    """|'(?:[^'\\]++|\\.)*+'|"(?:[^"\\]++|\\.)*+"|`[^`]*`|--.*|(?s:/\*.*?\*/)""").r
+    """|(?<early>\b(?:identifier|range|pivot)""" + Gap + """\()|[()]|""" + SqlText.QUOTED + "|" + SqlText.COMMENT).r
 
   /** The key of a column's metadata from which the analyzer takes its default. */
   private val Default = "CURRENT_DEFAULT"
@@ -53,15 +55,28 @@ object FixedTime extends Rule[LogicalPlan] {
       case "unix_timestamp" => s"${now.getEpochSecond}L"
       case _ => s"TIMESTAMP_LTZ '$now'"
     }
+    def literal(kind: String, word: String) = {
+      // Once a year, a local time stands for two instants.
+      val isInstant = kind.equalsIgnoreCase("timestamp_ltz") || (kind.equalsIgnoreCase("timestamp") && conf.timestampType == TimestampType)
+      s"$kind '${DaysAhead.get(word).map(days => local.toLocalDate.plusDays(days)).getOrElse(if (isInstant) now else local)}'"
+    }
     Token.replaceAllIn(sql, token => Regex.quoteReplacement {
       if (token.group("early") != null || (open > 0 && token.matched == "(")) open += 1
       else if (open > 0 && token.matched == ")") open -= 1
-      if (token.group("kind") != null) {
-        val day = DaysAhead.get(token.group("word").toLowerCase(Locale.ROOT)).map(days => local.toLocalDate.plusDays(days))
-        s"${token.group("kind")} '${day.getOrElse(local)}'"
-      } else Option(token.group("clock")).filter(_ => open > 0).fold(token.matched)(valueOf)
+      if (token.group("kind") != null) stringIn(token.group("value")).flatMap(wordIn).fold(token.matched)(literal(token.group("kind"), _))
+      else Option(token.group("clock")).filter(_ => open > 0).fold(token.matched)(valueOf)
     })
   }
+
+  /** The text between the quotes, unless they hold a name, as they may in `SELECT date "today"`. */
+  private def stringIn(quoted: String): Option[String] =
+    if (quoted.startsWith("`") || (quoted.startsWith("\"") && conf.doubleQuotedIdentifiers)) None
+    else Some(quoted.dropWhile(_.isLetter).drop(1).dropRight(1))
+
+  /** The word by which the text depends on the clock. Spark ignores a time zone after it. */
+  private def wordIn(text: String): Option[String] =
+    Some(text.trim.takeWhile(_.isLetter).toLowerCase(Locale.ROOT))
+      .filter(word => (word == "now" || DaysAhead.contains(word)) && DateTimeUtils.convertSpecialDate(text, ZoneOffset.UTC).nonEmpty)
 
   override def apply(plan: LogicalPlan): LogicalPlan = named.fold(plan) { now =>
     plan.transformDownWithSubqueries { case node =>
@@ -83,9 +98,10 @@ object FixedTime extends Rule[LogicalPlan] {
   /** Spark reads a few words as times. */
   private def ofWord(cast: Cast, now: Instant): Option[Expression] = cast.child match {
     case text if text.foldable && text.dataType.isInstanceOf[StringType] && Seq(DateType, TimestampType, TimestampNTZType).contains(cast.dataType) =>
-      val word = Try(text.eval().toString).getOrElse("").trim.toLowerCase(Locale.ROOT)
-      val day = DaysAhead.get(word).map(days => Literal(LocalDate.ofInstant(now, cast.zoneId).plusDays(days)))
-      day.orElse(Some(Literal(now)).filter(_ => word == "now")).map(Cast(_, cast.dataType, cast.timeZoneId))
+      Try(text.eval().toString).toOption.flatMap(wordIn).map { word =>
+        val day = DaysAhead.get(word).map(days => Literal(LocalDate.ofInstant(now, cast.zoneId).plusDays(days)))
+        Cast(day.getOrElse(Literal(now)), cast.dataType, cast.timeZoneId)
+      }
     case _ => None
   }
 }

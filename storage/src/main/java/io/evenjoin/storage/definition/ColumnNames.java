@@ -18,8 +18,7 @@ import java.util.stream.Collectors;
  */
 public final class ColumnNames {
     private static final Pattern ITEM = Pattern.compile("(?:`[^`]*`|[^,])++");
-    private static final Pattern TOKEN =
-            Pattern.compile("`[^`]*`|'(?:[^'\\\\]|\\\\.)*+'|\"(?:[^\"\\\\]|\\\\.)*+\"|[(),]");
+    private static final Pattern TOKEN = Pattern.compile(SqlText.QUOTED + "|[(),]");
     private static final Pattern QUOTED = Pattern.compile("`((?:[^`]|``)*+)`");
     private static final Pattern PLAIN = Pattern.compile("[^\\s,`]([^,`]*[^\\s,`])?");
 

@@ -17,6 +17,12 @@ class OutputColumnTest {
     }
 
     @Test
+    void aRawStringMayEndInABackslash() {
+        assertThat(ColumnNames.splitSelection("replace(a, r'\\', '/') AS b, 'c' AS d"))
+                .containsExactly("replace(a, r'\\', '/') AS b", "'c' AS d");
+    }
+
+    @Test
     void oddNamesSurviveTheManifest() {
         List<String> names = List.of("plain", "a.b c", "a,b", "`", " padded ", "", "$1\\");
         assertThat(ColumnNames.split(ColumnNames.join(names))).isEqualTo(names);
