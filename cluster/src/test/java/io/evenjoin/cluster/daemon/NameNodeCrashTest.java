@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.evenjoin.cluster.layout.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -26,7 +27,6 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
-import org.apache.hadoop.net.NetUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -39,9 +39,12 @@ class NameNodeCrashTest {
     private static final org.apache.hadoop.fs.Path ROOT = new org.apache.hadoop.fs.Path("/");
     private static final int FILES = 4;
 
+    /** Below the ports that the kernel hands out, so that no other socket gets it while the name node is down. */
+    private static final int PORT = 9700;
+
     private final Configuration conf = new HdfsConfiguration();
-    private final String address = "127.0.0.1:" + NetUtils.getFreeSocketPort();
     private final List<DataNode> dataNodes = new ArrayList<>();
+    private String address;
     private NameNode nameNode;
     private DistributedFileSystem hdfs;
 
@@ -50,6 +53,7 @@ class NameNodeCrashTest {
 
     @BeforeEach
     void configure() {
+        address = LocalCluster.subnetFor(folder) + ".1:" + PORT;
         DefaultMetricsSystem.setMiniClusterMode(true);
         conf.set("fs.defaultFS", "hdfs://" + address);
         conf.set("dfs.namenode.name.dir", folder.resolve("store/name").toUri().toString());

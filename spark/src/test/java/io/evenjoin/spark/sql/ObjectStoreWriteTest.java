@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Each statement writes a table on S3 with us, and a local one with Spark alone. */
 class ObjectStoreWriteTest {
     private static final String FROM = " FROM l FULL JOIN r USING (k)";
+    private static final String PATIENCE = "evenjoin.commit.patience";
 
     @AutoClose
     private static S3Server server;
@@ -150,7 +151,6 @@ class ObjectStoreWriteTest {
         spark.range(4).write().parquet(out.toString());
         spark.range(4).write().mode("append").parquet(out.toString());
         FileSystem files = out.getFileSystem(spark.sessionState().newHadoopConf());
-        files.getConf().set("evenjoin.commit.patience", "100ms");
         try (OutputStream record = files.create(out.suffix("/.evenjoin-overwrite-0123456789abcdef"))) {
             record.write('/');
         }
@@ -162,14 +162,20 @@ class ObjectStoreWriteTest {
                 .mode("overwrite")
                 .parquet(out.toString());
 
-        assertThatThrownBy(rerun::run).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        Dataset<Row> asManyAsItHas =
-                spark.range(spark.read().parquet(out.toString()).count()).join(spark.range(8), "id");
-        assertThatThrownBy(() -> asManyAsItHas.write().mode("overwrite").parquet(out.toString()))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        // Hadoop gives the same file system to the other tests.
+        files.getConf().set(PATIENCE, "100ms");
+        try {
+            assertThatThrownBy(rerun::run).hasMessageContaining("[AMBIGUOUS_RERUN]");
+            Dataset<Row> asManyAsItHas =
+                    spark.range(spark.read().parquet(out.toString()).count()).join(spark.range(8), "id");
+            assertThatThrownBy(() -> asManyAsItHas.write().mode("overwrite").parquet(out.toString()))
+                    .hasMessageContaining("[AMBIGUOUS_RERUN]");
 
-        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
-        rerun.run();
+            spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+            rerun.run();
+        } finally {
+            files.getConf().unset(PATIENCE);
+        }
         assertThat(files.globStatus(out.suffix("/.evenjoin-overwrite-*"))).isEmpty();
     }
 
