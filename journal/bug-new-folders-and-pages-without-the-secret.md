@@ -11,3 +11,5 @@ A driver on our cluster has the daemons' filter. `local-cluster` gets a random s
 **Test.** `BadOptionsTest.anotherUsersFolderIsRefused`, `NodeFolderTest`, `SecuredClusterIT` and `SparkSettingsTest`.
 
 **Cost.** A node no longer starts in a folder that its user may write to but does not own, such as a container's volume. Name a new folder inside it.
+
+**Found by** a developer, by reading, in the follow-up of S2 and S3; the record does not say who.
