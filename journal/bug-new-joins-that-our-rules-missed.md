@@ -16,7 +16,7 @@ and kept the semi join above the union, while the query did neither.
 Under a value such as `rand(42)`, a query plans an as-of join as our write would, and a write lets Spark move a semi join. A rerun gives its subqueries our hint.
 
 **Test.** `LateJoinsTest`; `InterruptedAppendTest.soDoesOneWhoseJoinIsASubquery` and `anAsOfJoinThatWouldBeLeftToSparkFails`; the subquery in `ChangedInputWriteTest.aReplacedFileFailsTheWrite`.
-Writes to Iceberg have the fix of (5) too, without a test of their own.
+For (5) in writes to Iceberg, `IcebergWriteSuite.anInputThatChangesUnderASubqueryFailsTheWrite`. Delta writes the rows of such a join itself, so its inputs are not compared.
 
 **Cost.** These joins now have the costs of the earlier fixes. An as-of join without a key stays Spark's if its side may differ and is used twice. A write with `rand` or generated ids over a semi join is Spark's
 if Spark moves that join below a union or a window. An `ASOF JOIN` takes no hint, so a rerun of it that would be Spark's fails with `AMBIGUOUS_RERUN`, until the mode is `always`.

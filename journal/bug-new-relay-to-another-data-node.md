@@ -8,6 +8,6 @@
 
 That does not stop somebody who can alter the network's traffic, [which only signed blocks would](bug-new-blocks-are-not-signed.md).
 
-**Test.** `SecuredClusterIT`. The check between data nodes is the same code, and has no test of its own.
+**Test.** `SecuredClusterIT` puts a relay before a reader's data node, and between the two of a pipeline.
 
 **Cost.** A data node must be reached at its own address, and not through a forwarded port. A program without our classes makes no such check. It sets a field of HDFS's by reflection, in the version that the cluster brings.

@@ -26,17 +26,23 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.net.Peer;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.datatransfer.BlockConstructionStage;
 import org.apache.hadoop.hdfs.protocol.datatransfer.Sender;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.server.datanode.CachingStrategy;
 import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.util.DataChecksum;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +106,7 @@ class SecuredClusterIT {
         assertThat(hadoop.get(ReplicaCheck.SPREAD_SETTING)).isEqualTo("2");
         assertARelayLearnsNothingOfABlock(hadoop);
         assertNoBlockComesThroughAnotherAddress(hadoop);
+        assertNoPipelineGoesThroughAnotherAddress(hadoop);
         stranger.finish().failed(2, "BAD_OPTION", "refuses the secret");
         Path strangersLog = scratch.resolve("4/logs/node.log");
         eventually("a refusal", () -> read(strangersLog).contains("refuses the secret"));
@@ -153,6 +160,58 @@ class SecuredClusterIT {
 
             assertThatThrownBy(() -> hdfs.newConnectedPeer(stopped, block.getBlockToken(), holder))
                     .hasStackTraceContaining("has answered in the place of");
+        }
+    }
+
+    /** The first data node of a write calls the second. */
+    private void assertNoPipelineGoesThroughAnotherAddress(Configuration hadoop) throws IOException {
+        assertThat(badLinkOfAPipeline(hadoop, DatanodeInfo::getIpAddr)).isEmpty();
+        assertThat(badLinkOfAPipeline(hadoop, second -> host(202))).startsWith(host(202));
+    }
+
+    /** Opens a pipeline with a relay before its second data node. Returns the address that the first gives up on, if any. */
+    private String badLinkOfAPipeline(Configuration hadoop, Function<DatanodeInfo, String> relayHost)
+            throws IOException {
+        DFSClient hdfs = ((DistributedFileSystem) FileSystem.get(hadoop)).getClient();
+        String file = "/" + UUID.randomUUID();
+        long id = ((DFSOutputStream) hdfs.create(file, false)).getFileId();
+        LocatedBlock block = hdfs.getNamenode().addBlock(file, hdfs.getClientName(), null, null, id, null, null);
+        DatanodeInfo first = block.getLocations()[0];
+        DatanodeInfo second = block.getLocations()[1];
+        String host = relayHost.apply(second);
+        InetSocketAddress target = NetUtils.createSocketAddr(second.getXferAddr());
+        try (ServerSocket relay = RecordingProxy.relay(host, 0, target, new ByteArrayOutputStream());
+                Peer peer = hdfs.newConnectedPeer(
+                        NetUtils.createSocketAddr(first.getXferAddr()), block.getBlockToken(), first)) {
+            DatanodeInfo relayed = new DatanodeInfo.DatanodeInfoBuilder()
+                    .setNodeID(new DatanodeID(host, host, second.getDatanodeUuid(), relay.getLocalPort(), 0, 0, 0))
+                    .build();
+            new Sender(new DataOutputStream(peer.getOutputStream()))
+                    .writeBlock(
+                            block.getBlock(),
+                            block.getStorageTypes()[0],
+                            block.getBlockToken(),
+                            hdfs.getClientName(),
+                            new DatanodeInfo[] {first, relayed},
+                            block.getStorageTypes(),
+                            /* source= */ null,
+                            BlockConstructionStage.PIPELINE_SETUP_CREATE,
+                            /* pipelineSize= */ 2,
+                            /* minBytesRcvd= */ 0,
+                            /* maxBytesRcvd= */ 0,
+                            /* latestGenerationStamp= */ 0,
+                            DataChecksum.newDataChecksum(DataChecksum.Type.CRC32C, 512),
+                            CachingStrategy.newDefaultStrategy(),
+                            /* allowLazyPersist= */ false,
+                            /* pinning= */ false,
+                            new boolean[2],
+                            block.getStorageIDs()[0],
+                            block.getStorageIDs());
+            return BlockOpResponseProto.parseDelimitedFrom(peer.getInputStream())
+                    .getFirstBadLink();
+        } finally {
+            hdfs.delete(file, false);
+            hdfs.closeAllFilesBeingWritten(/* abort= */ true);
         }
     }
 

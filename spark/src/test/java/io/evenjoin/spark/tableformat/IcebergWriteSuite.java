@@ -1,6 +1,8 @@
 package io.evenjoin.spark.tableformat;
 
 import static io.evenjoin.spark.tableformat.Lake.JOIN;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,8 +12,11 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +77,30 @@ class IcebergWriteSuite extends WriteContract {
                 .containsExactlyInAnyOrderElementsOf(
                         session.sql(query.formatted("l")).collectAsList());
         assertThat(rows.queryExecution().executedPlan().toString()).contains("SnapshotFiles");
+    }
+
+    /** A stage of Spark's reads the file before our write begins. Another file of the same length and time replaces it. */
+    @ParameterizedTest
+    @CsvSource({"listed, k IN (SELECT k FROM keys)", "existing, EXISTS (SELECT 1 FROM keys WHERE keys.k = r.k)"})
+    void anInputThatChangesUnderASubqueryFailsTheWrite(
+            String name, String condition, @TempDir java.nio.file.Path folder) throws Exception {
+        Lake.Table table = lake.table(name).prepare(CREATE);
+        var input = folder.resolve("input");
+        lake.stock.table("l").coalesce(1).write().parquet(input.toString());
+        var file =
+                Paths.get(URI.create(lake.stock.read().parquet(input.toString()).inputFiles()[0]));
+        meanwhile(() -> Files.move(Files.copy(file, folder.resolve("copy"), COPY_ATTRIBUTES), file, REPLACE_EXISTING));
+        String insert = table.text("""
+                INSERT INTO $t WITH keys AS (SELECT max(k) k FROM parquet.`%s` WHERE interfere(a) >= 0 GROUP BY a)
+                SELECT b, 'text', b, 1 FROM r WHERE %s""".formatted(input, condition));
+
+        lake.ours.conf().set(Setting.MODE.key(), "always");
+        try {
+            assertThatThrownBy(() -> lake.ours.sql(insert)).hasStackTraceContaining("[INPUT_CHANGED]");
+        } finally {
+            lake.ours.conf().unset(Setting.MODE.key());
+        }
+        assertThat(table.files()).isEmpty();
     }
 
     @Test
