@@ -7,7 +7,7 @@ import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.client.ClusterStatus;
 import io.evenjoin.cluster.client.LocalNodes;
-import io.evenjoin.storage.store.AtomicCopy;
+import io.evenjoin.storage.table.AtomicCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -2,8 +2,8 @@ package io.evenjoin.reference.generate;
 
 import io.evenjoin.reference.JobRunner;
 import io.evenjoin.reference.duckdb.DuckDb;
-import io.evenjoin.storage.store.AtomicCopy;
 import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.table.AtomicCopy;
 import java.io.IOException;
 import java.io.Serializable;
 import java.math.BigDecimal;

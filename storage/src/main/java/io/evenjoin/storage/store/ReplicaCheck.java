@@ -69,15 +69,15 @@ public final class ReplicaCheck {
     /** A file, and the lowest number of live replicas among its HDFS blocks. */
     private record FileReplicas(LocatedFileStatus file, long replicas) {}
 
-    ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop) {
+    public ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop) {
         this(hdfs, hadoop, MAX_REWRITTEN_BYTES);
     }
 
-    ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes) {
+    public ReplicaCheck(DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes) {
         this(hdfs, hadoop, maxRewrittenBytes, REPLICATION_TIMEOUT);
     }
 
-    ReplicaCheck(
+    public ReplicaCheck(
             DistributedFileSystem hdfs, Configuration hadoop, long maxRewrittenBytes, Duration replicationTimeout) {
         this.replicationTimeout = replicationTimeout;
         this.maxRewrittenBytes = maxRewrittenBytes;
@@ -112,7 +112,7 @@ public final class ReplicaCheck {
     }
 
     /** HDFS adds the copies by itself, for example after a write has lost a data node. Waits as long as it adds any. */
-    void awaitSpread(Path folder) throws IOException {
+    public void awaitSpread(Path folder) throws IOException {
         Polling polling = new Polling(replicationTimeout);
         for (long fewest = Long.MAX_VALUE; spread > required && fewest > 0; ) {
             long missing = missingCopies(count(folder));

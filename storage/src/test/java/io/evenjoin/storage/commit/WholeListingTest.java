@@ -9,6 +9,7 @@ import io.evenjoin.storage.commit.PausingBucket.Hook;
 import io.evenjoin.storage.commit.WholeListing.Listing;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
+import io.evenjoin.storage.table.AtomicCopy;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command lists its input while a commit of many steps changes it. The old files are another program's. */
 class WholeListingTest {
@@ -107,6 +109,24 @@ class WholeListingTest {
 
         assertThatThrownBy(() -> commit(onStore, overwrites, dying)).hasStackTraceContaining("Connection refused");
         assertThatThrownBy(() -> read(impatient, onStore)).hasMessageContaining("[INCOMPLETE_INPUT]");
+    }
+
+    /** The commit's record lies in the table's folder, so the copy of a partition would pass for whole. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "/day=2"})
+    void soIsItsCopy(String partition, @TempDir Path copies) {
+        Configuration impatient = new Configuration();
+        impatient.set(CommitterFolder.PATIENCE, "1ms");
+        Hook dying = request -> {
+            if (PausingBucket.visible(out).stream().anyMatch(row -> row.startsWith("day=2 new"))) {
+                throw new IOException("Connection refused");
+            }
+        };
+        assertThatThrownBy(() -> commit(false, false, dying)).hasStackTraceContaining("Connection refused");
+
+        assertThatThrownBy(() -> new AtomicCopy(impatient, "file:" + out + partition, "file:" + copies + "/copy").run())
+                .hasMessageContaining("[INCOMPLETE_INPUT]");
+        assertThat(copies).isEmptyDirectory();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.storage.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.storage.table.AtomicCopy;
 import java.io.File;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -1,7 +1,14 @@
-package io.evenjoin.storage.store;
+package io.evenjoin.storage.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.MissingFileSearch;
+import io.evenjoin.storage.commit.MissingFiles;
+import io.evenjoin.storage.commit.WholeListing;
+import io.evenjoin.storage.store.Location;
+import io.evenjoin.storage.store.Polling;
+import io.evenjoin.storage.store.ReplicaCheck;
+import io.evenjoin.storage.store.Store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -41,8 +50,61 @@ public final class AtomicCopy {
 
     /** @param name relative to the source, and empty for the source itself */
     private record Entry(String name, boolean isFolder) {
+        boolean isVisibleFile() {
+            return !isFolder && Stream.of(name.split("/", -1)).allMatch(TableFiles::isVisible);
+        }
+
         int depth() {
             return name.isEmpty() ? 0 : name.split("/", -1).length;
+        }
+    }
+
+    /** Lists the source so that it has all the files of each of our commits, or none. */
+    private final class WholeSource implements WholeListing.Reader {
+        private final List<Entry> entries = new ArrayList<>();
+
+        List<Entry> entries() throws IOException {
+            if (isRescue()) {
+                list(source, "", entries);
+                return entries;
+            }
+            new MissingFileSearch(configuration).inTreesOf(Set.of(source));
+            refresh();
+            Optional<WholeListing.Part> part = WholeListing.settle(configuration, listing(), this);
+            if (part.isPresent()) {
+                throw part.get().error();
+            }
+            return entries;
+        }
+
+        /** In safe mode no commit runs, and none can be mended. The copy of more than a partition takes their records along. */
+        private boolean isRescue() throws IOException {
+            return from instanceof DistributedFileSystem hdfs
+                    && !source.getName().contains("=")
+                    && hdfs.isInSafeMode();
+        }
+
+        @Override
+        public WholeListing.Listing listing() {
+            return new WholeListing.Listing(
+                    Set.of(source),
+                    entries.stream()
+                            .filter(Entry::isVisibleFile)
+                            .map(file -> Location.child(source, file.name()))
+                            .collect(Collectors.toSet()));
+        }
+
+        @Override
+        public void refresh() throws IOException {
+            entries.clear();
+            list(source, "", entries);
+        }
+
+        @Override
+        public void restore() throws IOException {
+            if (MissingFiles.restoreIfAny(configuration, source)) {
+                refresh();
+            }
         }
     }
 
@@ -73,8 +135,7 @@ public final class AtomicCopy {
         removeAbandoned(parent);
         String name = "_copying-" + UUID.randomUUID();
         try (Closeable lease = parent.lease(name + LEASE)) {
-            List<Entry> entries = new ArrayList<>();
-            list(source, "", entries);
+            List<Entry> entries = new WholeSource().entries();
             Path staged = nest(new Path(target.getParent(), name), entries);
             for (Entry folder : entries.stream().filter(Entry::isFolder).toList()) {
                 makeFolder(Location.child(staged, folder.name()));

@@ -1,9 +1,10 @@
-package io.evenjoin.storage.store;
+package io.evenjoin.storage.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
