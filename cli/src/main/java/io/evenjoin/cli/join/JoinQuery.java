@@ -1,7 +1,6 @@
 package io.evenjoin.cli.join;
 
 import static org.apache.spark.sql.functions.col;
-import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.lit;
 
 import io.evenjoin.core.batch.Both;
@@ -128,14 +127,13 @@ final class JoinQuery {
     }
 
     private Column comparison(AsOfCondition asOf) {
-        Column comparison = expr(asOf.toString());
         if (!FixedQuery.canBeAsOf(analysed("--asof", asOf.toString(), tables(), on -> left.join(right, on)))) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
                     "--asof \"" + asOf + "\" compares values that are not times or numbers of up to 18 digits.",
                     "Choose other columns, or convert these.");
         }
-        return comparison;
+        return FixedQuery.parsed(asOf.toString(), left);
     }
 
     /** The key columns of the rows that could match. */

@@ -61,6 +61,16 @@ class ExpressionsTest {
         assertThat(work.verify(otherMeaning).exitCode()).isOne();
     }
 
+    /** A variable's value would be in no manifest, so a repeat with another value would pass for the same job. */
+    @Test
+    void anExpressionHasNoVariables() throws Exception {
+        work.join("--on=k", "--left-filter=id = ${day}", "--conf=day=1").failed(2, "BAD_CONDITION", "Syntax error");
+
+        work.join("--on=k", "--select='p=${PRICE}' AS url", "--left-filter=id = 1", "--right-filter=partner = 1")
+                .succeeded();
+        assertThat(work.rows()).containsExactly("p=${PRICE}");
+    }
+
     @Test
     void explainsAJoinOfWhichNoColumnIsStoredAsItIs() {
         Run run = Run.of(

@@ -2,11 +2,12 @@ package io.evenjoin.spark.write
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.band.{AsOf, Inequality, Sides}
-import io.evenjoin.spark.shim.SinceSpark40.{classicSession, inlined, withPlan}
+import io.evenjoin.spark.shim.SinceSpark40.{classicSession, columnOf, inlined, withPlan}
 import org.apache.spark.sql.types.StringType
-import org.apache.spark.sql.{functions, Column, Dataset, Row}
+import org.apache.spark.sql.{Column, Dataset, Row}
 import org.apache.spark.sql.catalyst.expressions.{And, Descending, Expression, SortOrder, SubqueryExpression}
 import org.apache.spark.sql.catalyst.optimizer._
+import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, OneRowRelation, Project}
 
 /**
@@ -61,9 +62,12 @@ object FixedQuery {
    */
   private val VaryingText = """(?i)['"]\s*(now|today|tomorrow|yesterday|T?\d\d?:\d)|\bversion\s*\(""".r
 
-  /** Parses an expression over a table, with the time of its session in literals such as `DATE 'today'`. */
+  /**
+   * Parses an expression over a table, with the time of its session in literals such as `DATE 'today'`. The session's own
+   * parser would also substitute variables, whose values are in no manifest.
+   */
   def parsed(text: String, table: Dataset[Row]): Column =
-    functions.expr(table.queryExecution.sparkSession.withActive(FixedTime.inLiterals(text)))
+    table.queryExecution.sparkSession.withActive(columnOf(CatalystSqlParser.parseExpression(FixedTime.inLiterals(text))))
 
   /** Whether the condition of this join is a comparison by which an as-of join can order its rows. */
   def canBeAsOf(joined: Dataset[Row]): Boolean = joined.queryExecution.analyzed match {

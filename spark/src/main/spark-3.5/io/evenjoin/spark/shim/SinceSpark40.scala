@@ -1,7 +1,7 @@
 package io.evenjoin.spark.shim
 
 import org.apache.spark.{SparkException, SparkThrowable}
-import org.apache.spark.sql.{Dataset, SparkSession, SparkSessionExtensions}
+import org.apache.spark.sql.{Column, Dataset, SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression, StructsToJson}
 import org.apache.spark.sql.catalyst.optimizer.{BuildSide, JoinSelectionHelper}
@@ -39,6 +39,8 @@ object SinceSpark40 {
 
   def addToExplain(extensions: SparkSessionExtensions, generator: ExplainGenerator): Unit =
     extensions.injectPlannerStrategy(_ => new ExtendedExplain.Strategy(generator))
+
+  def columnOf(expression: Expression): Column = new Column(expression)
 
   def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] = new Dataset(like.sparkSession, plan, like.encoder)
 

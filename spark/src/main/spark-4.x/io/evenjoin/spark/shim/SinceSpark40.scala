@@ -2,7 +2,7 @@ package io.evenjoin.spark.shim
 
 import org.apache.spark.SparkThrowable
 import org.apache.spark.sql.execution.python.EvalPythonExec.ArgumentMetadata
-import org.apache.spark.sql.{classic, Dataset, ExtendedExplainGenerator, SparkSession, SparkSessionExtensions}
+import org.apache.spark.sql.{classic, Column, Dataset, ExtendedExplainGenerator, SparkSession, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.json.StructsToJsonEvaluator
@@ -29,6 +29,9 @@ object SinceSpark40 {
 
   /** Nothing is needed: Spark calls the generators that a setting names, wherever it describes a plan. */
   def addToExplain(extensions: SparkSessionExtensions, generator: ExplainGenerator): Unit = ()
+
+  /** The conversion takes the companion of `Column`, which is private, and does not use it. */
+  def columnOf(expression: Expression): Column = classic.ClassicConversions.ColumnConstructorExt(null)(expression)
 
   def withPlan[T](like: Dataset[T], plan: LogicalPlan): Dataset[T] =
     new classic.Dataset(like.queryExecution.sparkSession, plan, like.encoder)
