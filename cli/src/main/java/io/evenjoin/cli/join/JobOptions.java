@@ -9,6 +9,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.sql.PartitionSpellings;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.Partitioning;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -137,6 +139,7 @@ public final class JobOptions {
         options.putAll(query.optionsAsRun());
         size.requireStorable(query);
         requireNewColumns(query.selectedNames());
+        requireOneSpelling(session.hadoop());
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
@@ -240,6 +243,18 @@ public final class JobOptions {
         return partition.entrySet().stream()
                 .map(column -> "/" + folderName(column.getKey(), column.getValue()))
                 .collect(Collectors.joining());
+    }
+
+    /** Readers would get the rows of a folder that another program has named for the same partition, beside ours. */
+    private void requireOneSpelling(Configuration hadoop) throws IOException {
+        if (out.isPresent() && !partition.isEmpty()) {
+            var table = TableFiles.qualified(hadoop, out.get());
+            PartitionSpellings.requireNoOtherOf(
+                    table.getFileSystem(hadoop),
+                    table,
+                    List.copyOf(partition.keySet()),
+                    partitionFolder().substring(1));
+        }
     }
 
     /** In a folder, as in Hive, the empty string means null. In an Iceberg table it is a partition of its own. */

@@ -68,6 +68,16 @@ class JoinCommandTest {
         work.join("--on=k", "--partition=V=1").failed(2, "BAD_OPTION", "'V'", "--select");
     }
 
+    /** DuckDB and Arrow escape a space, and Spark does not. */
+    @Test
+    void refusesAPartitionThatExistsUnderAnotherSpelling() throws Exception {
+        work.tables(LEFT, RIGHT).write("out/day=1/site=New%20York/0.parquet", "SELECT -1 k");
+
+        work.join("--on=k", "--partition=day=1", "--partition=site=New York", "--overwrite")
+                .failed(2, "OUTPUT_EXISTS", "site=New%20York");
+        work.join("--on=k", "--partition=day=2", "--partition=site=New York").succeeded();
+    }
+
     @Test
     void endsWithASummary() throws Exception {
         Run run = work.tables(LEFT, RIGHT).join("--on", "k", "--how", "full");

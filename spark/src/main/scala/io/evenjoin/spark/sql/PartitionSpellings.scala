@@ -10,7 +10,7 @@ import org.apache.hadoop.security.AccessControlException
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.{getPartitionPathString, unescapePathName}
 import org.apache.spark.sql.catalyst.expressions.{Cast, EvalMode, Literal}
-import org.apache.spark.sql.types.{ByteType, DataType, IntegerType, LongType, ShortType, StringType, StructType}
+import org.apache.spark.sql.types.{ByteType, DataType, IntegerType, LongType, ShortType, StringType, StructField, StructType}
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
@@ -66,6 +66,10 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
 
 object PartitionSpellings extends SQLConfHelper {
   private val isIntegral = Set[DataType](ByteType, ShortType, IntegerType, LongType)
+
+  /** For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`. */
+  def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit =
+    new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, StringType)))).requireNoOther(Seq(folder), None)
 
   /** The text that Spark writes for the value that it reads from this text. */
   private[spark] def inSpark(text: String, dataType: DataType): String = {
