@@ -1,7 +1,6 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.failure.JobMonitor
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.storage.commit.FolderOutput
 import io.evenjoin.storage.store.{FencedDelete, Location, Store}
@@ -47,16 +46,17 @@ private final class DroppedTable(spark: ClassicSession, statement: Statement) {
     table.isEmpty
   }
 
-  def drop(monitor: JobMonitor): Unit = {
+  /** @param monitored runs the part that may have to wait for the cluster */
+  def drop(monitored: (() => AnyRef) => Unit): Unit = {
     def begin(): Unit = record.begin(if (folder.nonEmpty) Managed else Other)
     if (table.isEmpty) {
       // Spark is not called: after a pause it might find a table.
       if (!statement.parsedIn(spark).asInstanceOf[DropTable].ifExists) throw Script.mistake(s"The table ${statement.target} does not exist.")
       begin()
-    } else monitor.runReading(() => spark.withActive {
+    } else monitored(() => spark.withActive {
       if (hasFence && folder.nonEmpty) deleteFolder(folder.get, () => begin()) else begin()
       spark.sql(statement.text)
-    }): Unit
+    })
   }
 
   /** Afterwards the table is external, so that the catalog deletes nothing. */

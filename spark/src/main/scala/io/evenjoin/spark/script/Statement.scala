@@ -25,7 +25,7 @@ final class Statement private[script] (
     private[script] val preamble: Seq[String],
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],
-    folder: Option[Path],
+    private[script] val folder: Option[Path],
     val footprint: Footprint) {
 
   /** Such as "sales.joined/day=5", or the directory. */

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable
 import org.apache.spark.sql.execution.{CommandExecutionMode, SQLExecution}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import scala.jdk.OptionConverters._
+import scala.util.Try
 
 /**
  * Runs a statement so that its change is made once, however often the batch is run with the same checkpoint. Every
@@ -107,14 +108,27 @@ final class StatementRun private[script] (statement: Statement) {
   def runInSpark(monitor: JobMonitor, progress: JoinProgress): Unit = inSession { () =>
     if (inSpark.nonEmpty) finish(inSpark.get.run(baseline, monitor, progress, () => beforeCommit()))
     else if (kind == Drop) {
-      new DroppedTable(spark, statement).drop(monitor)
+      new DroppedTable(spark, statement).drop(changeCatalog(monitor, _))
       afterCommit(markDone())
     } else {
       val keepsTable = kind.createsTable && tableExists
       if (kind == CreateAs && !analysed.get.ifNotExists) throw Script.mistake(s"The table ${statement.target} already exists.")
       beforeCommit()
-      if (!kind.hasQuery) monitor.runReading(() => spark.sql(statement.text))
+      if (!kind.hasQuery) changeCatalog(monitor, () => spark.sql(statement.text))
       afterCommit(if (keepsTable) record.finish(Optional.empty()) else markDone())
+    }
+  }
+
+  /** Gives up if the table's name node does not answer, as a write does. Each of the change's many calls would wait for it in turn. */
+  private def changeCatalog(monitor: JobMonitor, change: () => AnyRef): Unit = {
+    val hadoop = spark.sessionState.newHadoopConf()
+    statement.folder.flatMap(folder => Try(FolderOutput.of(hadoop, folder.toString)).toOption) match {
+      case None => monitor.runReading(() => change()): Unit
+      case Some(output) =>
+        monitor.runWriting[AnyRef](output, JoinProgress.NONE, _ => {
+          monitor.awaitWorkers()
+          change()
+        }): Unit
     }
   }
 
