@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -69,6 +70,19 @@ class FailureDetectorTest {
 
         detector.recordBadDisk("C");
         assertThat(detector.excluded()).isEmpty();
+    }
+
+    @Test
+    @KnownBug("freed disk")
+    void aDiskThatWasFullMinutesAgoMakesNoMajority() {
+        pass(1, Set.of());
+        detector.recordBadDisk("A");
+        detector.recordBadDisk("B");
+        pass(300, Set.of());
+
+        detector.recordBadDisk("C");
+
+        assertThat(detector.excluded()).contains("C");
     }
 
     @Test
