@@ -123,7 +123,11 @@ final class BatchValidator {
         for (int i = 0; i < all.size(); i++) {
             LineRecord record = records.get(i);
             List<LineRecord> later = records.subList(i + 1, records.size());
-            noteMistakes(all.get(i).line(), () -> record.requireNotOvertaken(later));
+            noteMistakes(all.get(i).line(), () -> {
+                record.requireCheckpointKept();
+                record.requireNotOvertaken(later);
+                record.requireNoRepeat();
+            });
         }
     }
 

@@ -158,6 +158,51 @@ class SecondRunTest {
                 .failed(2, "BAD_OPTION", "Line 2: An earlier run");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rates", "IDENTIFIER('ra' || 'tes')"})
+    void refusesToSkipAStatementWhoseTableHasOtherColumns(String name) throws Exception {
+        Files.writeString(Files.createDirectory(night.work().path("rates")).resolve("1.csv"), "1.25\n");
+        String lines = """
+                CREATE TABLE rates (rate INT) USING csv LOCATION 'DIR/rates';
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT rate FROM %s;
+                """.formatted(name);
+        night.run(lines).succeeded();
+
+        night.run(lines.replace("INT", "DOUBLE")).failed(2, "BAD_OPTION", "Line 2: An earlier run");
+        assertThat(all(night.run(lines), "already_committed")).isEqualTo("true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE t VALUES (2);",
+                "INSERT OVERWRITE DIRECTORY 'DIR/t' USING parquet SELECT 2 v;",
+                "DIR/left DIR/right --on k --out DIR/t --overwrite"
+            })
+    void refusesALineThatWouldDeleteTheCheckpoint(String line) throws Exception {
+        String append = "CREATE TABLE t (v INT) USING parquet LOCATION 'DIR/t';\nINSERT INTO t VALUES (1);\n";
+        String inTheTable = "--checkpoint=file:DIR/t/_checkpoints/1";
+        night.runWithoutCheckpoint(append, inTheTable).succeeded();
+
+        night.runWithoutCheckpoint(append + line, inTheTable).failed(2, "BAD_OPTION", "Line 3: The checkpoint");
+        assertThat(night.rows("FROM 'DIR/t/*.parquet'")).isEqualTo("1");
+    }
+
+    @Test
+    void refusesAnAppendThatMayBeADoneOneInOtherWords() throws Exception {
+        String lines = """
+                CREATE TABLE t (run STRING, day INT) USING parquet PARTITIONED BY (day) LOCATION 'DIR/t';
+                INSERT INTO t PARTITION (day = 1) VALUES ('${run}');
+                """;
+        night.run(lines, "--conf=run=first").succeeded();
+
+        night.run(lines, "--conf=run=second").failed(2, "BAD_OPTION", "Line 2: An earlier run", "made twice");
+        night.run(lines.replace("VALUES", "/* edited */ VALUES"), "--conf=run=first")
+                .failed(2, "BAD_OPTION", "Line 2: An earlier run", "made twice");
+        night.run(lines.replace("day = 1", "day = 2"), "--conf=run=third").succeeded();
+        assertThat(night.rows("SELECT run FROM 'DIR/t/*/*.parquet'")).isEqualTo("first, third");
+    }
+
     @Test
     void letsTheUserMendAStatementThatFailedBeforeItsCommit() throws Exception {
         String insert = "INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT count(1 / (v - 50)) n FROM l;";

@@ -67,14 +67,34 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
         return overlap(writes, other.reads);
     }
 
+    /** Whether it may delete this folder along with one that it writes. */
+    boolean mayDelete(String folder) {
+        return !appends && writes.stream().anyMatch(written -> isIn(canonical(folder), written));
+    }
+
+    /** Whether both add to the same rows, or compute them from themselves, so that one may be the other in other words. */
+    boolean mayRepeat(Footprint other) {
+        return isCumulative() && other.isCumulative() && overlap(writes, other.writes) && !hasOtherPartitionThan(other);
+    }
+
+    private boolean isCumulative() {
+        return appends
+                || overlap(
+                        writes,
+                        reads.stream().filter(place -> !place.equals(ANYTHING)).toList());
+    }
+
+    private boolean hasOtherPartitionThan(Footprint other) {
+        return partition.keySet().stream()
+                .filter(other.partition::containsKey)
+                .anyMatch(column -> differ(partition.get(column), other.partition.get(column)));
+    }
+
     /** On an object store, Hadoop's committers end a job by discarding all unfinished files in its table, other jobs' too. */
     private boolean commutesWith(Footprint other) {
         return writes.equals(other.writes)
                 && writes.stream().allMatch(place -> place.matches("(?s)(table|file|hdfs):.*"))
-                && ((appends && other.appends)
-                        || partition.keySet().stream()
-                                .filter(other.partition::containsKey)
-                                .anyMatch(column -> differ(partition.get(column), other.partition.get(column))));
+                && ((appends && other.appends) || hasOtherPartitionThan(other));
     }
 
     /**

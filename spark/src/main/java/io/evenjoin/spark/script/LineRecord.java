@@ -80,6 +80,32 @@ public final class LineRecord {
     }
 
     /**
+     * Throws if the line is new, and may be one that is done and that the batch no longer has. A comment or a variable's value
+     * is enough to make it another line.
+     */
+    public void requireNoRepeat() throws IOException {
+        if (writesRows
+                && checkpoint.overtaking().removed().values().stream().anyMatch(footprint.get()::mayRepeat)
+                && begun().isEmpty()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_QUERY,
+                    "An earlier run with this checkpoint changed the same table by a line that the batch no longer has. "
+                            + "If this is that line, edited or with another value of a variable, its change would be made twice.",
+                    "Undo that edit, or run only what is left, with a new checkpoint.");
+        }
+    }
+
+    /** Throws if the line may delete the checkpoint, after which a second run would repeat all appends. */
+    public void requireCheckpointKept() {
+        if (footprint.get().mayDelete(checkpoint.pathOf(""))) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "The checkpoint " + checkpoint.pathOf("") + " lies in the folder that this line changes.",
+                    "Give --checkpoint a folder outside of it.");
+        }
+    }
+
+    /**
      * Records that the line is about to change its target, and throws if the batch has lost its lock. The last check
      * comes after the record, so that a later holder of the lock sees the record of each commit that goes on.
      */

@@ -28,10 +28,11 @@ private final class Names(spark: ClassicSession) {
   def addView(name: String, position: Int, query: Option[LogicalPlan], path: Option[String]): Unit =
     views += View(name, position, catalog.getCurrentDatabase, query, path)
 
-  def addTable(table: TableIdentifier, location: Option[String]): Path = {
+  /** @param declaration the text that gives the table its columns, format and options, unless a query does */
+  def addTable(table: TableIdentifier, location: Option[String], declaration: Option[String]): Path = {
     lazy val usual = new Path(catalog.defaultTablePath(table))
     created(table) = location.map(new Path(_)).fold(usual)(path => if (path.isUriPathAbsolute) path else new Path(usual.getParent, path))
-    located(table) ++= location.map(_ => qualified(created(table)).toString)
+    located(table) ++= location.toSeq.flatMap(_ => qualified(created(table)).toString +: declaration.toSeq)
     qualified(created(table))
   }
 
@@ -52,7 +53,7 @@ private final class Names(spark: ClassicSession) {
 
   def places(table: TableIdentifier): Seq[String] = placeOf(table) +: folders(table).map(withoutPattern)
 
-  /** The locations that the script so far has spelt out for a table. */
+  /** The locations that the script so far has spelt out for a table, and the declarations that have them. */
   def locations(table: TableIdentifier): Seq[String] = located(table)
 
   def qualified(path: Path): Path = path.getFileSystem(spark.sessionState.newHadoopConf()).makeQualified(path)
@@ -71,8 +72,8 @@ private final class Names(spark: ClassicSession) {
       if (name.isEmpty) anything else sum(ofTable(name, database, within) +: meant.sortBy(_.position).map(ofView(_, within)))
     })
 
-  /** A computed name may be that of any view. */
-  private def anything: Used = Used(Seq(Footprint.ANYTHING), views.map(_.position).toSet)
+  /** A computed name may be that of any view or table. */
+  private def anything: Used = Used(Seq(Footprint.ANYTHING), views.map(_.position).toSet, located.values.flatten.toSeq.sorted)
 
   private def ofView(view: View, within: Set[Any]): Used = {
     val own = sum(view.path.map(ofPath).toSeq).copy(views = Set(view.position))
@@ -105,7 +106,7 @@ private object Names {
 
   /**
    * @param views the positions of their definitions
-   * @param paths those that the script spells out, qualified
+   * @param paths those that the script spells out, qualified, and the declarations of tables over them
    */
   final case class Used(places: Seq[String], views: Set[Int], paths: Seq[String] = Nil)
 

@@ -202,11 +202,11 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
         }
         make(Insert, Some(write.table), None, names.usedBy(whole), partition, appends = !write.overwrite)
       case create: CreateTableAsSelect =>
-        val folder = names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec))
+        val folder = names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec), None)
         make(CreateAs, Some(create.name), Some(folder), names.usedBy(create.query))
       case create: CreateTable =>
         val location = Script.locationOf(create.tableSpec)
-        val folder = names.addTable(tableOf(create.name), location)
+        val folder = names.addTable(tableOf(create.name), location, Some(withVariables(text)))
         make(Create, Some(create.name), Some(folder), nothing.copy(places = location.map(_ => Names.withoutPattern(folder)).toSeq))
       case drop: DropTable => make(Drop, Some(drop.child), None, nothing)
       case repair: RepairTable => make(Repair, Some(repair.child), None, nothing)
