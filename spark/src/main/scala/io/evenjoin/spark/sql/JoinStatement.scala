@@ -62,6 +62,7 @@ final class JoinStatement private (
  * active one.
  */
 object JoinStatement {
+  private val ComputedOnce = "it uses a side twice that must be computed once"
 
   /** Plans a write to a table or its folder. */
   def of(write: QueryExecution, once: Option[FolderTarget.Once]): Either[String, JoinStatement] = write.optimizedPlan match {
@@ -94,7 +95,17 @@ object JoinStatement {
 
   private def of(execution: QueryExecution, target: WriteTarget, id: LogicalPlan => String): Either[String, JoinStatement] = {
     val query = ScannedFiles.withVersions(listed(target.query))
-    joinOf(query).flatMap(join => WritePolicy.unlessRefused(new JoinStatement(execution, target, query, join, id)))
+    if (repeatsDifferingPart(target.query) && joinOf(query).isRight) Left(ComputedOnce)
+    else joinOf(query).flatMap(join => WritePolicy.unlessRefused(new JoinStatement(execution, target, query, join, id)))
+  }
+
+  /**
+   * Spark computes a CTE with generated ids once by reusing its shuffle. [[ForcedJoin]] optimizes each side again, which
+   * would move each use's own columns and filters under that shuffle, and so make two of it.
+   */
+  private def repeatsDifferingPart(query: LogicalPlan): Boolean = {
+    val parts = query.collectWithSubqueries { case part if TagSharedSides.mayDiffer(part) => part.semanticHash() }
+    parts.distinct.size < parts.size
   }
 
   /** Lists the tables whose partitions Spark has not pruned, so that the manifest can describe their files. */
@@ -110,7 +121,7 @@ object JoinStatement {
   private def joinOf(plan: LogicalPlan): Either[String, Join] = plan match {
     case _ if plan.expressions.exists(SubqueryExpression.hasSubquery) => Left("it has a subquery in or over its join")
     case _: Project | _: Filter => joinOf(plan.children.head)
-    case join: Join if TagSharedSides.hasSharedSide(join) => Left("it uses a side twice that must be computed once")
+    case join: Join if TagSharedSides.hasSharedSide(join) => Left(ComputedOnce)
     case join: Join if JoinTypes.of(join.joinType).nonEmpty && join.condition.exists(OnClause.of(join, _).hasKeys) => Right(join)
     case _: Join => Left("its join has no equality between the sides")
     case other => Left(s"its result is not the rows of a join, but those of ${other.nodeName}")
