@@ -18,7 +18,8 @@ class GeneratedIdsTest {
     @ValueSource(strings = {"", "SET spark.evenjoin.mode=always;\nSET spark.sql.autoBroadcastJoinThreshold=-1;\n"})
     void aCteThatIsUsedTwiceIsComputedOnce(String settings, @TempDir Path folder) throws Exception {
         Night night = Night.in(folder);
-        night.run(settings + TABLES
+        night.run(settings
+                        + TABLES
                         + write(1, "a.u, b.u other FROM ids a FULL JOIN ids b ON a.v = b.v")
                         + write(2, "a.u, b.u other, a.k FROM ids a FULL JOIN ids b ON a.v = b.v")
                         + write(3, "a.u, b.u other, w FROM ids a FULL JOIN r USING (k) FULL JOIN ids b ON a.v = b.v")

@@ -316,6 +316,37 @@ class SecondRunTest {
     }
 
     @Test
+    void aComputedWordGoesByTheBatchsTime() throws Exception {
+        beginAt("2020-11-01T12:00:00Z");
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet
+                SELECT date(if(year(now()) = 2020, 'today', 'yesterday')) a, to_date(if(year(now()) = 2020, 'today', 'tomorrow')) b,
+                to_date(nvl(NULL, 'today')) c, date(left('today!', 5)) d;
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("2020-11-01 2020-11-01 2020-11-01 2020-11-01");
+    }
+
+    @Test
+    void aPivotMayHaveAColumnNamedCurrentDate() throws Exception {
+        beginAt("2020-11-01T12:00:00Z");
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/column' USING parquet SELECT * FROM (SELECT DATE '2001-01-01' `current_date`, 'a' b)
+                PIVOT (max(current_date) x, max(if(b IN ('a'), current_date, NULL)) y, max(curdate()) z FOR b IN ('a'));
+                INSERT OVERWRITE DIRECTORY 'DIR/key' USING parquet SELECT * FROM (SELECT 'a' `current_date`, 7 n)
+                PIVOT (max(n) FOR current_date IN ('a'));
+                INSERT OVERWRITE DIRECTORY 'DIR/alias' USING parquet SELECT * FROM (SELECT DATE '2020-11-01' d, 7 n)
+                PIVOT (max(n) FOR d IN ( -- such as
+                current_date AS /* so */ current_date, '2020-11-02' current_timestamp));
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/column/*.parquet'")).isEqualTo("2001-01-01 2001-01-01 2020-11-01");
+        assertThat(night.rows("FROM 'DIR/key/*.parquet'")).isEqualTo("7");
+        assertThat(night.rows("SELECT t.current_date, t.current_timestamp IS NULL FROM 'DIR/alias/*.parquet' t"))
+                .isEqualTo("7 true");
+    }
+
+    @Test
     void aNameInDoubleQuotesIsNoTime() throws Exception {
         beginAt("2020-11-01T12:00:00Z");
         night.run("""

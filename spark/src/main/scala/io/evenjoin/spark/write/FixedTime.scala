@@ -27,7 +27,14 @@ object FixedTime extends Rule[LogicalPlan] {
   /** A literal such as `DATE 'today'`, a call that reads the clock, a parenthesis, or else a string, a name or a comment, in which none is looked for. */
   private val Token = ("""(?i)\b(?<kind>date|timestamp(?:_[ln]tz)?)\b""" + Gap + "(?<value>" + SqlText.QUOTED + ")" +
     """|(?<![.\w])(?<clock>(?:now|curdate|localtimestamp|unix_timestamp|current_date|current_timestamp)(?=\s*\(\s*\))|current_(?:date|timestamp)\b)(?:\s*\(\s*\))?""" +
-    """|(?<early>\b(?:identifier|range|pivot)""" + Gap + """\()|[()]|""" + SqlText.QUOTED + "|" + SqlText.COMMENT).r
+    """|(?:\b(?<keyword>identifier|range|pivot|in)""" + Gap + """)?(?<opening>\()|\)|""" +
+    SqlText.QUOTED + "|(?<comment>" + SqlText.COMMENT + ")").r
+
+  /** The end of a text after which a word is an alias. */
+  private val BeforeAlias = """(?i)(?:\bas|[\d'")])\z""".r
+
+  /** Stands for a parenthesis in which calls are replaced. Elsewhere that would rename a column. */
+  private val Early = "early"
 
   /** The key of a column's metadata from which the analyzer takes its default. */
   private val Default = "CURRENT_DEFAULT"
@@ -36,19 +43,21 @@ object FixedTime extends Rule[LogicalPlan] {
 
   /**
    * Does the same for what leaves no trace in an analysed plan: the literals that the parser evaluates, and the arguments of
-   * `IDENTIFIER`, `range` and `PIVOT`, which the analyzer does.
+   * `IDENTIFIER` and `range` and the values of a `PIVOT`, which the analyzer does.
    */
-  def inLiterals(sql: String): String = inText(sql, depth = 0)
+  def inLiterals(sql: String): String = inText(sql, within = Nil)
 
   /** Likewise for a column's default. */
   def inDefault(column: Metadata): Metadata =
     if (!column.contains(Default)) column
-    else new MetadataBuilder().withMetadata(column).putString(Default, inText(column.getString(Default), depth = 1)).build()
+    else new MetadataBuilder().withMetadata(column).putString(Default, inText(column.getString(Default), within = List(Early))).build()
 
-  /** @param depth of the parentheses within which calls are replaced. Elsewhere that would rename a column. */
-  private def inText(sql: String, depth: Int): String = named.fold(sql) { now =>
+  /** @param within the open parentheses, innermost first */
+  private def inText(sql: String, within: List[String]): String = named.fold(sql) { now =>
     val local = LocalDateTime.ofInstant(now, DateTimeUtils.getZoneId(conf.sessionLocalTimeZone))
-    var open = depth
+    var open = within
+    var previous = ""
+    var end = 0
     def valueOf(clock: String) = clock.toLowerCase(Locale.ROOT) match {
       case "curdate" | "current_date" => s"DATE '${local.toLocalDate}'"
       case "localtimestamp" => s"TIMESTAMP_NTZ '$local'"
@@ -61,11 +70,24 @@ object FixedTime extends Rule[LogicalPlan] {
       s"$kind '${DaysAhead.get(word).map(days => local.toLocalDate.plusDays(days)).getOrElse(if (isInstant) now else local)}'"
     }
     Token.replaceAllIn(sql, token => Regex.quoteReplacement {
-      if (token.group("early") != null || (open > 0 && token.matched == "(")) open += 1
-      else if (open > 0 && token.matched == ")") open -= 1
+      previous = Some(sql.substring(end, token.start).trim).filter(_.nonEmpty).getOrElse(previous)
+      val isCall = token.group("clock") != null && open.contains(Early) &&
+        (token.matched.endsWith(")") || BeforeAlias.findFirstIn(previous).isEmpty)
+      if (token.group("comment") == null) previous = token.matched
+      end = token.end
+      if (token.group("opening") != null) open = opened(token.group("keyword"), open)
+      else if (token.matched == ")") open = open.drop(1)
       if (token.group("kind") != null) stringIn(token.group("value")).flatMap(wordIn).fold(token.matched)(literal(token.group("kind"), _))
-      else Option(token.group("clock")).filter(_ => open > 0).fold(token.matched)(valueOf)
+      else if (isCall) valueOf(token.group("clock"))
+      else token.matched
     })
+  }
+
+  /** @param keyword the one before the new parenthesis, or null */
+  private def opened(keyword: String, open: List[String]): List[String] = Option(keyword).fold("")(_.toLowerCase(Locale.ROOT)) match {
+    case "identifier" | "range" => Early :: open
+    case "in" if open.headOption.contains("pivot") => Early :: open
+    case other => other :: open
   }
 
   /** The text between the quotes, unless they hold a name, as they may in `SELECT date "today"`. */
@@ -80,7 +102,8 @@ object FixedTime extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan = named.fold(plan) { now =>
     plan.transformDownWithSubqueries { case node =>
-      node.transformExpressions {
+      // Upwards, since a word may be computed from the time.
+      node.transformExpressionsUp {
         case _: CurrentTimestampLike => Literal(now)
         case date: CurrentDate => Literal(LocalDate.ofInstant(now, date.zoneId))
         case time: LocalTimestamp => Literal(LocalDateTime.ofInstant(now, time.zoneId))
@@ -95,10 +118,16 @@ object FixedTime extends Rule[LogicalPlan] {
     }
   }
 
+  /** A function such as `nvl` can be evaluated only in the form that the optimizer gives it. */
+  private def expanded(expression: Expression): Expression = expression match {
+    case call: RuntimeReplaceable => expanded(call.replacement)
+    case other => other.mapChildren(expanded)
+  }
+
   /** Spark reads a few words as times. */
   private def ofWord(cast: Cast, now: Instant): Option[Expression] = cast.child match {
-    case text if text.foldable && text.dataType.isInstanceOf[StringType] && Seq(DateType, TimestampType, TimestampNTZType).contains(cast.dataType) =>
-      Try(text.eval().toString).toOption.flatMap(wordIn).map { word =>
+    case text if text.dataType.isInstanceOf[StringType] && Seq(DateType, TimestampType, TimestampNTZType).contains(cast.dataType) =>
+      Try(Some(expanded(text)).filter(_.foldable).get.eval().toString).toOption.flatMap(wordIn).map { word =>
         val day = DaysAhead.get(word).map(days => Literal(LocalDate.ofInstant(now, cast.zoneId).plusDays(days)))
         Cast(day.getOrElse(Literal(now)), cast.dataType, cast.timeZoneId)
       }
