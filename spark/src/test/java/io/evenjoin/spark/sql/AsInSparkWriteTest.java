@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.struct;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -14,7 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -172,6 +177,30 @@ class AsInSparkWriteTest {
         spark.sql(JOIN).selectExpr("a", "timestamp_seconds(b) AS at").write().parquet(path("out"));
 
         assertThat(folder.resolve("out/_manifest.json")).doesNotExist();
+    }
+
+    @Test
+    @KnownBug("two-kinds-of-timestamp")
+    void timestampsHaveSparksTypeByDefault() throws IOException {
+        compare(this::storedTimestampType);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INT96", "TIMESTAMP_MICROS"})
+    void timestampsHaveTheTypeThatIsSet(String type) throws IOException {
+        compare((spark, name) -> {
+            spark.conf().set("spark.sql.parquet.outputTimestampType", type);
+            return storedTimestampType(spark, name);
+        });
+    }
+
+    private String storedTimestampType(SparkSession spark, String name) throws IOException {
+        spark.sql(JOIN).selectExpr("a", "timestamp_seconds(b) AS at").write().parquet(path(name));
+        String file = spark.read().parquet(path(name)).inputFiles()[0];
+        try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromPath(new org.apache.hadoop.fs.Path(file), new Configuration()))) {
+                PrimitiveType stored = reader.getFileMetaData().getSchema().getType("at").asPrimitiveType();
+                return stored.getPrimitiveTypeName() + " " + stored.getLogicalTypeAnnotation();
+        }
     }
 
     @Test
