@@ -15,7 +15,9 @@ It takes local rows for possible rows of the folder, unless they stand in a `VAL
 
 No plan shows every way: a constant may come from `max` of the folder. But a Spark with the jar reads an interrupted commit only in the statement that writes it, or under `readIncomplete`.
 So under that setting an overwrite fails with `AMBIGUOUS_RERUN` if its folder has an interrupted overwrite that recorded no digest, whatever its inputs. `keep` lets it run.
-That leaves a program which reads the folder without the jar, or turns the setting off again before it writes, and makes constants of what it found. It cannot be told from one that was given those constants, and gets what its query says.
+
+**Still open.** A program may read the folder without the jar, or turn the setting off again before it writes, and make constants of what it found. Its rerun is the very statement of a program that was given those constants,
+and that one must simply run. So no fix can exist. `HiddenOwnInputTest.soDoesOneWhoseConstantAnotherReaderHasTakenFromThePart` is an expected failure.
 
 **Test.** `HiddenOwnInputTest`, and `ObjectStoreWriteTest.theRerunOfAnOverwriteOfItsOwnCachedRowsAsks`.
 

@@ -197,9 +197,11 @@ class AsInSparkWriteTest {
     private String storedTimestampType(SparkSession spark, String name) throws IOException {
         spark.sql(JOIN).selectExpr("a", "timestamp_seconds(b) AS at").write().parquet(path(name));
         String file = spark.read().parquet(path(name)).inputFiles()[0];
-        try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromPath(new org.apache.hadoop.fs.Path(file), new Configuration()))) {
-                PrimitiveType stored = reader.getFileMetaData().getSchema().getType("at").asPrimitiveType();
-                return stored.getPrimitiveTypeName() + " " + stored.getLogicalTypeAnnotation();
+        try (ParquetFileReader reader = ParquetFileReader.open(
+                HadoopInputFile.fromPath(new org.apache.hadoop.fs.Path(file), new Configuration()))) {
+            PrimitiveType stored =
+                    reader.getFileMetaData().getSchema().getType("at").asPrimitiveType();
+            return stored.getPrimitiveTypeName() + " " + stored.getLogicalTypeAnnotation();
         }
     }
 

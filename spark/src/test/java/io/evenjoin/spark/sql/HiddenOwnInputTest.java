@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -136,6 +137,18 @@ class HiddenOwnInputTest {
         addOne(rows());
 
         assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    /** To the writer it is the same as the next test. */
+    @Test
+    @KnownBug("own-input-under-another-name")
+    void soDoesOneWhoseConstantAnotherReaderHasTakenFromThePart() throws IOException {
+        interrupt(rowsWithTheGreatestValue());
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        Dataset<Row> input = rowsWithTheGreatestValue();
+        spark.conf().unset(Setting.READ_INCOMPLETE.key());
+
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
     }
 
     @Test
