@@ -4,13 +4,12 @@ import io.evenjoin.core.error.ErrorCode
 import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{FixedPointRules, SessionScope}
-import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
 import org.apache.spark.sql.catalyst.optimizer.{PropagateEmptyRelation, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LocalRelation, LogicalPlan, Project, Repartition}
-import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
+import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ShuffleExchangeExec}
 import scala.concurrent.Await
 import scala.concurrent.duration.Duration
@@ -61,7 +60,7 @@ private[spark] object SparksRun extends Logging {
   def orAnewAfter(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan =
     SessionScope.run(spark) {
       val plan =
-        if (StaleBroadcasts.caused(failure)) QueryExecution.prepareExecutedPlan(spark, ScannedFiles.withoutStages(query))
+        if (StaleBroadcasts.caused(failure)) NewPlan.of(spark, ScannedFiles.withoutStages(query))
         else after(failure, spark, query, join)
       runStages(plan)
       plan
@@ -86,7 +85,7 @@ private[spark] object SparksRun extends Logging {
 
   private def planned(spark: SparkSession, plan: LogicalPlan): SparkPlan = {
     planning.set(true)
-    try QueryExecution.prepareExecutedPlan(spark, plan)
+    try NewPlan.of(spark, plan)
     finally planning.remove()
   }
 }

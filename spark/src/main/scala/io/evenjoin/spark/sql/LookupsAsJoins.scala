@@ -1,11 +1,10 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{JoinPolicy, ProjectedJoin, TagSharedSides}
+import io.evenjoin.spark.operator.{JoinPolicy, NewPlan, ProjectedJoin, TagSharedSides}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.catalyst.plans.logical.{BROADCAST, HintInfo, Join, JoinHint, LogicalPlan}
-import org.apache.spark.sql.execution.QueryExecution
 
 /**
  * Turns a lookup whose table has a key twice into a join of ours. A lookup runs in the tasks of the join under it, which
@@ -39,7 +38,7 @@ private object LookupsAsJoins extends Logging {
         taken.foreach(join => logInfo(s"A broadcast ${join.joinType.sql} join under a write becomes evenjoin's, because $Reason"))
         joinsIn(anew, taken).foreach(JoinPolicy.keep(_, Reason))
         joinsIn(anew, Seq(write.direct.source.join)).foreach(JoinPolicy.keep(_, write.direct.source.reason))
-        Some(QueryExecution.prepareExecutedPlan(write.session, anew)).collect { case again: EvenJoinWriteExec => again }
+        Some(NewPlan.of(write.session, anew)).collect { case again: EvenJoinWriteExec => again }
       }
     }
 

@@ -1,11 +1,11 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.failure.JobFailures
+import io.evenjoin.spark.operator.NewPlan
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.version.FileVersion
 import org.apache.spark.internal.Logging
-import org.apache.spark.sql.execution.QueryExecution
 import scala.util.control.NonFatal
 
 /**
@@ -34,7 +34,7 @@ private object StartOver extends Logging {
   private def plannedAnew(write: EvenJoinWriteExec): Option[EvenJoinWriteExec] = SessionScope.run(write.session) {
     write.direct.source.keep()
     write.logicalLink
-      .map(command => QueryExecution.prepareExecutedPlan(write.session, ScannedFiles.withNewVersions(command)))
+      .map(command => NewPlan.of(write.session, ScannedFiles.withNewVersions(command)))
       .collect { case again: EvenJoinWriteExec => again }
   }
 }

@@ -120,6 +120,19 @@ class ComputedTwiceTest {
         assertThat(ids.collectAsList()).hasSize(2000).allMatch(row -> row.get(0).equals(row.get(1)));
     }
 
+    /** The last lookup has a key twice, so the write is planned anew. */
+    @Test
+    void aNewPlanOfOurWriteStillComputesASharedSideOnce() {
+        spark.sql("SELECT /*+ REPARTITION(3, a) */ id a, next_id(id) id FROM range(2000)").createOrReplaceTempView("n");
+
+        Dataset<Row> ids = written("""
+                SELECT /*+ EVENJOIN(r), BROADCAST(y, twice) */ x.id p, y.id q, tag FROM n x LEFT JOIN r ON x.a = b
+                LEFT JOIN n y ON x.a = y.a LEFT JOIN (SELECT id % 5 a, id tag FROM range(6)) twice ON x.a = twice.a""");
+
+        assertThat(ids.count()).isEqualTo(2001);
+        assertThat(ids.where("p = q").count()).isEqualTo(2001);
+    }
+
     @Test
     void aLimitThatIsJoinedWithItselfIsTakenOnce() {
         spark.conf().set(Setting.MODE.key(), "always");
