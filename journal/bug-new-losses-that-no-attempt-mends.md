@@ -14,7 +14,7 @@
 
 **Cost.** (1) The error comes even if the other reader had not begun. (2) A loss counts even if it was harmless, and a write is planned anew at most three times.
 
-**Still open.** In (1) the query fails where Spark 4.3 finishes, as `LostShuffleTest.aSideThatIsUsedTwiceSurvivesALoss` shows: we cannot take back what another operator has read. By our reading, (1) does not cover an as-of join,
-or a side that differs without saying so, and (2) does not cover the shuffles inside a cache or an RDD. We have not tried to mend those.
+**Still open.** In (1) the query fails where Spark 4.3 finishes, as `LostShuffleTest.aSideThatIsUsedTwiceSurvivesALoss` shows: we cannot take back what another operator has read. More forms of [(1)](bug-new-two-uses-after-a-loss.md)
+and of [(2)](bug-new-losses-without-ages.md) were mended later.
 
 **Found by** a tester (1), and from the record of Q1 (2).

@@ -108,8 +108,11 @@ public final class WatchedCaches {
                 "Run the query again.");
     }
 
-    /** Returns the ids of the attempts. Unlike {@code collect}, it completes no lazy checkpoint, whose lineage we still need. */
-    private static <T> List<Long> read(RDD<T> cache) {
+    /**
+     * Computes what the cache lacks, and returns the ids of the attempts. Unlike {@code collect}, it completes no lazy
+     * checkpoint, whose lineage we still need.
+     */
+    public static <T> List<Long> read(RDD<T> cache) {
         TaskResults<Long> attempts = new TaskResults<>(new MappedRdd<T, Long>(
                 cache, (rows, task) -> List.of(task.taskAttemptId()).iterator()));
         try {

@@ -2,6 +2,7 @@ package io.evenjoin.spark.shim;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
@@ -15,6 +16,12 @@ import scala.Option;
 
 /** The driver's record of which attempt wrote each map output of a shuffle. */
 public final class MapOutputs {
+    /**
+     * @param identity equal only to itself
+     * @param checksum of its rows in any order, or 0 if Spark keeps none
+     */
+    public record Output(Object identity, long checksum) {}
+
     private MapOutputs() {}
 
     /**
@@ -45,6 +52,14 @@ public final class MapOutputs {
                                         .toList());
     }
 
+    /** For each map task, its output of {@link #lost} and then the one that is in place, as far as it has them. */
+    public static List<List<Output>> byMapper(ShuffleDependency<?, ?, ?> shuffle) {
+        Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffle.shuffleId());
+        return status.isEmpty()
+                ? List.of()
+                : status.get().withMapStatuses(inPlace -> outputsOf(status.get().mapStatusesDeleted(), inPlace));
+    }
+
     /** The id that the next attempt of any task will get. */
     public static long nextAttempt(SparkContext spark) {
         return spark.taskScheduler() instanceof TaskSchedulerImpl scheduler
@@ -55,6 +70,15 @@ public final class MapOutputs {
     /** Makes the next job that needs the shuffle run all its map tasks again. */
     public static void discard(ShuffleDependency<?, ?, ?> shuffle) {
         tracker().unregisterAllMapAndMergeOutput(shuffle.shuffleId());
+    }
+
+    private static List<List<Output>> outputsOf(MapStatus[] lost, MapStatus[] inPlace) {
+        return IntStream.range(0, inPlace.length)
+                .mapToObj(mapper -> Stream.of(lost[mapper], inPlace[mapper])
+                        .filter(Objects::nonNull)
+                        .map(output -> new Output(output, RowChecksums.of(output)))
+                        .toList())
+                .toList();
     }
 
     private static List<Long> idsOf(MapStatus[] outputs) {

@@ -60,7 +60,7 @@ case class EvenJoinExec(
   @transient private lazy val clause = new OnClause(condition, sides.map(side => Expressions.list(side.output)))
   @transient private lazy val errorCheck = new ErrorCheck(this, clause)
 
-  @transient private lazy val reruns = new SideReruns(this)
+  @transient private[operator] lazy val reruns = new SideReruns(this)
 
   private def leftRows = condition.collectFirst { case once: OncePerGroup => once.leftOf(this) }.getOrElse(left)
 
@@ -88,7 +88,7 @@ case class EvenJoinExec(
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
     val joinInputs = inputs.map[JoinInput](input => input)
     val check: Runnable = () => {
-      reruns.check()
+      reruns.checkBeforeRelease()
       errorCheck.run()
     }
     new JoinRun(sparkContext, conf, cluster, operands, joinInputs, packing, narrowerJoins, repeatable, progress, check)

@@ -40,8 +40,11 @@ object FillCaches extends ColumnarRule with AdaptiveSparkPlanHelper {
     case _ =>
   }
 
-  private[operator] def fill(scan: InMemoryTableScanExec): Unit =
-    WatchedCaches.fill(StaleBroadcasts.checkWhileBuilt(scan.relation)(scan.baseCacheRDD()))
+  private[operator] def fill(scan: InMemoryTableScanExec): Unit = {
+    val cache = StaleBroadcasts.checkWhileBuilt(scan.relation)(scan.baseCacheRDD())
+    AgelessLineage.watchCache(scan, cache)
+    WatchedCaches.fill(cache)
+  }
 }
 
 /** Fills the cache under it when the plan is prepared, which is before any broadcast above it begins. */

@@ -3,16 +3,16 @@ package io.evenjoin.spark.operator
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.execution.{LateDuplicates, StaleShuffles, UnwatchedCaches}
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.shim.{CachedPlans, LazyCheckpoints, MapOutputs}
+import io.evenjoin.spark.shim.{LazyCheckpoints, MapOutputs}
 import java.util.{Collections, WeakHashMap}
 import org.apache.spark.{Dependency, ShuffleDependency}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD, SparkPlan}
+import org.apache.spark.sql.execution.{ExternalRDD, ExternalRDDScanExec, LogicalRDD, RDDScanExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
-import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
 import org.apache.spark.storage.StorageLevel
 import scala.collection.mutable
 
@@ -28,8 +28,7 @@ object RddLeaves extends Rule[LogicalPlan] {
 
   private final class Look(val rdd: RDD[_]) {
     val lineage: Seq[RDD[_]] = lineageOf(rdd)
-    val shuffles: Seq[ShuffleDependency[_, _, _]] =
-      lineage.flatMap(inputsOf).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
+    val shuffles: Seq[ShuffleDependency[_, _, _]] = shufflesOf(rdd)
     val caches: Seq[RDD[_]] = lineage.filter(each => each.getStorageLevel != StorageLevel.NONE && !each.isCheckpointed)
     private val unfinished = lineage.filterNot(_.isCheckpointed)
     private val lost = shuffles.map(MapOutputs.lost)
@@ -52,6 +51,7 @@ object RddLeaves extends Rule[LogicalPlan] {
     leaf.getTagValue(Before).filter(_.hasLostOutput).foreach { _ =>
       StaleShuffles.newestUnder(rdd)
       new Look(rdd).caches.foreach(UnwatchedCaches.age)
+      AgelessLineage.watchRdd(leaf, rdd)
     }
     val before = new Look(rdd)
     LazyCheckpoints.complete(rdd)
@@ -62,7 +62,11 @@ object RddLeaves extends Rule[LogicalPlan] {
     plan.collectWithSubqueries { case node => node }.foreach {
       case leaf: LogicalRDD => visit(leaf, leaf.rdd)
       case leaf: ExternalRDD[_] => visit(leaf, leaf.rdd)
-      case cached: InMemoryRelation => foreachRdd(CachedPlans.of(cached))(visit)
+      case cached: InMemoryRelation =>
+        // These are the leaves that its operators link to. Spark 4 keeps other copies as the cache's query.
+        StaleBroadcasts.nodes(cached.cachedPlan)
+          .collect { case scan @ (_: RDDScanExec | _: ExternalRDDScanExec[_] | _: InMemoryTableScanExec) => scan }
+          .flatMap(_.logicalLink).foreach(foreachRdd(_)(visit))
       case _ =>
     }
 
@@ -94,11 +98,15 @@ object RddLeaves extends Rule[LogicalPlan] {
         "Make the checkpoint again, and run the query again.")
     first.caches.foreach(UnwatchedCaches.age)
     first.shuffles.foreach(LateDuplicates.lastLossSeenAt)
+    AgelessLineage.watchRdd(leaf, rdd)
     // Discarding counts as a loss too.
     leaf.setTagValue(Before, new Look(rdd))
   }
 
-  private def lineageOf(rdd: RDD[_]): Seq[RDD[_]] = {
+  private[operator] def shufflesOf(rdd: RDD[_]): Seq[ShuffleDependency[_, _, _]] =
+    lineageOf(rdd).flatMap(inputsOf).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
+
+  private[operator] def lineageOf(rdd: RDD[_]): Seq[RDD[_]] = {
     val seen = mutable.LinkedHashSet.empty[RDD[_]]
     val unseen = mutable.Queue[RDD[_]](rdd)
     while (unseen.nonEmpty) {

@@ -4,7 +4,6 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.MapOutputs
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
-import org.apache.spark.sql.catalyst.plans.physical.RangePartitioning
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
@@ -25,22 +24,24 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).exists(_.isInstanceOf[Found])
 
   /** Waits for those results, and throws `NOT_REPEATABLE` if one is in doubt. */
-  def check(plan: SparkPlan): Unit = nodes(plan).foreach {
-    case broadcast: BroadcastExchangeLike => checkUnder(broadcast, () => broadcast.executeBroadcast[Any]())
-    case subquery: SubqueryExec => checkUnder(subquery, () => subquery.executeCollect())
-    // The job that samples for a range completes a lazy checkpoint, as the collecting of a broadcast does.
-    case range: ShuffleExchangeExec if range.outputPartitioning.isInstanceOf[RangePartitioning] && rddScans(range).nonEmpty =>
-      val _ = range.execute()
-      if (rddScans(range).filter(RddLeaves.hasNewCheckpoint).count(RddLeaves.mendsLoss) > 0) throw lossUnderResult
-    case _ =>
+  def check(plan: SparkPlan): Unit = {
+    nodes(plan).foreach {
+      case broadcast: BroadcastExchangeLike => checkUnder(broadcast, () => broadcast.executeBroadcast[Any]())
+      case subquery: SubqueryExec => checkUnder(subquery, () => subquery.executeCollect())
+      case _ =>
+    }
+    if (newCheckpoints(plan).count(RddLeaves.mendsLoss) > 0) throw lossUnderResult
   }
+
+  /** Any job of Spark's completes the lazy checkpoints under it: one that samples for a range, or one outside this plan. */
+  private def newCheckpoints(plan: SparkPlan): Seq[SparkPlan] = rddScans(plan).filter(RddLeaves.hasNewCheckpoint)
 
   /**
    * Does the same for those in a cache's query, which `build` waits for unless they are there already. A later loss does
    * not count. The cache keeps its broadcasts, so no new plan would help, and all later joins over it must fail too.
    */
   def checkWhileBuilt[T](cache: InMemoryRelation)(build: => T): T = {
-    def inDoubt = cachedPlans(cache).filter(nodes(_).exists {
+    def inDoubt = cachedPlans(cache).filter(plan => newCheckpoints(plan).exists(RddLeaves.hasLoss) || nodes(plan).exists {
       case result @ (_: BroadcastExchangeLike | _: SubqueryExec) => isInDoubt(result) || rddScans(result).exists(RddLeaves.hasLoss)
       case _ => false
     })
@@ -53,7 +54,8 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     if (cachedPlans(cache).exists(_.getTagValue(Mixed).nonEmpty))
       throw new EvenJoinException(
         ErrorCode.NOT_REPEATABLE,
-        "A shuffle under a broadcast or a subquery was lost while a cache was filled, and may have come out differently again.",
+        "A shuffle under a broadcast, a subquery or a lazy checkpoint was lost while a cache was filled, " +
+          "and may have come out differently again.",
         "Unpersist the cached DataFrames that the query reads, cache them again, and run the query again.")
     built
   }
@@ -69,7 +71,14 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
   private[operator] def shufflesRun(plan: SparkPlan): Seq[ShuffleExchangeExec] =
     nodes(plan).collect { case shuffle: ShuffleExchangeExec if hasRun(shuffle) => shuffle }
 
-  private[operator] def requireNoLossUnder(result: SparkPlan): Unit =
+  /** Any loss under the join counts then, also one inside a cache or an RDD. */
+  private[operator] def requireNoLossWithoutAges(join: SparkPlan): Unit = {
+    val mended = nodes(join).count(AgelessLineage.mendsLoss)
+    requireNoLossUnder(join)
+    if (mended > 0) throw lossUnderResult
+  }
+
+  private def requireNoLossUnder(result: SparkPlan): Unit =
     if (rddScans(result).count(RddLeaves.mendsLoss) > 0 || isInDoubt(result)) throw lossUnderResult
 
   private def lossUnderResult = new EvenJoinException(
@@ -95,7 +104,7 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
   /** Asking any other for its dependency would begin to compute it. */
   private def hasRun(shuffle: ShuffleExchangeExec): Boolean = shuffle.metrics("dataSize").value > 0
 
-  private def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
+  private[operator] def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
     case reused: ReusedExchangeExec => nodes(reused.child)
     case node => Seq(node)
   }.flatten

@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.catalyst.trees.TreePattern.LEFT_SEMI_OR_ANTI_JOIN
+import org.apache.spark.sql.catalyst.trees.TreePattern.{LEFT_SEMI_OR_ANTI_JOIN, SCALAR_SUBQUERY}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
@@ -28,6 +28,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
   private val Shared = TreeNodeTag[Unit]("evenjoin.shared")
   private val DifferingCache = TreeNodeTag[Unit]("evenjoin.differingCache")
   private val SharesNothing = TreeNodeTag[Boolean]("evenjoin.sharesNothing")
+  private val Uses = TreeNodeTag[Int]("evenjoin.uses")
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     if (LateJoins.mayJoin(plan)) {
@@ -44,14 +45,28 @@ object TagSharedSides extends Rule[LogicalPlan] {
       for (join <- plan.collectWithSubqueries { case join: Join if JoinPolicy.mayTake(join) && mayDiffer(join) => join })
         join.setTagValue(
           SharesNothing,
-          !join.getTagValue(SharesNothing).contains(false) && differingParts(join).forall { case (part, count) => uses(part) == count })
+          !join.getTagValue(SharesNothing).contains(false) && differingParts(join).forall { case (part, own) => uses(part).size == own.size })
     }
     plan
   }
 
-  /** Looks again just before the first planning, for the joins that Spark has made of subqueries since. */
+  /**
+   * Looks again just before the first planning. Spark has made joins of subqueries since. And it had finished optimizing
+   * a scalar subquery by our first look, so that a side had another form there than in the main query.
+   */
   def beforePlanning(query: LogicalPlan): Unit =
-    if (query.containsPattern(LEFT_SEMI_OR_ANTI_JOIN) && !query.exists(_.isInstanceOf[LogicalQueryStage])) UnlessOff(this)(query): Unit
+    if (LateJoins.mayJoin(query) && !query.exists(_.isInstanceOf[LogicalQueryStage])) {
+      if (query.containsAnyPattern(LEFT_SEMI_OR_ANTI_JOIN, SCALAR_SUBQUERY)) UnlessOff(this)(query): Unit
+      UnlessOff(CountUses)(query): Unit
+    }
+
+  /** The count is on the operators themselves, since several rules make a join anew. A subquery is also planned by itself. */
+  private object CountUses extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      for (uses <- differingParts(plan).values; node <- uses if node.getTagValue(Uses).forall(_ < uses.size)) node.setTagValue(Uses, uses.size)
+      plan
+    }
+  }
 
   /** A join without keys may yet prove to be an as-of join. */
   private def mayBecomeOurs(node: LogicalPlan): Boolean = node match {
@@ -65,12 +80,12 @@ object TagSharedSides extends Rule[LogicalPlan] {
   /** Whether something under the join may differ when it is computed again, and may have a use outside the join too. */
   def mayShareRows(join: Join): Boolean = mayDiffer(ScannedFiles.withoutStages(join)) && !join.getTagValue(SharesNothing).contains(true)
 
-  private[operator] def isKnownToShareRows(join: Join): Boolean = join.getTagValue(SharesNothing).contains(false)
+  private[operator] def isKnownToShareRows(join: LogicalPlan): Boolean = join.getTagValue(SharesNothing).contains(false) ||
+    differingParts(ScannedFiles.withoutStages(join)).values.exists(own => own.flatMap(_.getTagValue(Uses)).exists(_ > own.size))
 
-  /** How often the plan has each of the operators that may come out differently, by its hash. */
-  private def differingParts(plan: LogicalPlan): Map[Int, Int] =
-    plan.collectWithSubqueries { case node if differsItself(node) => node.semanticHash() }
-      .groupBy(identity).map { case (part, all) => part -> all.size }
+  /** The plan's operators that may come out differently, by their hash. */
+  private def differingParts(plan: LogicalPlan): Map[Int, Seq[LogicalPlan]] =
+    plan.collectWithSubqueries { case node if differsItself(node) => node }.groupBy(comparable(_).semanticHash())
 
   /** For each shared side the keys by which Spark would shuffle it, and none for any other side. */
   def keysOf(join: Join): Both[Seq[Expression]] = join match {
@@ -105,7 +120,12 @@ object TagSharedSides extends Rule[LogicalPlan] {
 
   /** The cheap tests come first, since most nodes of a query fail them. */
   private def isSame(one: LogicalPlan, other: LogicalPlan): Boolean =
-    one.getClass == other.getClass && one.output.size == other.output.size && one.sameResult(other)
+    one.getClass == other.getClass && one.output.size == other.output.size && comparable(one).sameResult(comparable(other))
+
+  /** Spark 3.5 leaves the ids of a table's columns in the canonical form of its scan. */
+  private def comparable(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case scan: DataSourceV2ScanRelation => scan.copy(relation = scan.relation.canonicalized.asInstanceOf[DataSourceV2Relation])
+  }
 
   /** The optimizer may yet add or remove a side's projections and filters. */
   private def top(side: LogicalPlan): Seq[LogicalPlan] = side match {

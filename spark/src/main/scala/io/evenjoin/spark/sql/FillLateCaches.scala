@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.execution.WatchedCaches
 import io.evenjoin.spark.operator.FailedOperators
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.{InternalRow, SQLConfHelper}
@@ -30,7 +31,7 @@ final case class FillLateCacheExec(child: SparkPlan) extends UnaryExecNode {
   override def outputOrdering: Seq[SortOrder] = child.outputOrdering
 
   override protected def doExecute(): RDD[InternalRow] = FailedOperators.addOnFailure(this) {
-    child.collect { case scan: InMemoryTableScanExec => scan.baseCacheRDD().foreachPartition(_ => ()) }
+    child.collect { case scan: InMemoryTableScanExec => WatchedCaches.read(scan.baseCacheRDD()) }
     child.execute()
   }
 

@@ -11,6 +11,7 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.spark.Callers;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.MapOutputs;
 import java.lang.reflect.Field;
@@ -39,6 +40,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.AfterAll;
@@ -70,6 +72,11 @@ class LostShuffleTest {
             SELECT k, m FROM (SELECT /*+ BROADCAST(s) */ k, m FROM range(120) a JOIN (%s) s ON a.id = k)
             FULL JOIN range(120) r ON k = r.id""".formatted(SALTED);
     private static final String OVER_CACHE = "SELECT k, m FROM cached FULL JOIN range(120) r ON k = r.id";
+    private static final String PLAIN_JOIN = "SELECT i, d FROM side LEFT JOIN range(120) r ON i % 120 = r.id";
+    private static final String NEAREST = """
+            SELECT i, d FROM (
+              SELECT i, d, row_number() OVER (PARTITION BY i, d ORDER BY r.t DESC) place
+              FROM side LEFT JOIN (SELECT id, -id t FROM range(120)) r ON %s r.t <= i) WHERE place = 1""";
     private static final String OLD_PROTOCOL = "spark.shuffle.useOldFetchProtocol";
     private static final List<String> CHECKSUMS = List.of(
             "spark.sql.shuffle.orderIndependentChecksum.enabled",
@@ -92,6 +99,7 @@ class LostShuffleTest {
                 // As on older lines of Spark, which notice no difference themselves.
                 .config("spark.sql.shuffle.orderIndependentChecksum.enabled", false)
                 .config("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", false)
+                .config("spark.sql.join.asofJoin.enabled", true)
                 .config(Setting.MODE.key(), "always")
                 .config(Setting.CORES.key(), 4)
                 .config(Setting.MIN_TASK_ROWS.key(), 8)
@@ -100,6 +108,7 @@ class LostShuffleTest {
         UDF2<String, Long, Long> at = LostShuffleTest::at;
         spark.udf().register("salt", udf(salt, LongType));
         spark.udf().register("draw", udf(salt, LongType).asNondeterministic());
+        spark.udf().register("same", udf((UDF1<Long, Long>) value -> value, LongType));
         spark.udf().register("at", udf(at, LongType));
     }
 
@@ -334,14 +343,276 @@ class LostShuffleTest {
 
     @Test
     void theTwoUsesOfASideNeverGetDifferentDraws() {
-        assertThatThrownBy(LostShuffleTest::rowsOfASideThatIsUsedTwice).hasStackTraceContaining("[NOT_REPEATABLE]");
+        assertThatThrownBy(() -> rowsOfASideThatIsUsedTwice("draw", PLAIN_JOIN))
+                .hasStackTraceContaining("[NOT_REPEATABLE]");
     }
 
     @Test
     @KnownBug("R13")
     void aSideThatIsUsedTwiceSurvivesALoss() {
-        assertThatCode(() -> assertThat(rowsOfASideThatIsUsedTwice()).isEqualTo(600))
+        assertThatCode(() -> assertThat(rowsOfASideThatIsUsedTwice("draw", PLAIN_JOIN))
+                        .isEqualTo(600))
                 .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"window", "keyless", "asof"})
+    void norIfOneIsAnAsOfJoin(String form) {
+        if (form.equals("asof")) {
+            SparkLine.assumeAtLeast("4.3", "ASOF JOIN");
+        }
+        String join = switch (form) {
+            case "window" -> NEAREST.formatted("i % 120 = r.id AND");
+            case "keyless" -> NEAREST.formatted("");
+            default ->
+                "SELECT i, d FROM side LEFT ASOF JOIN range(120) r MATCH_CONDITION (i >= r.id) ON i % 120 = r.id";
+        };
+
+        assertThatThrownBy(() -> rowsOfASideThatIsUsedTwice("draw", join)).hasStackTraceContaining("[NOT_REPEATABLE]");
+    }
+
+    /** They are on by default in Spark 4.3. */
+    @Test
+    void norIfTheFunctionDoesNotSaySoButSparksChecksumsDo() {
+        SparkLine.assumeAtLeast("4.1", "A checksum of a shuffle's rows");
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            assertThatThrownBy(() -> rowsOfASideThatIsUsedTwice("salt", PLAIN_JOIN))
+                    .hasStackTraceContaining("[NOT_REPEATABLE]");
+            aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats();
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    @Test
+    void aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats() {
+        assertThat(rowsOfASideThatIsUsedTwice("same", PLAIN_JOIN)).isEqualTo(600);
+        assertThat(LOSS).hasNullValue();
+    }
+
+    /** Without checksums, nothing tells this from the test above. Spark's own join gives two sets of values too. */
+    @Test
+    @KnownBug("R13")
+    void theTwoUsesAgreeIfTheFunctionIsWronglyMarkedDeterministic() {
+        assertThat(rowsOfASideThatIsUsedTwice("salt", PLAIN_JOIN)).isEqualTo(600);
+    }
+
+    /** Their seeds do not help, since a rerun may fetch its rows in another order. */
+    @ParameterizedTest
+    @ValueSource(strings = {"uuid()", "monotonically_increasing_id()"})
+    void norIfSparksOwnIdsAreGivenToShuffledRows(String id) {
+        String ids = "SELECT /*+ REPARTITION(6, id) */ id, " + id + " d FROM (SELECT %s id FROM range(0, 600, 1, 6))";
+
+        assertThat(rowsOfBothUses(ids.formatted(""), PLAIN_JOIN)).isEqualTo(600);
+        assertThatThrownBy(() -> rowsOfBothUses(ids.formatted("/*+ REPARTITION(5, id) */"), PLAIN_JOIN))
+                .hasStackTraceContaining("[NOT_REPEATABLE]");
+    }
+
+    /** Without adaptive execution, another reader may be running the shuffle when the join begins. */
+    @Test
+    void aShuffleThatWasHalfDoneAtFirstHasNotRunAgain() {
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        try {
+            spark.sql("SELECT /*+ REPARTITION(6, id) */ id i, draw(id) d FROM range(0, 600, 1, 6)")
+                    .createOrReplaceTempView("side");
+            Dataset<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT max(i), d FROM side GROUP BY i % 1000, d");
+            ShuffleExchangeExec shared = (ShuffleExchangeExec) both.queryExecution()
+                    .executedPlan()
+                    .find(node -> node instanceof ShuffleExchangeExec)
+                    .get();
+            shared.execute().count();
+            ShuffleStatus status = ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker())
+                    .shuffleStatuses()
+                    .apply(shared.shuffleDependency().shuffleId());
+            // As if the last map task had not finished yet.
+            status.removeMapOutput(5, status.mapStatuses()[5].location());
+            status.mapStatusesDeleted()[5] = null;
+            ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).incrementEpoch();
+
+            assertThat(both.collectAsList().stream().distinct().count()).isEqualTo(600);
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @Test
+    void noJoinReadsALazyCheckpointThatABroadcastBesideItHasFilledDuringALoss() {
+        try {
+            declareCached("checkpoint", spark.sql(SALTED));
+            Dataset<Row> rows =
+                    spark.sql("SELECT /*+ BROADCAST(s) */ j.* FROM (%s) j LEFT JOIN cached s ON j.k + 1000 = s.k"
+                            .formatted(OVER_CACHE));
+            LOSS.set("window");
+
+            assertThatThrownBy(rows::collectAsList).hasStackTraceContaining("[NOT_REPEATABLE]");
+        } finally {
+            unpersistAll();
+        }
+    }
+
+    @Test
+    void ourWriteStartsOverWithOneDrawForBothUses() {
+        spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
+                .createOrReplaceTempView("ids");
+
+        Dataset<Row> rows = written("read", """
+                SELECT /*+ BROADCAST(o) */ s.d first, o.d second FROM (SELECT at('read', id) i, d FROM ids) s
+                LEFT JOIN range(120) r ON i % 120 = r.id LEFT JOIN ids o ON i = o.id""");
+
+        assertThat(LOSS).hasNullValue();
+        assertThat(rows.where("first = second").count()).isEqualTo(600);
+    }
+
+    /** The lower join has copied the side by then, and loses nothing itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alsoIfTheUsesAreInTwoJoinsOfAChain(boolean adaptive) {
+        int first = spark.sparkContext().newShuffleId() + 1;
+        UDF1<Long, Long> lose = value -> {
+            if (LOSS.getAndSet(null) != null) {
+                MapOutputTrackerMaster tracker =
+                        (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+                ShuffleStatus shuffle = tracker.shuffleStatuses().apply(first);
+                shuffle.removeMapOutput(1, shuffle.mapStatuses()[1].location());
+                tracker.incrementEpoch();
+            }
+            return value;
+        };
+        spark.udf().register("lose", udf(lose, LongType));
+        spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
+                .createOrReplaceTempView("ids");
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            Dataset<Row> rows = written("lose", """
+                    SELECT s.d first, o.d second FROM ids s LEFT JOIN range(120) r ON s.id % 120 = r.id
+                    FULL JOIN (SELECT lose(id) i, d FROM ids) o ON s.id = i""");
+
+            assertThat(LOSS).hasNullValue();
+            assertThat(rows.where("first = second").count()).isEqualTo(600);
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @Test
+    void anAsOfJoinThatSharesNothingSurvivesALoss() {
+        spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
+                .createOrReplaceTempView("ids");
+        spark.sql("SELECT at('read', id) i, d FROM ids").createOrReplaceTempView("side");
+        LOSS.set("read");
+
+        assertThat(spark.sql(NEAREST.formatted("i % 120 = r.id AND")).collectAsList())
+                .hasSize(600);
+        assertThat(LOSS).hasNullValue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noJoinReadsACacheWhoseRangeHasFilledALazyCheckpointDuringALoss(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            declareCached("disk", spark.sql(SALTED).localCheckpoint(false).repartitionByRange(3, col("k")));
+
+            assertThatThrownBy(() -> written("window", OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
+        } finally {
+            unpersistAll();
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "disk, window",
+        "disk, profile",
+        "memory, window",
+        "memory, profile",
+        "checkpoint, window",
+        "rdd, window",
+        "rdd, profile"
+    })
+    void andOneOfACacheUnderTheOldFetchProtocol(String kind, String stage) {
+        SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
+        try {
+            declareCached(kind, spark.sql(SALTED));
+
+            assertExact(counts(written(stage, "SELECT k, m FROM cached JOIN range(120) r ON at('key', k) = r.id")));
+        } finally {
+            SparkEnv.get().conf().remove(OLD_PROTOCOL);
+            unpersistAll();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "rdd"})
+    void evenIfTheLossCameBetweenTwoQueries(String kind) {
+        SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
+        try {
+            declareCached(kind, spark.sql(SALTED));
+            spark.table("cached").collectAsList();
+            loseEveryOtherMapOutput();
+            loseLastCachedPartitions();
+
+            assertExact(counts(written(null, OVER_CACHE)));
+        } finally {
+            SparkEnv.get().conf().remove(OLD_PROTOCOL);
+            unpersistAll();
+        }
+    }
+
+    /** Such a shuffle cannot be discarded, since a rerun keeps the files that it finds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"disk", "plain"})
+    void noJoinReadsASecondShuffleThatMayBeAMixtureUnderTheOldFetchProtocol(String kind) {
+        SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
+        try {
+            // Or asking for the RDD would run both shuffles.
+            spark.conf().set("spark.sql.adaptive.enabled", kind.equals("disk"));
+            declareCached(kind, spark.sql(SALTED).repartition(6, col("m")));
+            assertThatThrownBy(() -> written("window", OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
+            assertThatThrownBy(() -> written(null, OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
+
+            unpersistAll();
+            declareCached(kind, spark.sql(SALTED).repartition(6, col("m")));
+            assertExact(counts(written(null, OVER_CACHE)));
+        } finally {
+            SparkEnv.get().conf().remove(OLD_PROTOCOL);
+            spark.conf().unset("spark.sql.adaptive.enabled");
+            unpersistAll();
+        }
+    }
+
+    @Test
+    @KnownBug("R13")
+    void aWriteSurvivesALossUnderASecondShuffleInACacheUnderTheOldFetchProtocol() {
+        SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
+        try {
+            declareCached("disk", spark.sql(SALTED).repartition(6, col("m")));
+
+            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
+                    .doesNotThrowAnyException();
+        } finally {
+            SparkEnv.get().conf().remove(OLD_PROTOCOL);
+            unpersistAll();
+        }
+    }
+
+    /** No stage of Spark's fills this cache, so we do, ahead of the join beside it. */
+    @Test
+    void fillingACacheBesideTheJoinCompletesNoLazyCheckpoint() {
+        try {
+            Dataset<Row> salted = spark.sql(SALTED).localCheckpoint(false);
+            salted.createOrReplaceTempView("cached");
+            Dataset<Row> beside = salted.where("m < 0").persist(StorageLevel.MEMORY_ONLY());
+            LOSS.set("window");
+
+            Dataset<Row> all = beside.union(spark.sql(OVER_CACHE));
+            List<Row> rows = all.collectAsList();
+
+            assertExact(counts(spark.createDataFrame(rows, salted.schema())));
+        } finally {
+            unpersistAll();
+        }
     }
 
     /** Under Spark 2's protocol an output is named by its partition, and so has no age. */
@@ -543,13 +814,29 @@ class LostShuffleTest {
     }
 
     /** The loss strikes in our join, after the aggregate has read the side. */
-    private static long rowsOfASideThatIsUsedTwice() {
-        spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
-                .createOrReplaceTempView("ids");
+    private static long rowsOfASideThatIsUsedTwice(String function, String join) {
+        return rowsOfBothUses(
+                "SELECT /*+ REPARTITION(6, id) */ id, %s(id) d FROM range(0, 600, 1, 6)".formatted(function), join);
+    }
+
+    private static long rowsOfBothUses(String ids, String join) {
+        spark.sql(ids).createOrReplaceTempView("ids");
+        spark.sql("SELECT at('read', id) i, d FROM ids").createOrReplaceTempView("side");
         LOSS.set("read");
-        return spark.sql("""
-                SELECT i, d FROM (SELECT at('read', id) i, d FROM ids) LEFT JOIN range(120) r ON i % 120 = r.id
-                UNION ALL SELECT max(id), d FROM ids GROUP BY id % 1000, d""").collectAsList().stream().distinct().count();
+        return spark.sql(join + " UNION ALL SELECT max(id), d FROM ids GROUP BY id % 1000, d").collectAsList().stream()
+                .distinct()
+                .count();
+    }
+
+    private static void declareCached(String kind, Dataset<Row> rows) {
+        Dataset<Row> cached = switch (kind) {
+            case "disk" -> rows.cache();
+            case "memory" -> rows.persist(StorageLevel.MEMORY_ONLY());
+            case "checkpoint" -> rows.localCheckpoint(false);
+            case "rdd" -> spark.createDataFrame(rows.rdd().cache(), rows.schema());
+            default -> spark.createDataFrame(rows.rdd(), rows.schema());
+        };
+        cached.createOrReplaceTempView("cached");
     }
 
     private static void unpersistAll() {

@@ -123,7 +123,8 @@ class ComputedTwiceTest {
     /** The last lookup has a key twice, so the write is planned anew. */
     @Test
     void aNewPlanOfOurWriteStillComputesASharedSideOnce() {
-        spark.sql("SELECT /*+ REPARTITION(3, a) */ id a, next_id(id) id FROM range(2000)").createOrReplaceTempView("n");
+        spark.sql("SELECT /*+ REPARTITION(3, a) */ id a, next_id(id) id FROM range(2000)")
+                .createOrReplaceTempView("n");
 
         Dataset<Row> ids = written("""
                 SELECT /*+ EVENJOIN(r), BROADCAST(y, twice) */ x.id p, y.id q, tag FROM n x LEFT JOIN r ON x.a = b

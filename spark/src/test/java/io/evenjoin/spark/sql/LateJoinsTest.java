@@ -78,6 +78,25 @@ class LateJoinsTest {
         }
     }
 
+    /** Spark has planned the subquery's scan, as it would a Python UDF, by the time that our rules see the main query. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoAScalarSubqueryAndItsMainQuery(boolean adaptive) {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        spark.conf().set("spark.sql.sources.useV1SourceList", "");
+        spark.read()
+                .parquet(spark.table("l").inputFiles())
+                .selectExpr("k", "next_id(a) id")
+                .createOrReplaceTempView("n");
+
+        assertThat(spark.sql(
+                                "SELECT max(id), (SELECT max(id) FROM n JOIN r USING (k)) FROM n JOIN (SELECT * FROM r WHERE b >= 0) USING (k)")
+                        .collectAsList())
+                .singleElement()
+                .satisfies(row -> assertThat(row.get(0)).isEqualTo(row.get(1)));
+    }
+
     @Test
     void anAsOfJoinWithoutAKeyLeavesASharedSideToSpark() {
         spark.conf().set(Setting.MODE.key(), "always");

@@ -1,0 +1,20 @@
+# A new plan or a scalar subquery computed a shared side twice
+
+**How it showed.** A query used a side with generated ids twice, and Spark computes it once. Without any fault, the two uses had different ids in every row:
+
+1. if our write was planned anew, because a lookup had a key twice or an input was touched. A loss did it too;
+2. if one use was in a scalar subquery, and the side had a Python UDF or was a table of Spark's second API for sources.
+
+**Cause.** (1) Spark's method for planning an optimized query is meant for subqueries, and reuses no exchange.
+(2) Spark has finished optimizing a scalar subquery when our rules see the main query. The side then had two forms, and did not count as shared. On Spark 3.5 two equal scans of such a source never compared as equal.
+
+**Fix.** (1) `NewPlan` adds the reuse, also where Spark's joins run a plan again after a bad value. (2) `TagSharedSides` looks again just before planning.
+
+**Test.** `ComputedTwiceTest.aNewPlanOfOurWriteStillComputesASharedSideOnce`, `LostShuffleTest.ourWriteStartsOverWithOneDrawForBothUses` and `LateJoinsTest.soDoAScalarSubqueryAndItsMainQuery`.
+
+**Cost.** (2) The side is shuffled once more, as in [Q17](bug-q17-side-computed-twice.md).
+
+**Not ours.** Spark itself computes such a side twice if the uses read other columns, or in some plans that adaptive execution changes to a broadcast. Of seven queries of the form (2), stock Spark 3.5 and 4.3 did so
+in none without broadcasts, in one with the default thresholds, and in six if only adaptive execution could broadcast. Before the fix we did so in six, under each setting.
+
+**Found by** a tester (1). (2) was a known issue, which had been put down to Spark.
