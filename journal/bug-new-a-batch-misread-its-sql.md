@@ -3,7 +3,7 @@
 **How it showed.** Three were suspected from reading, and tests confirmed them.
 
 1. If a batch began in the second of autumn's two equal hours, `TIMESTAMP 'now'` was an hour before `now()`.
-2. Where double quotes enclose names, the column `t.date "today"` got a date for its name.
+2. Where double quotes enclose names, the column `t.date "today"` was taken for a literal, and the batch was refused.
 3. A statement with the raw string `r'\'` swallowed the next one, and the batch was refused. So it was for a quote in a nested comment, for a string that goes on after a backslash, and for a `SET` of a glob before a hint.
    The same mistake could put the batch's time into a string, or leave it out of a literal. `--select` did not know raw strings either.
 

@@ -11,9 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Kills a worker's daemons while its disk hangs; they cannot restart until the disk responds.
+ * Kills a node's daemons while its disk hangs; they cannot restart until the disk responds.
  * Heartbeats need no disk, so the name node would otherwise keep sending writers there, and each
- * would wait for a timeout.
+ * would wait for a timeout. And a coordinator would keep the lead, with its standbys idle.
  */
 final class HungDiskMonitor {
     /**

@@ -50,6 +50,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             if (node.cluster().hasStandbys()) {
                 StoreServer.start(node, folder);
                 new CatchUp(node, folder, peers).await(this::log);
+                HungDiskMonitor.start(folder, this::log);
             }
             new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure());
         }
