@@ -19,7 +19,7 @@ final class StatusSummary {
                 .with("hdfs", hdfs)
                 .with("workers", status.workers())
                 .with("data_nodes", status.dataNodes())
-                .with("blocks_lacking_copies", status.blocksLackingCopies())
+                .with("blocks_lacking_copies", status.blocksLackingCopies().orElse(null))
                 .with(
                         "nodes",
                         status.nodes().stream()

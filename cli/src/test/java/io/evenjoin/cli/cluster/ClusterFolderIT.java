@@ -4,6 +4,8 @@ import static io.evenjoin.cli.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenjoin.cli.cluster.TestCluster.Started;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.layout.Leaders;
@@ -69,6 +71,21 @@ class ClusterFolderIT {
         eventually("the third copy", () -> workersHolding("/new") == 3);
     }
 
+    /** With the numbers changed by hand, {@code up} only starts the nodes, as an operator of several machines does. */
+    @Test
+    void nodesThatStartWithMoreCopiesGiveThemToOldFiles() throws Exception {
+        up(1);
+        cluster.save("/old");
+        down();
+        Path description = cluster.folder().resolve("cluster.json");
+        ObjectNode grown = (ObjectNode) new ObjectMapper().readTree(description.toFile());
+        Files.writeString(description, grown.put("workers", 3).put("copies", 3).toString());
+
+        up(3);
+
+        eventually("the third copy", () -> workersHolding("/old") == 3);
+    }
+
     /** HDFS copies only a few blocks a second here. */
     @Test
     void upReturnsOnlyOnceANewDiskHasItsCopies() throws Exception {
@@ -83,7 +100,7 @@ class ClusterFolderIT {
         JsonNode status = cluster.run("cluster", "up").succeeded();
 
         assertThat(IntStream.range(0, 60)).allMatch(number -> holds(storeOf(WORKER), "content " + number));
-        assertThat(status.get("blocks_lacking_copies").asInt()).isZero();
+        assertThat(status.get("blocks_lacking_copies")).hasToString("0");
     }
 
     @Test
@@ -129,9 +146,11 @@ class ClusterFolderIT {
         cluster.run("cluster", "down").succeeded();
         FileUtils.deleteDirectory(store.toFile());
         Files.move(scratch.resolve("backup"), store);
+        assertThat(cluster.status().get("blocks_lacking_copies")).hasToString("null");
 
         cluster.run("cluster", "up").failed(2, "BAD_OPTION", "older than the workers'", "cluster get");
 
+        assertThat(cluster.status().get("blocks_lacking_copies")).hasToString("null");
         cluster.assertHolds("/old");
         cluster.run("cluster", "put", store, "/more").failed(2, "BAD_OPTION", "older than the workers'");
     }

@@ -59,16 +59,17 @@ public record ClusterStatus(
         return nameNode.map(NameNode::dataNodes).orElse(0);
     }
 
-    public long blocksLackingCopies() {
-        return nameNode.map(NameNode::blocksLackingCopies).orElse(0L);
+    /** Unknown without a name node, and in safe mode, which may begin before the name node has counted. */
+    public Optional<Long> blocksLackingCopies() {
+        return nameNode.filter(NameNode::takesWrites).map(NameNode::blocksLackingCopies);
     }
 
     public String toText() {
         String headline = "%s: %d workers and %d data nodes serve.%n"
                 .formatted(isReady() ? "Ready" : "Not ready", workers(), dataNodes());
-        if (blocksLackingCopies() > 0) {
-            headline +=
-                    "%d blocks lack a copy. Take no disk away until they have it.%n".formatted(blocksLackingCopies());
+        long lacking = blocksLackingCopies().orElse(0L);
+        if (lacking > 0) {
+            headline += "%d blocks lack a copy. Take no disk away until they have it.%n".formatted(lacking);
         }
         return nodes.stream().map(this::line).collect(Collectors.joining(System.lineSeparator(), headline, ""));
     }

@@ -49,7 +49,9 @@ public final class SoleNameNode extends NameNode {
 
     public static void main(String[] args) throws IOException {
         DefaultMetricsSystem.initialize("NameNode");
-        new SoleNameNode(new HdfsConfiguration()).join();
+        NameNode nameNode = new SoleNameNode(new HdfsConfiguration());
+        RaisedCopies.watch(nameNode);
+        nameNode.join();
     }
 
     /** NameNode's constructor calls this once it has loaded the store, and before anybody can write. */

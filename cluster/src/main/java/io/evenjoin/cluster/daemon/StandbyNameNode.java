@@ -31,7 +31,9 @@ public final class StandbyNameNode extends NameNode {
 
     public static void main(String[] args) throws IOException {
         DefaultMetricsSystem.initialize("NameNode");
-        new StandbyNameNode(new HdfsConfiguration()).join();
+        NameNode nameNode = new StandbyNameNode(new HdfsConfiguration());
+        RaisedCopies.watch(nameNode);
+        nameNode.join();
     }
 
     @Override
