@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Results are compared with rows written out by hand, and must also pass {@code verify}. */
@@ -66,6 +67,15 @@ class JoinCommandTest {
                 "SELECT concat_ws(' ', day, at, count(*)) FROM t GROUP BY day, at");
         assertThat(read.out()).contains("1 9:00 6", "2 9:00 2");
         work.join("--on=k", "--partition=V=1").failed(2, "BAD_OPTION", "'V'", "--select");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out", "out/day=1"})
+    void refusesAPartitionThatWouldHideTheFilesBesideIt(String folder) throws Exception {
+        work.tables(LEFT, RIGHT).write(folder + "/flat.parquet", "SELECT -1 k");
+
+        work.join("--on=k", "--partition=day=1", "--partition=site=a", "--overwrite")
+                .failed(2, "OUTPUT_EXISTS", "flat.parquet");
     }
 
     /** DuckDB and Arrow escape a space, and Spark does not. */

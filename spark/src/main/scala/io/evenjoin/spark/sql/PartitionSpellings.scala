@@ -43,6 +43,16 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
       "Rename or drop that partition, or write its values in a type that has that spelling, such as STRING.")
   }
 
+  /** Spark reads either a partition's folder or the files that lie beside it, and says nothing of the others. */
+  def requireNoFileBeside(folder: String): Unit =
+    for {
+      parent <- levelsOf(folder).inits.drop(1)
+      file <- list(parent) if file.isFile && file.getPath.getName.endsWith(".parquet") && TableFiles.isVisible(file.getPath.getName)
+    } throw new EvenJoinException(
+      ErrorCode.OUTPUT_EXISTS,
+      s"${file.getPath} would lie beside the folder of the partition $folder, and readers would not get both.",
+      "Move the files that are there into a partition, or choose another folder.")
+
   private def levelsOf(folder: String): Seq[String] = folder.split('/').toList
 
   private def inSpark(levels: Seq[String]): Seq[String] = respelt(levels, PartitionSpellings.inSpark)
@@ -67,9 +77,12 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
 object PartitionSpellings extends SQLConfHelper {
   private val isIntegral = Set[DataType](ByteType, ShortType, IntegerType, LongType)
 
-  /** For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`. */
-  def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit =
-    new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, StringType)))).requireNoOther(Seq(folder), None)
+  /** For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`. Nor may a file lie beside it. */
+  def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit = {
+    val table = new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, StringType))))
+    table.requireNoOther(Seq(folder), None)
+    table.requireNoFileBeside(folder)
+  }
 
   /** The text that Spark writes for the value that it reads from this text. */
   private[spark] def inSpark(text: String, dataType: DataType): String = {
