@@ -1,6 +1,7 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.evidence.ShuffleSizes
+import io.evenjoin.spark.operator.TagSharedSides
 import io.evenjoin.spark.packed.PackedRelation
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
@@ -30,6 +31,8 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     // Spark turns it into a join of the outer query, and may then drop or filter parts of it. Our nodes would prevent that.
     case subquery: Subquery if subquery.correlated => plan
+    // The main query, which we have not seen yet, may use such a side too. It must then stay as it is.
+    case _: Subquery => rewrite(plan, source => isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source))
     case _ => rewrite(plan, isJoinOrPacked)
   }
 

@@ -97,6 +97,19 @@ class LateJoinsTest {
                 .satisfies(row -> assertThat(row.get(0)).isEqualTo(row.get(1)));
     }
 
+    /** The subquery is optimized first, when nothing says yet that its join must keep Spark's broadcast. */
+    @Test
+    void evenIfTheSubqueryAggregatesAndTheSideIsSmall() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 1000);
+        spark.sql("SELECT id + 400 k, next_id(id) id FROM range(20)").createOrReplaceTempView("n");
+
+        Row both = spark.sql("SELECT max(id), (SELECT max(id) FROM n JOIN r USING (k)) FROM n JOIN s USING (k)")
+                .head();
+
+        assertThat(both.get(0)).isEqualTo(both.get(1));
+    }
+
     @Test
     void anAsOfJoinWithoutAKeyLeavesASharedSideToSpark() {
         spark.conf().set(Setting.MODE.key(), "always");
