@@ -276,6 +276,8 @@ class InterruptedOverwriteTest {
             eu           | {eu/,us/}             | 40 | recursive
             eu           | */y=1/day=1           | 20 | path
             eu           | ??                    | 40 | recursive
+            eu           | {eu/y=1/*,us/y=1/*}   | 40 | recursive
+            us/y=1/day=1 | u\\s/y=1/day=*        | 20 | path
             eu           | ??                    | 40 | recursive paths
             """)
     void aGlobThatHasMissedAnyFolderFailsAndThenFindsIt(
@@ -374,6 +376,21 @@ class InterruptedOverwriteTest {
         setAside("day=1");
 
         assertThat(readerOf(tables, "eu", "path").getAsLong()).isEqualTo(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"eu, '{to-eu/*,to-us/*}'", "eu, '{to-eu/y=1/*,to-us/y=1/*}'", "'', '{to-eu/*,to-us/*}'"})
+    void aGlobThatBeginsBehindWhatIsAsideFailsAndThenFindsIt(String aside, String glob, @TempDir Path tables)
+            throws IOException {
+        spark.sql(OLD).write().partitionBy("day").parquet(tables + "/disk/eu/y=1");
+        spark.sql(OLD).write().partitionBy("day").parquet(tables + "/to-us/y=1");
+        Files.createSymbolicLink(tables.resolve("to-eu"), tables.resolve("disk/eu"));
+        setAsideWhole(tables.resolve("disk/" + aside));
+        LongSupplier count = readerOf(tables, glob, "recursive");
+
+        assertThatThrownBy(count::getAsLong).hasMessageContaining("[INPUT_CHANGED]");
+
+        assertThat(count.getAsLong()).isEqualTo(80);
     }
 
     /** The link's target is there, and the job's folder lies above it. */

@@ -104,6 +104,10 @@ public final class MissingFileSearch {
             while (fixed < names.size() - 1 && !isGlob(names.get(fixed))) {
                 start = Location.child(start, names.get(fixed++));
             }
+            // What has taken that folder away is found only from above it.
+            for (; fixed > 0 && isGone(start); fixed--) {
+                start = start.getParent();
+            }
             Predicate<Path> isRead = onTheWayOfGlob(names);
             List<Entry> level = enter(Set.of(start), matching(names.get(fixed)), isRead);
             for (String name : names.subList(fixed + 1, names.size())) {
@@ -228,6 +232,14 @@ public final class MissingFileSearch {
         return path -> Stream.iterate(path, above -> !above.isRoot(), Path::getParent)
                 .filter(above -> above.depth() <= levels.size())
                 .allMatch(above -> levels.get(above.depth() - 1).test(above));
+    }
+
+    private boolean isGone(Path folder) {
+        try {
+            return canLackFiles(folder) && !folder.getFileSystem(hadoop).exists(folder);
+        } catch (IOException | RuntimeException unknown) {
+            return false;
+        }
     }
 
     private boolean isEmptyFolder(Path folder) {
@@ -357,7 +369,9 @@ public final class MissingFileSearch {
 
     private static Predicate<Path> matching(String glob) {
         GlobPattern pattern = new GlobPattern(glob);
-        return path -> pattern.matches(path.getName());
+        // As in Hadoop, a name without a wildcard only loses its escapes.
+        String plain = glob.replaceAll("\\\\(.)", "$1");
+        return path -> pattern.hasWildcard() ? pattern.matches(path.getName()) : plain.equals(path.getName());
     }
 
     private static boolean isPartition(Path path) {
