@@ -117,7 +117,7 @@ final class FolderTarget private (
       throughCommitter.requireNoInterruptedOverwrite()
     }
     val finished = if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
-    if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoOverwriteWithoutDigest()
+    if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
     finished
   }
 
@@ -146,7 +146,7 @@ final class FolderTarget private (
 
   private def hasInterruptedRun: Boolean =
     if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
-    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.overwriteWithoutDigest.isPresent)
+    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.interruptedOverwrite.isPresent)
 
   /** For files that another writer has laid out. A swap of the named partition would leave out any others. */
   def requireWithinPartition(files: Seq[DataFile]): Unit =
@@ -211,7 +211,10 @@ final class FolderTarget private (
       val real = new RealPaths(hadoop)
       val folders = for (base <- Seq(root, real.ofFolder(root)).distinct; folder <- replaced) yield Location.child(base, folder)
       def isReplaced(file: Path) = folders.nonEmpty && Seq(file, real.ofFile(file)).distinct.exists(path => folders.exists(isIn(path, _)))
-      Some(StatementDigest.of(spark, query, RunningStatement.query(spark), change, ignored = isReplaced))
+      val written = RunningStatement.query(spark)
+      // To complete an overwrite that has not read its folder would keep what others have added since.
+      val isInDoubt = effect.overwrites && ownInputs.isEmpty && written.exists(OwnInput.hasRowsOfAProgram)
+      Some(StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt))
     }
 
   /**

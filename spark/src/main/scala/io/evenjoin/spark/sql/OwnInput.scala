@@ -17,11 +17,7 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
 
   /** @param written the query before the optimizer, which drops the sources that are empty in this run, and makes local rows of its own */
   def isPossible(query: LogicalPlan, written: Option[LogicalPlan]): Boolean =
-    written.exists(plan => hasLocalRows(plan) || ScannedFiles.indexes(plan).exists(index => overlaps(index.rootPaths))) || mayRead(query)
-
-  /** A program may have collected them from the folder. Those of a VALUES clause have a place in the text of their statement. */
-  private def hasLocalRows(written: LogicalPlan): Boolean =
-    written.collectWithSubqueries { case rows: LocalRelation => rows }.exists(_.origin.line.isEmpty)
+    written.exists(plan => OwnInput.hasRowsOfAProgram(plan) || ScannedFiles.indexes(plan).exists(index => overlaps(index.rootPaths))) || mayRead(query)
 
   private def mayRead(query: LogicalPlan): Boolean =
     ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
@@ -52,5 +48,21 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
     Try(selected.getOrElse(all)).toOption.forall { partitions =>
       overlaps((table.storage +: partitions.map(_.storage)).flatMap(_.locationUri).map(new Path(_)))
     }
+  }
+}
+
+private object OwnInput {
+
+  /** By name, since they differ between lines of Spark. */
+  private val Generators = Set("MapPartitions", "MapInPandas", "MapInArrow", "PythonMapInArrow", "PythonUDTF", "PythonTable")
+
+  /**
+   * Whether a query has rows that the user's program has made, and may have read from anywhere. Those of a VALUES clause
+   * have a place in the text of their statement.
+   */
+  def hasRowsOfAProgram(written: LogicalPlan): Boolean = written.collectWithSubqueries { case node => node }.exists {
+    case rows: LocalRelation => rows.origin.line.isEmpty
+    case scan: DataSourceV2Relation => Generators(scan.table.getClass.getSimpleName)
+    case node => Generators(node.nodeName) || node.expressions.exists(part => Generators(part.nodeName))
   }
 }

@@ -40,7 +40,7 @@ import scala.util.Try
  * files, no time and no function's code. Runs with the same form are runs of one statement, which may give other rows.
  * Its ''shape'' leaves out the constants too, since a program may put the id or the time of each run into its query.
  */
-private final class StatementDigest(clock: Option[ClockUse]) {
+private final class StatementDigest(clock: Option[ClockUse], takesRows: Boolean = true) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
@@ -140,7 +140,7 @@ private final class StatementDigest(clock: Option[ClockUse]) {
     (leaf, Some(leaf).collect { case table: LogicalRelation => table.relation }) match {
       case (_, Some(files: HadoopFsRelation)) if ScannedFiles.mayChange(files.location) && isKnown(files.fileFormat.getClass) =>
         all(files.schema, files.fileFormat.toString, (files.options - PinnedScans.Key).toSeq.sorted)
-      case (values: LocalRelation, _) => values.data.foreach(row => add(Literal(row, values.schema)))
+      case (values: LocalRelation, _) if takesRows => values.data.foreach(row => add(Literal(row, values.schema)))
       case (range: Range, _) => all(range.start, range.end, range.step)
       case (_: OneRowRelation, _) =>
       case _ => note(Reads.UNVERSIONED)
@@ -157,24 +157,35 @@ private final class StatementDigest(clock: Option[ClockUse]) {
 private object StatementDigest {
   private val InUtc = new SQLConf().copy(SQLConf.SESSION_LOCAL_TIMEZONE -> "UTC")
 
+  def of(spark: SparkSession, query: LogicalPlan, written: Option[LogicalPlan], effect: Seq[Any], ignored: Path => Boolean): Digest =
+    of(spark, query, written, effect, ignored, isInDoubt = false)
+
   /**
    * @param written the query before the optimizer. Without it, the time counts as any other constant.
    * @param effect what the statement does with the query's rows
    * @param ignored the files that the statement itself replaces
+   * @param isInDoubt whether no run may complete another unasked. Local rows, which are slow to digest, are then left out.
    */
-  def of(spark: SparkSession, query: LogicalPlan, written: Option[LogicalPlan], effect: Seq[Any], ignored: Path => Boolean): Digest = {
+  def of(
+      spark: SparkSession,
+      query: LogicalPlan,
+      written: Option[LogicalPlan],
+      effect: Seq[Any],
+      ignored: Path => Boolean,
+      isInDoubt: Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
     val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
     val sources = written.map(new ColumnSources(_))
 
-    val coarse = new StatementDigest(None)
+    val coarse = new StatementDigest(None, !isInDoubt)
     coarse.addForm(written.getOrElse(whole))
     val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
     val coarsest = new StatementDigest(None)
     coarsest.addShape(written.getOrElse(whole))
     val shape = coarsest.of(effect)
     val inputs = new StatementDigest(None).of(files)
-    val exact = new StatementDigest(sources.flatMap(_.clock))
+    val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
+    if (isInDoubt) exact.note(Reads.UNVERSIONED)
     sources.foreach(known => exact.note(known.reads))
     val text = exact.of(whole, whole.schema, form, inputs)
     new Digest(shape, form, inputs, text, exact.reads)

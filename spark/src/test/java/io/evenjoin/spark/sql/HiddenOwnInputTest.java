@@ -10,7 +10,9 @@ import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
@@ -135,6 +137,37 @@ class HiddenOwnInputTest {
         spark.conf().set(Setting.MODE.key(), "always");
         spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
         addOne(rows());
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    @Test
+    void soDoesOneWhosePlanDependsOnThoseRows() throws IOException {
+        interrupt(spark.read().parquet(folder.toString()));
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+
+        assertThatThrownBy(() -> addOne(spark.read().parquet(folder.toString()).where("v IN (0, 1)")))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    /** To complete the first run would leave the rows that were appended since. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRerunWithRowsThatItsProgramMadeAsksEvenIfTheyAreTheSame(boolean inAFunction) throws IOException {
+        MapPartitionsFunction<Row, Row> same = each -> each;
+        Dataset<Row> input = inAFunction
+                ? rows().mapPartitions(same, Encoders.row(rows().schema()))
+                : spark.createDataFrame(rows().collectAsList(), rows().schema());
+        interrupt(input);
+        rows().where("day = 0")
+                .write()
+                .mode("append")
+                .partitionBy("day", "hour")
+                .parquet(folder.toString());
+
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+        addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40]]");
     }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
@@ -145,15 +144,13 @@ public final class InPlaceOutput implements Output {
         }
     }
 
-    /** The list of the files of an interrupted overwrite that saw no sign of reading this folder. No rerun can complete it. */
-    public Optional<Path> overwriteWithoutDigest() {
-        Predicate<Moves> such =
-                moves -> moves.replacesPartitions() && moves.statement().isEmpty();
+    /** The list of the files of an interrupted overwrite of some partitions, whichever statement it was. */
+    public Optional<Path> interruptedOverwrite() {
         try {
             ConcurrentWriters writers = stagingOutput.writers();
-            writers.awaitMoves(such);
+            writers.awaitMoves(Moves::replacesPartitions);
             for (JobFolder dead : writers.interrupted()) {
-                if (dead.moves().filter(such).isPresent()) {
+                if (dead.moves().filter(Moves::replacesPartitions).isPresent()) {
                     return Optional.of(Location.child(folder.path(), dead.manifestFile()));
                 }
             }
@@ -164,8 +161,8 @@ public final class InPlaceOutput implements Output {
     }
 
     /** For an overwrite that may have read the part which that one has left, and would then apply its change twice. */
-    public void requireNoOverwriteWithoutDigest() {
-        overwriteWithoutDigest().ifPresent(list -> {
+    public void requireNoInterruptedOverwrite() {
+        interruptedOverwrite().ifPresent(list -> {
             throw new EvenJoinException(
                     ErrorCode.AMBIGUOUS_RERUN,
                     "An overwrite of " + folder + " was interrupted, so some partitions may be old and others new, and"
