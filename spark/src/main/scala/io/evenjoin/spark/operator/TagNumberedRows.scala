@@ -37,7 +37,8 @@ object TagNumberedRows extends Rule[LogicalPlan] {
   private def numbers(node: LogicalPlan): Boolean = node match {
     // The second is `zipWithIndex`, and the default index of the pandas API.
     case _: Sample | _: AttachDistributedSequence => true
-    case window: Window if window.orderSpec.nonEmpty && (window.partitionSpec ++ window.orderSpec.map(_.child)).forall(_.foldable) => true
+    // One task reads all rows of such a window, and leaves ties in their order.
+    case window: Window if window.partitionSpec.forall(_.foldable) => true
     case _ => node.expressions.exists(dependsOnPosition)
   }
 

@@ -254,7 +254,8 @@ class ComputedTwiceTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"generated", "generated after a local sort", "row number", "index"})
+    @ValueSource(
+            strings = {"generated", "generated after a local sort", "row number", "ties", "running count", "index"})
     void idsOverAJoinThatSparkWouldBroadcastDoNotDependOnTheColumnsRead(String ids) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "1m");
         spark.sql("SELECT IF(a % 10 = 0, a, 0) k, a, repeat(text, 100) text FROM l")
@@ -276,6 +277,8 @@ class ComputedTwiceTest {
             case "generated" -> rows.selectExpr("*", "monotonically_increasing_id() id");
             case "generated after a local sort" -> withIds(rows.sortWithinPartitions("k"), "generated");
             case "row number" -> rows.coalesce(1).selectExpr("*", "row_number() OVER (ORDER BY 1 + 1) id");
+            case "ties" -> rows.coalesce(1).selectExpr("*", "row_number() OVER (ORDER BY k) id");
+            case "running count" -> rows.coalesce(1).selectExpr("*", "count(*) OVER (ROWS UNBOUNDED PRECEDING) id");
             // The default index of the pandas API has no function in SQL.
             default -> {
                 rows.sparkSession()
