@@ -16,4 +16,5 @@ Commands that describe, show or repoint a table, or that set its properties, do 
 `PartitionContract.aReaderAtAnotherLevelPutsBackAPartitionThatWasSetAside` crashes at each call. `TableFilesTest` is for the command line.
 
 **Cost.** The listings of W14 and W15 apply to tables of every format, and to the command line's inputs. A path that names a partition costs one more listing for each level.
-Commands that add, drop or rename partitions still wait for a name node that is gone.
+Commands that add, drop or rename partitions still wait for a name node that is gone, as Spark's do, but for several of the client's time-outs in turn. With one that accepts connections and never answers,
+`DROP PARTITION` of an external table succeeded after 124 s in stock Spark 4.3, and after 605 s with the jar. A look of only 3 s would pass over an interrupted overwrite during a failover, whose repair could then bring a dropped partition back.
