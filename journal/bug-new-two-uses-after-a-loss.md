@@ -17,10 +17,13 @@ Our write then starts over. Any other query fails with `NOT_REPEATABLE`, since w
 
 **Test.** In `LostShuffleTest`: `norIfOneIsAnAsOfJoin`, `norIfTheFunctionDoesNotSaySoButSparksChecksumsDo`, `norIfSparksOwnIdsAreGivenToShuffledRows`, `alsoIfTheUsesAreInTwoJoinsOfAChain` and `aShuffleThatWasHalfDoneAtFirstHasNotRunAgain`.
 
-**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again. Planning a query with a join hashes its operators that may differ once more.
+**A first version** failed two sound queries, which a tester found: ids that were used once, beside another part that was used twice, and a sum of doubles over a UDF. It also missed a shared RDD.
+See `idsThatAreUsedOnceSurviveALossBesideASharedPart`, `soDoesASharedSumOfDoublesOverAUdf` and `sparksChecksumsAlsoShowThatASharedRddDiffers`.
+
+**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. Planning a query with a join hashes its operators that may differ once more.
 
 **Still open.** (2) without Spark's checksums: `theTwoUsesAgreeIfTheFunctionIsWronglyMarkedDeterministic` is an expected failure. Spark's own join then had 697 pairs. No check can tell such a function from a true one,
 since the old rows are lost with their executor, and the driver has only the rounded sizes of their blocks. To suspect every UDF would fail the sound queries of `aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats`.
-We do not compare the checksums of a shuffle with no function or random value, because a sum of doubles may differ harmlessly. So two uses of a window over ties can disagree after a loss, by our reading, as in Spark without checksums.
+We do not compare the checksums of a shuffle with no function, RDD or random value, nor for a function in a stage that aggregates shuffled rows, because a sum of doubles may differ harmlessly. So two uses of a window over ties can disagree after a loss, by our reading, as in Spark without checksums.
 
 **Found by** a developer, by reading (1, 2, 4), and a tester (3, 5).

@@ -5,7 +5,9 @@ import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{Determinism, MapOutputs}
 import org.apache.spark.sql.catalyst.expressions.{CallMethodViaReflection, Expression}
-import org.apache.spark.sql.execution.{ObjectConsumerExec, SampleExec}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.{ObjectConsumerExec, RDDScanExec, SampleExec}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
 import scala.jdk.CollectionConverters._
 
@@ -37,7 +39,13 @@ private final class SideReruns(join: EvenJoinExec) {
     shared = read
   }
 
-  private def begun: Seq[Shared] = if (isShared) StaleBroadcasts.shufflesRun(join).map(new Shared(_)) else Nil
+  private def begun: Seq[Shared] =
+    if (isShared) StaleBroadcasts.shufflesRun(join).filterNot(hasOneReader).map(new Shared(_)) else Nil
+
+  private def hasOneReader(shuffle: ShuffleExchangeExec): Boolean = planOf(shuffle).exists(_.exists(TagSharedSides.drawsForOneUse))
+
+  private def planOf(shuffle: ShuffleExchangeExec): Option[LogicalPlan] =
+    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages)
 
   private def checkShared(): Unit = if (shared.exists(_.mayHaveChanged))
     throw new EvenJoinException(
@@ -61,12 +69,16 @@ private final class SideReruns(join: EvenJoinExec) {
     private def outputs = MapOutputs.byMapper(shuffle.shuffleDependency).asScala.toList.map(_.asScala.toList)
 
     /** In its own map tasks. Other shuffles may differ harmlessly, as a sum of doubles does in its last digits. */
-    private def callsFunction: Boolean =
-      shuffle.exists(node => node.isInstanceOf[ObjectConsumerExec] || node.expressions.exists(Expressions.callsUdf))
+    private def callsFunction: Boolean = !aggregatesInAnyOrder && shuffle.exists {
+      case _: ObjectConsumerExec | _: RDDScanExec => true
+      case node => node.expressions.exists(Expressions.callsUdf)
+    }
+
+    private def aggregatesInAnyOrder: Boolean =
+      shuffle.exists(_.isInstanceOf[BaseAggregateExec]) && !Determinism.keepsOrder(shuffle.shuffleDependency.rdd)
 
     private def draws: Boolean = (goesByPosition && !Determinism.keepsOrder(shuffle.shuffleDependency.rdd)) ||
-      shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages)
-        .exists(_.exists(_.expressions.exists(hasNoSeed)))
+      planOf(shuffle).exists(_.exists(_.expressions.exists(hasNoSeed)))
 
     /** Spark's own random values and ids come out the same, but only for rows that come in the same order. */
     private def goesByPosition: Boolean =

@@ -83,6 +83,12 @@ object TagSharedSides extends Rule[LogicalPlan] {
   private[operator] def isKnownToShareRows(join: LogicalPlan): Boolean = join.getTagValue(SharesNothing).contains(false) ||
     differingParts(ScannedFiles.withoutStages(join)).values.exists(own => own.flatMap(_.getTagValue(Uses)).exists(_ > own.size))
 
+  /** Whether the operator draws values, and the query has it only once. No shuffle over it can then have a second reader. */
+  private[operator] def drawsForOneUse(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1) && (node match {
+    case _: Project | _: Filter => node.expressions.exists(!_.deterministic)
+    case _ => node.isInstanceOf[Sample]
+  })
+
   /** The plan's operators that may come out differently, by their hash. */
   private def differingParts(plan: LogicalPlan): Map[Int, Seq[LogicalPlan]] =
     plan.collectWithSubqueries { case node if differsItself(node) => node }.groupBy(comparable(_).semanticHash())

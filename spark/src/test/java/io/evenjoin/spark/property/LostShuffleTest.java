@@ -496,6 +496,50 @@ class LostShuffleTest {
     }
 
     @Test
+    void idsThatAreUsedOnceSurviveALossBesideASharedPart() {
+        declareCached("plain", spark.range(600).toDF("n"));
+        spark.sql(
+                        "SELECT /*+ REPARTITION(6, id) */ id, uuid() d FROM (SELECT /*+ REPARTITION(5, id) */ id FROM range(0, 600, 1, 6))")
+                .createOrReplaceTempView("ids");
+        LOSS.set("read");
+
+        List<Row> rows = spark.sql("""
+                SELECT i, d FROM (SELECT at('read', id) i, d FROM ids) LEFT JOIN cached ON i = n
+                UNION ALL SELECT n, '' FROM cached""").collectAsList();
+
+        assertThat(rows).hasSize(1200);
+        assertThat(LOSS).hasNullValue();
+    }
+
+    /** The tiny salt stands for the last digits of a sum, which depend on the order of its rows. */
+    @Test
+    void soDoesASharedSumOfDoublesOverAUdf() {
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            assertThat(rowsOfBothUses("""
+                    SELECT id, round(sum(1 + salt(id) * 1e-12D)) d
+                    FROM (SELECT /*+ REPARTITION(5) */ id FROM range(0, 600, 1, 6)) GROUP BY id""", PLAIN_JOIN)).isEqualTo(600);
+            assertThat(LOSS).hasNullValue();
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    @Test
+    void sparksChecksumsAlsoShowThatASharedRddDiffers() {
+        SparkLine.assumeAtLeast("4.1", "A checksum of a shuffle's rows");
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            declareCached("plain", spark.sql("SELECT id, draw(id) d FROM range(0, 600, 1, 6)"));
+
+            assertThatThrownBy(() -> rowsOfBothUses("SELECT /*+ REPARTITION(6, id) */ * FROM cached", PLAIN_JOIN))
+                    .hasStackTraceContaining("[NOT_REPEATABLE]");
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    @Test
     void anAsOfJoinThatSharesNothingSurvivesALoss() {
         spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
                 .createOrReplaceTempView("ids");
