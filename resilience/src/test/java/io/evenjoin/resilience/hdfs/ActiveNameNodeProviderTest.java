@@ -16,6 +16,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.MiniDFSNNTopology;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,15 +25,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class ActiveNameNodeProviderTest {
+    @AutoClose
+    private static MiniDFSCluster cluster;
+
+    /** On a busy machine this takes over a minute, none of it in our code. */
+    @BeforeAll
+    static void startNameNodes(@TempDir File scratch) throws IOException {
+        cluster = new MiniDFSCluster.Builder(new Configuration(), scratch)
+                .nnTopology(MiniDFSNNTopology.simpleHATopology())
+                .numDataNodes(0)
+                .build();
+    }
+
     /** The frozen one comes first, and no call to it ever times out. */
     @Test
-    @Timeout(60)
-    void aFrozenNameNodeHoldsUpNeitherANewClientNorAFailover(@TempDir File scratch) throws Exception {
-        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-                MiniDFSCluster cluster = new MiniDFSCluster.Builder(new Configuration(), scratch)
-                        .nnTopology(MiniDFSNNTopology.simpleHATopology())
-                        .numDataNodes(0)
-                        .build()) {
+    @Timeout(30)
+    void aFrozenNameNodeHoldsUpNeitherANewClientNorAFailover() throws Exception {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             cluster.transitionToActive(1);
             try (FileSystem hdfs =
                     clientOf(frozen.getLocalPort(), cluster.getNameNodePort(0), cluster.getNameNodePort(1))) {
@@ -39,14 +49,14 @@ class ActiveNameNodeProviderTest {
 
                 cluster.transitionToStandby(1);
                 CompletableFuture<Void> takeover = CompletableFuture.runAsync(
-                        () -> activate(cluster), CompletableFuture.delayedExecutor(1500, MILLISECONDS));
+                        ActiveNameNodeProviderTest::activate, CompletableFuture.delayedExecutor(1500, MILLISECONDS));
                 assertThat(hdfs.exists(new Path("/before"))).isTrue();
                 takeover.join();
             }
         }
     }
 
-    private static void activate(MiniDFSCluster cluster) {
+    private static void activate() {
         try {
             cluster.transitionToActive(0);
         } catch (IOException e) {
