@@ -68,7 +68,7 @@ final class HdfsStore implements Store {
 
     @Override
     public List<String> names() throws IOException {
-        return list(".").orElse(List.of()).stream().map(Entry::name).toList();
+        return list("").orElse(List.of()).stream().map(Entry::name).toList();
     }
 
     @Override
@@ -180,7 +180,7 @@ final class HdfsStore implements Store {
     }
 
     private Path resolve(String path) {
-        return new Path(root, path);
+        return path.isEmpty() ? root : new Path(root, path);
     }
 
     private static Entry entry(FileStatus status) {

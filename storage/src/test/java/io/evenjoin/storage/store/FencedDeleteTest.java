@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,11 +18,28 @@ class FencedDeleteTest {
 
     private Store store;
 
+    /** A store whose root does not exist yet. */
+    Store newStore() throws IOException {
+        Configuration hadoop = new Configuration(false);
+        return Store.at(root.resolve(UUID.randomUUID().toString()).toUri(), () -> hadoop);
+    }
+
     @BeforeEach
     void makeTable() throws IOException {
-        Configuration hadoop = new Configuration(false);
-        store = Store.at(root.toUri(), () -> hadoop);
+        store = newStore();
+        store.makeRoot();
         write("old");
+    }
+
+    @Test
+    void onlyChecksTheLockIfThereIsNoRoot() throws IOException {
+        Store missing = newStore();
+        AtomicBoolean isChecked = new AtomicBoolean();
+
+        FencedDelete.run(missing, "table", "line", () -> isChecked.set(true));
+
+        assertThat(isChecked).isTrue();
+        assertThat(missing.exists("")).isFalse();
     }
 
     @Test
@@ -30,7 +47,7 @@ class FencedDeleteTest {
         FencedDelete.run(store, "table", "line", () -> {});
         FencedDelete.run(store, "table", "line", () -> {});
 
-        assertThat(root).isEmptyDirectory();
+        assertThat(store.list("").orElseThrow()).isEmpty();
     }
 
     /** The pause comes after the check has found the lock held. */
@@ -62,10 +79,11 @@ class FencedDeleteTest {
                         }))
                         .hasMessage("lost"));
 
-        assertThat(root).isEmptyDirectory();
+        assertThat(store.list("").orElseThrow()).isEmpty();
     }
 
     private void write(String file) throws IOException {
-        Files.createFile(Files.createDirectories(root.resolve("table")).resolve(file));
+        store.makeFolder("table");
+        store.create("table/" + file).close();
     }
 }
