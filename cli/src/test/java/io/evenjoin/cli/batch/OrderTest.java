@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Run;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each line of a batch means what it would in Spark, after all lines before it. */
@@ -194,6 +196,24 @@ class OrderTest {
         assertThat(run.exitCode()).isEqualTo(2);
         assertThat(run.out()).contains("OUTPUT_EXISTS", "day=01");
         assertThat(night.rows("SELECT id FROM 'DIR/daily/*/*.parquet'")).isEqualTo("1");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+    void soIsOneWhosePartitionIsEscapedAsUtf8() throws Exception {
+        night.work().write("daily/day=M%C3%A4rz/1.parquet", "SELECT 1::BIGINT id");
+        String named = DAILY + "INSERT OVERWRITE daily PARTITION (day = '%s') SELECT 2;";
+        String dynamic = DAILY + """
+                SET spark.sql.sources.partitionOverwriteMode = dynamic;
+                INSERT OVERWRITE daily SELECT 2, '%s';
+                """;
+
+        for (String lines : List.of(named, dynamic)) {
+            assertThat(night.runWithoutCheckpoint(lines.formatted("März")).out())
+                    .contains("OUTPUT_EXISTS", "day=M%C3%A4rz");
+            night.runWithoutCheckpoint(lines.formatted("Jänner")).succeeded();
+        }
+        assertThat(night.rows("SELECT id FROM 'DIR/daily/*/*.parquet'")).isEqualTo("1, 2");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,6 +87,17 @@ class JoinCommandTest {
         work.join("--on=k", "--partition=day=1", "--partition=site=New York", "--overwrite")
                 .failed(2, "OUTPUT_EXISTS", "site=New%20York");
         work.join("--on=k", "--partition=day=2", "--partition=site=New York").succeeded();
+    }
+
+    /** They also escape each byte of a letter outside ASCII, and Spark reads each as a letter. */
+    @Test
+    @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")
+    void refusesAPartitionThatExistsEscapedAsUtf8() throws Exception {
+        work.tables(LEFT, RIGHT).write("out/site=M%C3%BCnchen/0.parquet", "SELECT -1 k");
+
+        work.join("--on=k", "--partition=site=München", "--overwrite").failed(2, "OUTPUT_EXISTS", "site=M%C3%BCnchen");
+        work.join("--on=k", "--partition=site=Münster").succeeded();
+        work.join("--on=k", "--partition=site=Münster", "--overwrite").succeeded();
     }
 
     @Test

@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.store.{Concurrently, Location}
-import io.evenjoin.storage.table.TableFiles
+import io.evenjoin.storage.table.{PartitionColumn, TableFiles}
 import java.io.FileNotFoundException
 import java.nio.file.AccessDeniedException
 import org.apache.hadoop.fs.{FileStatus, FileSystem, Path}
@@ -28,18 +28,22 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
     val wanted = replaced.map(levelsOf)
     val isOnTheWay = wanted.flatMap(_.inits).toSet
     val depth = wanted.head.size
+    def inFolders(spell: Seq[String] => Seq[String]) =
+      (1 to depth).foldLeft(Seq(Seq.empty[String]))((parents, _) => foldersIn(parents).filter(name => isOnTheWay(spell(name))))
+        .filter(name => !isOnTheWay(name) && list(name).exists(entry => TableFiles.isVisible(entry.getPath.getName)))
     val others = catalog.flatMap(_.names) match {
       // A catalog keeps values, and each has its own way to escape them.
       case Some(names) =>
-        names.map(name => respelt(levelsOf(name).take(depth), (value, _) => value))
+        names.map(name => respelt(levelsOf(name).take(depth), unescapePathName, (value, _) => value))
           .filter(name => isOnTheWay(inSpark(name)) && !isOnTheWay(name))
-      case None =>
-        (1 to depth).foldLeft(Seq(Seq.empty[String]))((parents, _) => foldersIn(parents).filter(name => isOnTheWay(inSpark(name))))
-          .filter(name => !isOnTheWay(name) && list(name).exists(entry => TableFiles.isVisible(entry.getPath.getName)))
+      case None => inFolders(inSpark)
     }
-    for (other <- others.headOption) throw new EvenJoinException(
+    // Spark misreads a letter that is escaped as UTF-8, so a catalog has such a folder under another value.
+    val misread = if (replaced.forall(_.forall(_ < 128))) Nil else inFolders(fromUtf8).filter(name => fromUtf8(name) != inSpark(name))
+    val spellings = others.map(name => name -> inSpark(name)) ++ misread.map(name => name -> fromUtf8(name))
+    for ((other, ours) <- spellings.headOption) throw new EvenJoinException(
       ErrorCode.OUTPUT_EXISTS,
-      s"$root has the partition ${other.mkString("/")}, which Spark spells ${inSpark(other).mkString("/")}. The overwrite would leave its rows.",
+      s"$root has the partition ${other.mkString("/")}, which Spark spells ${ours.mkString("/")}. The overwrite would leave its rows.",
       "Rename or drop that partition, or write its values in a type that has that spelling, such as STRING.")
   }
 
@@ -55,11 +59,13 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
 
   private def levelsOf(folder: String): Seq[String] = folder.split('/').toList
 
-  private def inSpark(levels: Seq[String]): Seq[String] = respelt(levels, PartitionSpellings.inSpark)
+  private def inSpark(levels: Seq[String]): Seq[String] = respelt(levels, unescapePathName, PartitionSpellings.inSpark)
 
-  private def respelt(levels: Seq[String], spell: (String, DataType) => String): Seq[String] =
+  private def fromUtf8(levels: Seq[String]): Seq[String] = respelt(levels, PartitionColumn.unescaped, PartitionSpellings.inSpark)
+
+  private def respelt(levels: Seq[String], unescape: String => String, spell: (String, DataType) => String): Seq[String] =
     levels.zip(columns).map { case (level, column) =>
-      level.split("=", 2).map(unescapePathName) match {
+      level.split("=", 2).map(unescape) match {
         case Array(name, value) if conf.resolver(name, column.name) => getPartitionPathString(column.name, spell(value, column.dataType))
         case _ => level
       }

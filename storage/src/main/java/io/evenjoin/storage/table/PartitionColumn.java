@@ -31,7 +31,7 @@ public record PartitionColumn(String escapedName, PartitionType type) {
      * Decodes percent escapes as UTF-8. Arrow, Polars and DuckDB escape each byte of a letter such as ü, and Spark
      * would decode each byte as a letter.
      */
-    private static String unescaped(String text) {
+    public static String unescaped(String text) {
         return ESCAPES.matcher(text)
                 .replaceAll(escapes -> Matcher.quoteReplacement(
                         new String(HexFormat.of().withPrefix("%").parseHex(escapes.group()), UTF_8)));
