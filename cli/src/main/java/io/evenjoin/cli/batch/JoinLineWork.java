@@ -48,6 +48,7 @@ final class JoinLineWork implements Work {
                 LineRecord.hash(line.words()),
                 () -> List.of(left, right, out, BatchValidator.settingsOf(session.spark())),
                 this::footprint,
+                this::footprint,
                 true);
         record.requireSameAsBegun();
         job = record.isDone() ? Optional.empty() : Optional.of(options.prepare(session, tables, this::beforeCommit));

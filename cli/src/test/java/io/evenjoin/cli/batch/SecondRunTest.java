@@ -189,6 +189,27 @@ class SecondRunTest {
     }
 
     @Test
+    void dropsATableOverAGlobBesideTheCheckpoint() throws Exception {
+        String lines = """
+                CREATE TABLE t USING parquet LOCATION 'DIR/lef*';
+                DROP TABLE t;
+                """;
+
+        night.runWithoutCheckpoint(lines, "--checkpoint=file:DIR/beside").succeeded();
+        night.runWithoutCheckpoint(lines, "--checkpoint=file:DIR/beside").succeeded();
+        assertThat(night.work().path("left")).isNotEmptyDirectory();
+    }
+
+    @Test
+    void refusesToDropAManagedTableThatHoldsTheCheckpoint() throws Exception {
+        night.runWithoutCheckpoint(
+                        "CREATE TABLE t (v INT) USING parquet;\nDROP TABLE t;",
+                        "--conf=spark.sql.warehouse.dir=file:DIR/tables",
+                        "--checkpoint=file:DIR/tables/t/_checkpoint")
+                .failed(2, "BAD_OPTION", "Line 2: The checkpoint");
+    }
+
+    @Test
     void refusesAnAppendThatMayBeADoneOneInOtherWords() throws Exception {
         String lines = """
                 CREATE TABLE t (run STRING, day INT) USING parquet PARTITIONED BY (day) LOCATION 'DIR/t';

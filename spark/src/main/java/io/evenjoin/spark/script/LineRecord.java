@@ -17,11 +17,13 @@ public final class LineRecord {
     private final String key;
     private final Supplier<List<String>> meaning;
     private final Supplier<Footprint> footprint;
+    private final Supplier<Footprint> deletions;
     private final boolean writesRows;
 
     /**
      * @param key names the line in the checkpoint
      * @param meaning all that decides its rows besides its text and its inputs' rows, such as settings and views
+     * @param deletions writes the folders that it may delete
      * @param writesRows false if it only changes the catalog
      */
     public LineRecord(
@@ -29,11 +31,13 @@ public final class LineRecord {
             String key,
             Supplier<List<String>> meaning,
             Supplier<Footprint> footprint,
+            Supplier<Footprint> deletions,
             boolean writesRows) {
         this.checkpoint = checkpoint;
         this.key = key;
         this.meaning = meaning;
         this.footprint = footprint;
+        this.deletions = deletions;
         this.writesRows = writesRows;
     }
 
@@ -97,7 +101,7 @@ public final class LineRecord {
 
     /** Throws if the line may delete the checkpoint, after which a second run would repeat all appends. */
     public void requireCheckpointKept() {
-        if (footprint.get().mayDelete(checkpoint.pathOf(""))) {
+        if (deletions.get().mayDelete(checkpoint.pathOf(""))) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "The checkpoint " + checkpoint.pathOf("") + " lies in the folder that this line changes.",

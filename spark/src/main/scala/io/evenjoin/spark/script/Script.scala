@@ -186,11 +186,15 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       val writes =
         if (kind == Create && used.places.nonEmpty) table.map(Names.placeOf).toSeq else table.fold(folder.toSeq.map(_.toString))(names.places)
       val footprint = new Footprint(used.places.asJava, writes.asJava, partition.asJava, appends)
+      // A drop or a repair takes its table's location as it is spelt, and expands no pattern.
+      val deletions =
+        if (kind != Drop && kind != Repair) footprint
+        else new Footprint(java.util.List.of(), names.folders(table.get).map(_.toString).asJava, partition.asJava, false)
       val hash = LineRecord.hash(Seq(withVariables(text)).asJava)
       val paths = used.paths ++ table.fold(folder.toSeq.map(_.toString))(names.locations)
       val meaning = Seq(spark.sessionState.catalog.getCurrentDatabase, settingsOf(spark)) ++ used.views.toSeq.sorted.map(viewTexts) ++ paths
       val target = folder.orElse(table.flatMap(names.folders(_).headOption))
-      new Statement(this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, target, footprint)
+      new Statement(this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, target, footprint, deletions)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {

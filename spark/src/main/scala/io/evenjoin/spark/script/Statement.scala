@@ -15,6 +15,7 @@ import scala.jdk.CollectionConverters._
  * @param preamble the settings and the temporary views that it needs, as statements
  * @param table the one that it makes, changes or drops
  * @param footprint as far as its text shows it
+ * @param deletions writes the folders that it may delete
  * @param folder where that table's files are, or the directory that it writes
  */
 final class Statement private[script] (
@@ -26,7 +27,8 @@ final class Statement private[script] (
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],
     private[script] val folder: Option[Path],
-    val footprint: Footprint) {
+    val footprint: Footprint,
+    deletions: Footprint) {
 
   /** Such as "sales.joined/day=5", or the directory. */
   val target: String = table.fold(folder.mkString) { name =>
@@ -38,8 +40,13 @@ final class Statement private[script] (
   def changesOnlyCatalog: Boolean = !kind.hasQuery
 
   /** Its meaning includes how often the batch has it, since statements with one text are known by their order. */
-  val record: LineRecord =
-    new LineRecord(script.checkpoint, key, () => (script.copiesOf(key).toString +: meaning).asJava, () => footprint, kind.hasQuery)
+  val record: LineRecord = new LineRecord(
+    script.checkpoint,
+    key,
+    () => (script.copiesOf(key).toString +: meaning).asJava,
+    () => footprint,
+    () => deletions,
+    kind.hasQuery)
 
   /** Parses it anew: a plan remembers the rules that did nothing for it, such as the one that found no table. */
   private[script] def parsedIn(spark: ClassicSession): LogicalPlan = spark.withActive(spark.sessionState.sqlParser.parsePlan(text))
