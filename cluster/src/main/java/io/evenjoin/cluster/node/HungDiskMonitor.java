@@ -8,6 +8,7 @@ import io.evenjoin.storage.store.DaemonThreads;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -20,27 +21,44 @@ final class HungDiskMonitor {
      * Longer than an executor's own disk probe allows, because excluding an executor is cheaper to
      * undo than a kill.
      */
-    private static final int IDLE_SECONDS = 20;
+    private static final int SECONDS_UNTIL_HUNG = 20;
 
-    private final Idleness idleness = new Idleness();
+    private final BooleanSupplier secondCounts;
     private final DiskProbe disk;
     private final Consumer<String> log;
     private boolean hung;
 
-    private HungDiskMonitor(NodeFolder folder, Consumer<String> log) {
-        this.disk = new DiskProbe(List.of(folder.store(), folder.scratch()), IDLE_SECONDS);
+    private HungDiskMonitor(NodeFolder folder, BooleanSupplier secondCounts, Consumer<String> log) {
+        this.secondCounts = secondCounts;
+        this.disk = new DiskProbe(List.of(folder.store(), folder.scratch()), SECONDS_UNTIL_HUNG);
         this.log = log;
     }
 
+    /** Only idle seconds count, because a worker's tasks can make a sound disk slow. */
+    static HungDiskMonitor ofWorker(NodeFolder folder, Consumer<String> log) {
+        Idleness idleness = new Idleness();
+        return new HungDiskMonitor(
+                folder, () -> idleness.sinceLastPoll(ProcessHandle.current().descendants()), log);
+    }
+
+    /** Every second counts, because a name node stays busy with reads, which need no disk. */
+    static HungDiskMonitor ofCoordinator(NodeFolder folder, Consumer<String> log) {
+        return new HungDiskMonitor(folder, () -> true, log);
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs as long as the node.
-    static void start(NodeFolder folder, Consumer<String> log) {
+    void start() {
         Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-disk"))
-                .scheduleWithFixedDelay(new HungDiskMonitor(folder, log)::poll, 1, 1, TimeUnit.SECONDS);
+                .scheduleWithFixedDelay(this::poll, 1, 1, TimeUnit.SECONDS);
+    }
+
+    Health pollDisk() {
+        return disk.poll(secondCounts.getAsBoolean());
     }
 
     private void poll() {
         boolean before = hung;
-        hung = disk.poll(idleness.sinceLastPoll(ProcessHandle.current().descendants())) == Health.HUNG;
+        hung = pollDisk() == Health.HUNG;
         if (hung) {
             DaemonSupervisor.killDescendants();
         } else if (before) {

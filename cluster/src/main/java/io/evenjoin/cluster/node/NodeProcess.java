@@ -50,7 +50,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             if (node.cluster().hasStandbys()) {
                 StoreServer.start(node, folder);
                 new CatchUp(node, folder, peers).await(this::log);
-                HungDiskMonitor.start(folder, this::log);
+                HungDiskMonitor.ofCoordinator(folder, this::log).start();
             }
             new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure());
         }
@@ -60,7 +60,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     public void runWorker(WorkerSize size) throws IOException, InterruptedException {
         try (Closeable claim = folder.claim()) {
             prepare();
-            HungDiskMonitor.start(folder, this::log);
+            HungDiskMonitor.ofWorker(folder, this::log).start();
             new DaemonSupervisor(this::log).run(new WorkerDaemons(node, folder, size).configure());
         }
     }
