@@ -4,10 +4,10 @@
 
 **Cause.** Only writes in SQL asked `PartitionSpellings`.
 
-**Fix.** `join` asks it too, before any work, and fails with `OUTPUT_EXISTS`. It knows no types, so it compares the values as text: `day=01` and `day=1` are two partitions to it.
+**Fix.** `join` asks it too, before any work, and fails with `OUTPUT_EXISTS`. It knows no types, so it takes a whole number for a number, as readers do: the first fix still left `day=01` beside `day=1`.
 
-**Test.** `JoinCommandTest.refusesAPartitionThatExistsUnderAnotherSpelling`.
+**Test.** `JoinCommandTest.refusesAPartitionThatExistsUnderAnotherSpelling` and `refusesAPartitionThatExistsAsAnotherTextOfItsNumber`.
 
-**Cost.** One listing for each level of the partition.
+**Cost.** One listing for each level of the partition. `join` cannot keep `01` and `1` as two partitions of a text column.
 
-**Found by** a tester of the operator's tools.
+**Found by** a tester of the operator's tools. A reviewer pointed to `day=01`.

@@ -252,12 +252,11 @@ class StatementsTest {
         batch(firstDay + load.formatted(10) + load.formatted(30)).failed(2, "BAD_OPTION", "Line 8: An earlier run");
         String secondDay = TABLES + "SET day = 2;\n" + load.formatted(10);
         batch(secondDay).failed(2, "BAD_OPTION", "Line 6: An earlier run", "made twice");
-        assertThat(all(
-                        batch(firstDay + load.formatted(10) + load.formatted(20) + "SET day = 2;\n"
-                                        + load.formatted(10))
-                                .succeeded(),
-                        "rows"))
-                .endsWith("18");
+        JsonNode bothDays = batch(
+                        firstDay + load.formatted(10) + load.formatted(20) + "SET day = 2;\n" + load.formatted(10))
+                .succeeded();
+        assertThat(all(bothDays, "already_committed")).isEqualTo("true true false");
+        assertThat(all(bothDays, "rows")).isEqualTo("18");
     }
 
     @Test

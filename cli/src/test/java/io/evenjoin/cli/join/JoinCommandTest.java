@@ -89,6 +89,18 @@ class JoinCommandTest {
         work.join("--on=k", "--partition=day=2", "--partition=site=New York").succeeded();
     }
 
+    @Test
+    void refusesAPartitionThatExistsAsAnotherTextOfItsNumber() throws Exception {
+        work.tables(LEFT, RIGHT).write("out/month=01/day=2/0.parquet", "SELECT -1 k");
+
+        work.join("--on=k", "--partition=month=1", "--partition=day=2", "--overwrite")
+                .failed(2, "OUTPUT_EXISTS", "month=01/day=2");
+        work.join("--on=k", "--partition=month=01", "--partition=day=02", "--overwrite")
+                .failed(2, "OUTPUT_EXISTS", "month=01/day=2");
+        work.join("--on=k", "--partition=month=01", "--partition=day=2", "--overwrite")
+                .succeeded();
+    }
+
     /** They also escape each byte of a letter outside ASCII, and Spark reads each as a letter. */
     @Test
     @EnabledIfSystemProperty(named = "sun.jnu.encoding", matches = "UTF-8")

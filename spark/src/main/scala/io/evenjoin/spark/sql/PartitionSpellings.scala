@@ -23,13 +23,14 @@ import scala.util.Try
 private final class PartitionSpellings(files: FileSystem, root: Path, columns: StructType) {
   private val conf = PartitionSpellings.conf
 
-  /** @param replaced folders of one depth, as Spark spells them */
+  /** @param replaced folders of one depth, as the writer spells them */
   def requireNoOther(replaced: Seq[String], catalog: Option[CatalogPartitions]): Unit = if (replaced.nonEmpty) {
     val wanted = replaced.map(levelsOf)
     val isOnTheWay = wanted.flatMap(_.inits).toSet
+    val isMeant = isOnTheWay ++ wanted.flatMap(inSpark(_).inits)
     val depth = wanted.head.size
     def inFolders(spell: Seq[String] => Seq[String]) =
-      (1 to depth).foldLeft(Seq(Seq.empty[String]))((parents, _) => foldersIn(parents).filter(name => isOnTheWay(spell(name))))
+      (1 to depth).foldLeft(Seq(Seq.empty[String]))((parents, _) => foldersIn(parents).filter(name => isMeant(spell(name))))
         .filter(name => !isOnTheWay(name) && list(name).exists(entry => TableFiles.isVisible(entry.getPath.getName)))
     val others = catalog.flatMap(_.names) match {
       // A catalog keeps values, and each has its own way to escape them.
@@ -43,7 +44,8 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
     val spellings = others.map(name => name -> inSpark(name)) ++ misread.map(name => name -> fromUtf8(name))
     for ((other, ours) <- spellings.headOption) throw new EvenJoinException(
       ErrorCode.OUTPUT_EXISTS,
-      s"$root has the partition ${other.mkString("/")}, which Spark spells ${ours.mkString("/")}. The overwrite would leave its rows.",
+      s"$root has the partition ${other.mkString("/")}, which readers take for ${ours.mkString("/")}. " +
+        "The write spells that otherwise, and would leave its rows.",
       "Rename or drop that partition, or write its values in a type that has that spelling, such as STRING.")
   }
 
@@ -83,9 +85,12 @@ private final class PartitionSpellings(files: FileSystem, root: Path, columns: S
 object PartitionSpellings extends SQLConfHelper {
   private val isIntegral = Set[DataType](ByteType, ShortType, IntegerType, LongType)
 
-  /** For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`. Nor may a file lie beside it. */
+  /**
+   * For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`, and
+   * readers take a whole number for one. Nor may a file lie beside it.
+   */
   def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit = {
-    val table = new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, StringType))))
+    val table = new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, LongType))))
     table.requireNoOther(Seq(folder), None)
     table.requireNoFileBeside(folder)
   }
