@@ -10,6 +10,10 @@ And it replaced the word `current_date` in the whole text of a pivot, though the
 
 **Test.** In `SecondRunTest`: `aComputedWordGoesByTheBatchsTime` and `aPivotMayHaveAColumnNamedCurrentDate`.
 
-**Cost.** None. An alias `current_date` without `AS`, after a value that ends in a keyword such as `true`, is still a syntax error in a batch.
+**Cost.** None.
+
+**Still open.** An alias `current_date` without `AS`, after a value that ends in a word such as `true`, is a syntax error in a batch. A developer found that by reading.
+`SecondRunTest.thatNameNeedsNoAsAfterAKeyword` is an expected failure. No fix was tried. A value can also end in a unit, a type or a collation, so a list of words would not be complete,
+and a call that is wrongly taken for an alias would silently read the real clock.
 
 **Found by** a tester.

@@ -5,6 +5,7 @@ import static io.evenjoin.cli.batch.Night.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
+import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -365,6 +366,19 @@ class SecondRunTest {
         assertThat(night.rows("FROM 'DIR/key/*.parquet'")).isEqualTo("7");
         assertThat(night.rows("SELECT t.current_date, t.current_timestamp IS NULL FROM 'DIR/alias/*.parquet' t"))
                 .isEqualTo("7 true");
+    }
+
+    @Test
+    @KnownBug("computed-words-and-pivots")
+    void thatNameNeedsNoAsAfterAKeyword() throws Exception {
+        beginAt("2020-11-01T12:00:00Z");
+        night.run("""
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT * FROM (SELECT true b, 7 n)
+                PIVOT (max(n) FOR b IN (true current_date));
+                """).succeeded();
+
+        assertThat(night.rows("SELECT t.current_date FROM 'DIR/out/*.parquet' t"))
+                .isEqualTo("7");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -76,6 +77,14 @@ class SqlCommandTest {
         assertThat(run.out().lines().toList().get(1))
                 .isEqualTo(
                         "2027-01-04T00:00:00.000000Z,2027-01-04T10:00:00.012345Z,2027-01-04T10:00:00.012345,10:00:00.012345");
+    }
+
+    @Test
+    @KnownBug("year-without-its-era")
+    void printsAYearBeforeTheFirstUnderTheLegacyParser() {
+        Run run = sql("SELECT make_date(-5, 6, 7) AS day", "--conf=spark.sql.legacy.timeParserPolicy=legacy");
+
+        assertThat(run.out().lines().toList()).startsWith("day", "-0005-06-07");
     }
 
     @Test

@@ -54,7 +54,8 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
 private object OwnInput {
 
   /** By name, since they differ between lines of Spark. */
-  private val Generators = Set("MapPartitions", "MapInPandas", "MapInArrow", "PythonMapInArrow", "PythonUDTF", "PythonTable")
+  private val Generators = Set("MapPartitions", "MapInPandas", "MapInArrow", "PythonMapInArrow", "PythonUDTF", "PythonTable") ++
+    Set("MapGroups", "CoGroup", "FlatMapGroupsInPandas", "FlatMapGroupsInArrow", "FlatMapCoGroupsInPandas", "FlatMapCoGroupsInArrow")
 
   /**
    * Whether a query has rows that the user's program has made, and may have read from anywhere. Those of a VALUES clause

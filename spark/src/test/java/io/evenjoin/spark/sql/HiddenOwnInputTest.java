@@ -10,6 +10,8 @@ import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.spark.api.java.function.FlatMapGroupsFunction;
+import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
@@ -170,6 +172,34 @@ class HiddenOwnInputTest {
         addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    @Test
+    void soDoesOneWithAFunctionOverGroups() throws IOException {
+        MapFunction<Row, Long> key = row -> row.getLong(0);
+        FlatMapGroupsFunction<Long, Row, Row> same = (ignored, group) -> group;
+        Dataset<Row> input = rows().groupByKey(key, Encoders.LONG()).flatMapGroups(same, Encoders.row(rows().schema()));
+        interrupt(input);
+
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
+    @KnownBug("rerun-keeps-later-rows")
+    void aRerunThatReadsAnotherPartitionReplacesTheRowsThatWereAppendedSince() throws IOException {
+        String other = folder.resolve("day=9/hour=0").toString();
+        rows().selectExpr("k", "9L AS v").write().parquet(other);
+        Dataset<Row> input = spark.read().parquet(other).selectExpr("k", "0L AS v", "int(k % 2) AS day", "0 AS hour");
+        interrupt(input);
+        rows().where("day = 0")
+                .write()
+                .mode("append")
+                .partitionBy("day", "hour")
+                .parquet(folder.toString());
+
+        addOne(input);
+
+        assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
     }
 
     /** To the writer it is the same as the next test. */
