@@ -325,10 +325,10 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [After an upgrade, the nodes of 0.2.0 could go on without the secret](bug-new-upgrade-left-old-nodes-open.md)
 - [`verify` rejected an exact result that computes with a float or divides decimals](bug-new-verify-computes-otherwise.md)
 - [After a crash, the only coordinator took its own disk for an old one](bug-new-own-disk-looked-old.md)
-- [A glob got half of a commit](bug-new-glob-gets-half-a-commit.md) **Open, wholly or in part.**
+- [A glob got half of a commit](bug-new-glob-gets-half-a-commit.md)
 - [A write to a similar path was taken for a repair, and read part of a commit](bug-new-write-taken-for-a-repair.md)
 - [An overwrite from a cache that was not yet filled destroyed the table](bug-new-overwrite-from-an-unfilled-cache.md)
-- [Some readers still missed a folder that was set aside, or read part of an append](bug-new-globs-that-are-still-missed.md) **Open, wholly or in part.**
+- [Some readers still missed a folder that was set aside, or read part of an append](bug-new-globs-that-are-still-missed.md)
 - [A batch read the table that a temporary view hides](bug-new-batch-skipped-a-view.md)
 - [Blocks can be altered on their way](bug-new-blocks-are-not-signed.md) **Open, wholly or in part.**
 - [A broadcast inside a cache could mix two computations](bug-new-broadcast-in-a-cache.md) **Open, wholly or in part.**
@@ -362,6 +362,33 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A folder that is set aside fails the read of its neighbours](bug-new-neighbour-fails-a-read.md) **Open, wholly or in part.**
 - [The rerun of an overwrite applied twice if it read its own folder through a link](bug-new-own-input-through-a-link.md)
 - [A cached or refreshed glob lost what an overwrite had replaced](bug-new-refreshed-glob-loses-replaced-files.md)
+- [A batch misread some of its SQL, and could be an hour off](bug-new-a-batch-misread-its-sql.md)
+- [A batch's statement computed a CTE with generated ids once for each use](bug-new-batch-computed-a-cte-twice.md)
+- [In a batch, a computed 'today' could be the wrong day, and a pivot lost a column named current_date](bug-new-computed-words-and-pivots.md)
+- [`cluster get` copied part of a commit, and the copy passed for whole](bug-new-copy-of-half-a-commit.md)
+- [A batch refused to drop a table over a glob](bug-new-drop-of-a-glob-was-refused.md)
+- [A batch could not drop a managed table on HDFS](bug-new-drop-of-a-managed-table-on-hdfs.md)
+- [A batch's `DROP TABLE` waited for a frozen name node without an error](bug-new-drop-waited-for-a-frozen-name-node.md)
+- [A disk that was freed counts as bad for ten minutes (open)](bug-new-freed-disk-counts-as-bad.md) **Open, wholly or in part.**
+- [A glob that began in a missing folder passed over it](bug-new-glob-that-begins-in-a-missing-folder.md)
+- [Globs that Spark forgets, and folders that come back during a listing](bug-new-globs-that-spark-forgets.md)
+- [A coordinator whose disk hung kept the lead](bug-new-hung-coordinator-kept-the-lead.md)
+- [An index over a join named another row in each query](bug-new-index-over-a-broadcast-join.md)
+- [A reader behind a link to a partition missed a deeper one](bug-new-link-to-a-year-misses-its-day.md)
+- [Under the old fetch protocol, a loss inside a cache or an RDD went unnoticed](bug-new-losses-without-ages.md) **Open, wholly or in part.**
+- [A test of failover timed HDFS's own start](bug-new-name-node-test-timed-hdfs-start.md)
+- [More jobs completed a lazy checkpoint during a loss](bug-new-other-jobs-complete-a-checkpoint.md)
+- [The rerun of an overwrite applied twice if its own input had another name, or had been collected](bug-new-own-input-under-another-name.md) **Open, wholly or in part.**
+- [`join --partition` wrote into a folder that held a flat result](bug-new-partition-beside-a-flat-result.md)
+- [`join --partition` left the old rows in a folder that was escaped differently](bug-new-partition-that-another-program-escaped.md)
+- [An overwrite left the old rows in a folder that was escaped as UTF-8](bug-new-partition-that-is-escaped-as-utf-8.md)
+- [A raised `node --copies` left old files with the old number, and status said that none lacked a copy](bug-new-raised-copies-left-old-files.md)
+- [Three ways to mislead a batch's second run](bug-new-second-runs-that-were-misled.md)
+- [A new plan or a scalar subquery computed a shared side twice](bug-new-shared-side-in-a-new-plan.md)
+- [One folder can get two kinds of timestamp](bug-new-two-kinds-of-timestamp.md) **Open, wholly or in part.**
+- [After a loss, two uses of a side still got different values](bug-new-two-uses-after-a-loss.md) **Open, wholly or in part.**
+- [Spark substituted `${...}` in the expressions of `join`](bug-new-variables-in-join-options.md)
+- [Our write completed no lazy checkpoint](bug-new-write-completes-no-checkpoint.md)
 
 ## The runs
 
