@@ -86,3 +86,39 @@ Both gave the same rows. The later build used more CPU in every turn, though the
 With the impressions at `--scale 15`, both builds kept the join ours, and took 18.14, 19.38, 18.23 s and 17.95, 19.10, 17.79 s. In a small trial with `count` and `sum` above a like join, a build with that fix still changed to the broadcast.
 
 Not timed: any fix after 47aa4e3c, a night's batch, caches and checkpoints, reads by globs, Iceberg and Delta tables, a cluster, and recovery from faults.
+
+## Again at ba51488e, with a batch and Spark SQL
+
+Against 0.2.0, on an idle machine of 32 AMD EPYC cores. The two builds ran in turn, three times each after one run that does not count, and read the same tables,
+which 0.2.0 generated at `--scale 15 --seed 7`. No command failed, and both builds gave the same numbers of rows in every run. The rows themselves were not compared.
+
+- **The joins** are the same two embedded ones, with 411,208,130 and 11,115,582,633 rows.
+- **The batch** runs on `nightly`, embedded, with a new checkpoint. It has three join lines of a few columns (full, left, and inner with a `--where`), a statement that overwrites an existing partition
+  with a left join, one that appends an inner join to a table with rows, and a `CREATE TABLE AS` that aggregates the partitioned table. In both builds the five joins shared their work.
+  The six tables ended with 11,115,582,633, 11,101,772,299, 5,477,201,632, 10,546,549,146, 2,197,657,161 and 20,003 rows.
+- **The `INSERT OVERWRITE`** replaces a Parquet table of 1,000 rows with all columns of the full join of `nightly`, in a new local session of Spark 4.3.0 with the extension and a heap of 30 GiB.
+  In both builds `EXPLAIN` shows `EvenJoinWrite` and `EvenJoin`, and the table got a manifest with the 11,115,582,633 rows.
+
+Each time is that of the whole command, unless it says otherwise.
+
+| | 0.2.0 (f7e19290) | with the fixes (ba51488e) | ratio of the medians |
+| --- | --- | --- | --- |
+| `uniform`, seconds | 11.66, 11.77, 12.29 | 13.06, 12.54, 14.28 | 1.11 |
+| `nightly`, seconds | 13.93, 13.72, 14.16 | 14.13, 13.53, 15.59 | 1.01 |
+| CPU seconds of both | 599, 604, 627 | 640, 610, 690 | 1.06 |
+| `uniform`, GB written | 7.93, 7.94, 7.94 | 8.29, 8.31, 8.29 | 1.04 |
+| `nightly`, GB written | 7.99, 7.99, 7.98 | 8.41, 8.40, 8.39 | 1.05 |
+| the batch, seconds | 64.30, 68.02, 74.44 | 72.30, 67.56, 72.06 | 1.06 |
+| likewise, CPU seconds | 1421, 1552, 1487 | 1483, 1367, 1524 | 1.00 |
+| likewise, GB written | 10.62, 10.81, 10.94 | 11.13, 11.55, 11.33 | 1.05 |
+| `INSERT OVERWRITE`, seconds | 30.23, 25.98, 26.94 | 26.59, 34.30, 27.91 | 1.04 |
+| likewise, the statement alone | 21.72, 16.57, 17.08 | 17.42, 25.38, 18.92 | 1.11 |
+| likewise, CPU seconds | 353, 410, 425 | 429, 385, 463 | 1.05 |
+| likewise, GB written | 7.99, 8.00, 7.98 | 8.40, 8.39, 8.38 | 1.05 |
+
+`uniform` was slower in every turn, by 0.8 to 2.0 s, and its ranges do not overlap. Nor do those of the sizes. The ranges of all other times overlap. The batch and the
+`INSERT OVERWRITE` vary by up to 10 s within one build, so three runs neither show nor rule out a cost of a tenth there. In the run that does not count, 0.2.0 took 18.00, 16.22, 73.13 and 30.06 s
+for the four commands, and the later build 13.89, 14.77, 73.93 and 26.98 s. The time was not traced to any one fix.
+
+Not timed: any fix after ba51488e, a batch's second run, a batch of many lines, tables with many partitions or files to replace, a Hive metastore, other lines of Spark, Spark's caches and checkpoints,
+reads by globs, Iceberg and Delta tables, object stores, a cluster, and recovery from faults.

@@ -69,3 +69,16 @@ The class took 466 s on those cores, and prints nothing meanwhile.
 **Why it was slow.** On Spark 4.1 and four busy cores it took 644 s, for 74 cases. The median case took 8 s and the longest 19 s. In its first 301 s the fork used 324 CPU seconds, and the collector 3.4 s. So it was working, and we saw no stall.
 The class makes a session for each write and each read, and in a third of 60 stack dumps it was inferring the schemas of the same two tables for one. `TestSessions` now infers them once. The class then took 317 s, in one run under another load.
 Surefire ended at once after both runs.
+
+
+## The scripts that first showed the bugs of 0.2.0
+
+All 149 ran once on `f15b1c44`, three at a time on four cores of a busy machine. In 135 the bug was gone.
+
+| the others | why |
+| --- | --- |
+| four still complain | [W21](../bug-w21-reader-sees-part-of-a-write.md); [R9](../bug-r09-one-scan-task-has-most-of-a-side.md), with a gzip file, and with a filter whose count in the script is faulty; and [R11](../bug-r11-workers-that-start-late-or-return.md) twice: 2.65 with unannounced workers, and one case that averages as 0.2 did, and has 1.5 over all workers |
+| six cannot set their case up | They watch or probe HDFS without a login, or over plain HTTP. |
+| four ran out of time, or missed their moment | LATE |
+
+The case of M2 at its full size, 12 billion rows, gave the right refusal after 228 minutes of CPU time. That took 24 minutes on the busy machine, so its script's limit of 10 minutes was lifted for that run.
