@@ -128,6 +128,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The fault harness](fault-harness.md): it records what clients see while machines fail, and checks that against the promises.
 - [SQL statements under faults](statements-under-faults.md): the same fault strikes Spark with our jar and without it.
 - [How long the tests take](test-times.md): three sizes of test run, and what made the build cheaper.
+- [A name node on an overloaded machine](cold-name-node-on-a-busy-machine.md): why a test of old disks once gave up waiting.
 - [Benchmarking fairly](peers.md): how each peer was tuned, and how each answer is checked.
 
 ## Bugs
