@@ -10,13 +10,13 @@
 And an aggregate of the subquery had by then been moved into its join, which could no longer read a broadcast of the side.
 
 **Fix.** (1) `NewPlan` adds the reuse, also where Spark's joins run a plan again after a bad value. (2) `TagSharedSides` looks again just before planning,
-and a subquery's join with a side that may differ is not aggregated first.
+and a subquery's join with a side that may differ is not aggregated first, nor is one of the main query if a subquery may differ too.
 
 **Test.** `ComputedTwiceTest.aNewPlanOfOurWriteStillComputesASharedSideOnce`, `LostShuffleTest.ourWriteStartsOverWithOneDrawForBothUses` and `LateJoinsTest.soDoAScalarSubqueryAndItsMainQuery`,
-with `evenIfTheSubqueryAggregatesAndTheSideIsSmall`.
+with `evenIfTheSubqueryAggregatesAndTheSideIsSmall` and `orIfTheMainQueryAggregatesToo`.
 
 **Cost.** (2) The side is shuffled once more, as in [Q17](bug-q17-side-computed-twice.md).
-Such a subquery's aggregate makes the join's pairs even if the side is not shared, unless adaptive execution finds the product in Spark's shuffle.
+Such an aggregate makes the join's pairs even if the side is not shared, unless adaptive execution finds the product in Spark's shuffle.
 
 **Not ours.** Spark itself computes such a side twice if the uses read other columns, or in some plans that adaptive execution changes to a broadcast. Of seven queries of the form (2), stock Spark 3.5 and 4.3 did so
 in none without broadcasts, in one with the default thresholds, and in six if only adaptive execution could broadcast. Before the fix we did so in six, under each setting.

@@ -31,8 +31,9 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     // Spark turns it into a join of the outer query, and may then drop or filter parts of it. Our nodes would prevent that.
     case subquery: Subquery if subquery.correlated => plan
-    // The main query, which we have not seen yet, may use such a side too. It must then stay as it is.
-    case _: Subquery => rewrite(plan, source => isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source))
+    // A subquery and its main query may share such a side, which shows only when both are optimized. It must stay as it is.
+    case _ if plan.isInstanceOf[Subquery] || plan.subqueriesAll.exists(TagSharedSides.mayDiffer) =>
+      rewrite(plan, source => isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source))
     case _ => rewrite(plan, isJoinOrPacked)
   }
 

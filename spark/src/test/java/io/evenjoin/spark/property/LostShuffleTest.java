@@ -414,9 +414,10 @@ class LostShuffleTest {
     void aShuffleThatWasHalfDoneAtFirstHasNotRunAgain() {
         spark.conf().set("spark.sql.adaptive.enabled", false);
         try {
-            spark.sql("SELECT /*+ REPARTITION(6, id) */ id i, draw(id) d FROM range(0, 600, 1, 6)")
-                    .createOrReplaceTempView("side");
-            Dataset<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT max(i), d FROM side GROUP BY i % 1000, d");
+            spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
+                    .createOrReplaceTempView("ids");
+            spark.sql("SELECT same(id) i, d FROM ids").createOrReplaceTempView("side");
+            Dataset<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT max(id), d FROM ids GROUP BY id % 1000, d");
             ShuffleExchangeExec shared = (ShuffleExchangeExec) both.queryExecution()
                     .executedPlan()
                     .find(node -> node instanceof ShuffleExchangeExec)
@@ -430,7 +431,11 @@ class LostShuffleTest {
             status.mapStatusesDeleted()[5] = null;
             ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).incrementEpoch();
 
-            assertThat(both.collectAsList().stream().distinct().count()).isEqualTo(600);
+            // An action of the DataFrame would reset the metric that says that the shuffle has begun.
+            assertThat(Arrays.stream(both.queryExecution().executedPlan().executeCollect())
+                            .distinct()
+                            .count())
+                    .isEqualTo(600);
         } finally {
             spark.conf().unset("spark.sql.adaptive.enabled");
         }
@@ -517,7 +522,7 @@ class LostShuffleTest {
         CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
         try {
             assertThat(rowsOfBothUses("""
-                    SELECT id, round(sum(1 + salt(id) * 1e-12D)) d
+                    SELECT /*+ REPARTITION(6, id) */ id, round(sum(1 + salt(id) * 1e-12D)) d
                     FROM (SELECT /*+ REPARTITION(5) */ id FROM range(0, 600, 1, 6)) GROUP BY id""", PLAIN_JOIN)).isEqualTo(600);
             assertThat(LOSS).hasNullValue();
         } finally {

@@ -111,6 +111,27 @@ class LateJoinsTest {
     }
 
     @Test
+    void orIfTheMainQueryAggregatesToo() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 1000);
+        spark.conf().set("spark.sql.sources.useV1SourceList", "");
+        spark.range(400, 420, 1, 1)
+                .toDF("k")
+                .write()
+                .parquet(folder.resolve("few").toString());
+        spark.read()
+                .parquet(folder.resolve("few").toString())
+                .selectExpr("k", "next_id(k) id")
+                .createOrReplaceTempView("n");
+
+        List<Row> both = spark.sql(
+                        "SELECT max(id) FROM n JOIN s USING (k) UNION ALL SELECT (SELECT max(id) FROM n JOIN r USING (k))")
+                .collectAsList();
+
+        assertThat(both.get(0)).isEqualTo(both.get(1));
+    }
+
+    @Test
     void anAsOfJoinWithoutAKeyLeavesASharedSideToSpark() {
         spark.conf().set(Setting.MODE.key(), "always");
 
