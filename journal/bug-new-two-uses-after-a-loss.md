@@ -20,7 +20,8 @@ Our write then starts over. Any other query fails with `NOT_REPEATABLE`, since w
 **A first version** failed two sound queries, which a tester found: ids that were used once, beside another part that was used twice, and a sum of doubles over a UDF. It also missed a shared RDD.
 See `idsThatAreUsedOnceSurviveALossBesideASharedPart`, `soDoesASharedSumOfDoublesOverAUdf` and `sparksChecksumsAlsoShowThatASharedRddDiffers`.
 
-**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. Planning a query with a join hashes its operators that may differ once more.
+**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. With checksums, a shared RDD fails if its sums of doubles differ in their last digits, as a tester saw: a checksum cannot tell that from other ids.
+Planning a query with a join hashes its operators that may differ once more.
 
 **Still open.** (2) without Spark's checksums: `theTwoUsesAgreeIfTheFunctionIsWronglyMarkedDeterministic` is an expected failure. Spark's own join then had 697 pairs. No check can tell such a function from a true one,
 since the old rows are lost with their executor, and the driver has only the rounded sizes of their blocks. To suspect every UDF would fail the sound queries of `aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats`.
