@@ -365,7 +365,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A cached or refreshed glob lost what an overwrite had replaced](bug-new-refreshed-glob-loses-replaced-files.md)
 - [A batch misread some of its SQL, and could be an hour off](bug-new-a-batch-misread-its-sql.md)
 - [A batch's statement computed a CTE with generated ids once for each use](bug-new-batch-computed-a-cte-twice.md)
-- [In a batch, a computed 'today' could be the wrong day, and a pivot lost a column named current_date](bug-new-computed-words-and-pivots.md)
+- [In a batch, a computed 'today' could be the wrong day, and a pivot lost a column named current_date](bug-new-computed-words-and-pivots.md) **Open, wholly or in part.**
 - [`cluster get` copied part of a commit, and the copy passed for whole](bug-new-copy-of-half-a-commit.md)
 - [A batch refused to drop a table over a glob](bug-new-drop-of-a-glob-was-refused.md)
 - [A batch could not drop a managed table on HDFS](bug-new-drop-of-a-managed-table-on-hdfs.md)
@@ -390,6 +390,10 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [After a loss, two uses of a side still got different values](bug-new-two-uses-after-a-loss.md) **Open, wholly or in part.**
 - [Spark substituted `${...}` in the expressions of `join`](bug-new-variables-in-join-options.md)
 - [Our write completed no lazy checkpoint](bug-new-write-completes-no-checkpoint.md)
+- [The rerun of an overwrite applied its change twice if `applyInPandas` read the folder](bug-new-own-input-in-a-function-over-groups.md)
+- [The rerun of an overwrite that reads another partition keeps later rows (open)](bug-new-rerun-keeps-later-rows.md) **Open, wholly or in part.**
+- [A truncated block of the user's cache on disk loses rows (open)](bug-new-truncated-cache-of-the-user.md) **Open, wholly or in part.**
+- [Under the legacy parser, `evenjoin sql` prints a year without its era (open)](bug-new-year-without-its-era.md) **Open, wholly or in part.**
 
 ## The runs
 

@@ -79,6 +79,6 @@ All 149 ran once on `f15b1c44`, three at a time on four cores of a busy machine.
 | --- | --- |
 | four still complain | [W21](../bug-w21-reader-sees-part-of-a-write.md); [R9](../bug-r09-one-scan-task-has-most-of-a-side.md), with a gzip file, and with a filter whose count in the script is faulty; and [R11](../bug-r11-workers-that-start-late-or-return.md) twice: 2.65 with unannounced workers, and one case that averages as 0.2 did, and has 1.5 over all workers |
 | six cannot set their case up | They watch or probe HDFS without a login, or over plain HTTP. |
-| four ran out of time, or missed their moment | LATE |
+| four ran out of time, or missed their moment | They ran again on `95ac4e2a`, with more cores, and those bugs were gone. That of M2 ran out of its 85 s once more, at a load average of 130, and then took 58 s at one of 60. |
 
 The case of M2 at its full size, 12 billion rows, gave the right refusal after 228 minutes of CPU time. That took 24 minutes on the busy machine, so its script's limit of 10 minutes was lifted for that run.
