@@ -381,7 +381,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [More jobs completed a lazy checkpoint during a loss](bug-new-other-jobs-complete-a-checkpoint.md)
 - [The rerun of an overwrite applied twice if its own input had another name, or had been collected](bug-new-own-input-under-another-name.md) **Open, wholly or in part.**
 - [`join --partition` wrote into a folder that held a flat result](bug-new-partition-beside-a-flat-result.md)
-- [`join --partition` left the old rows in a folder that was escaped differently](bug-new-partition-that-another-program-escaped.md)
+- [`join --partition` left the old rows in a folder that was escaped differently](bug-new-partition-that-another-program-escaped.md) **Open, wholly or in part.**
 - [An overwrite left the old rows in a folder that was escaped as UTF-8](bug-new-partition-that-is-escaped-as-utf-8.md)
 - [A raised `node --copies` left old files with the old number, and status said that none lacked a copy](bug-new-raised-copies-left-old-files.md)
 - [Three ways to mislead a batch's second run](bug-new-second-runs-that-were-misled.md)

@@ -10,4 +10,7 @@
 
 **Cost.** One listing for each level of the partition. `join` cannot keep `01` and `1` as two partitions of a text column.
 
+**Still open.** A later tester saw `p=1.5` committed beside `p=1.50`, and `p=2027-01-05` beside `p=2027-1-5`, which DuckDB takes for one date. Readers got 18 rows in place of 9. One batch also wrote both `p=01` and `p=1`.
+No fix was tried. `refusesAPartitionThatExistsAsAnotherTextOfItsFraction` is an expected failure.
+
 **Found by** a tester of the operator's tools. A reviewer pointed to `day=01`.

@@ -190,7 +190,7 @@ The last column gives the commit on which the promise was last exercised. The ru
 | P100 | `--never-match` keeps and pads the rows of a placeholder, and the rows that a side's filter rejects are neither matched nor padded. | docs/command-line.md | held | `95ac4e2a` |
 | P101 | `--validate` fails, naming a key, if a side marked 1 repeats one. | docs/command-line.md | held | `95ac4e2a` |
 | P102 | `--overwrite` refuses a file, or a folder with subfolders or other files. | docs/commit.md | held | `95ac4e2a` |
-| P103 | `--partition` writes that partition, and leaves the others alone. | docs/command-line.md | held | `95ac4e2a` |
+| P103 | `--partition` writes that partition, and leaves the others alone. | docs/command-line.md | **broken** by [another spelling of a fraction or a date](../bug-new-partition-that-another-program-escaped.md) | `d523a7a9` |
 | P104 | The `least_rows` of `explain` are certain. | docs/command-line.md | held | `95ac4e2a` |
 | P105 | The page of `report` has no script. | docs/command-line.md | held | `95ac4e2a` |
 | P106 | A batch that appends, or changes what it reads, does not start without a checkpoint. | docs/command-line.md | held | `95ac4e2a` |
@@ -315,3 +315,17 @@ Separate trials also found [a rerun that keeps later rows](../bug-new-rerun-keep
 
 **The limits of this check.** Three or four runs shared eight cores of a busy machine, so they say little about time. The errors of P49 and P55 came 158 and 167 s after their commands began.
 No run had an object store or a full disk. Two small changes of the code came later: one to the reruns of overwrites, and one to aggregates beside a subquery.
+
+Two more runs on that commit had no wrong or lost row either. Seed 1517104 had three coordinators, 11 commands and 5 faults, and no violation. Seed 1517004 had a stock Spark 4.3 with the plugin,
+119 statements and 26 faults. It met R13 twice and W21 once, and one write of a cached, salted side failed with Spark's own error.
+
+## The check of `d523a7a9`
+
+This commit has the last change of the code. Each run had three workers.
+
+| cluster | seed | requests | faults | violations |
+| --- | --- | --- | --- | --- |
+| stock Spark 4.3 | 1537201 | 45 statements | 15: killed and frozen executors, and killed workers | two lazy joins with generated ids failed with `NOT_REPEATABLE`: R13 |
+| ours | 1537202 | 12 commands | 5: a killed and a frozen worker, lost power of a worker and of the coordinator, a paused driver | none |
+
+No committed result had a wrong or lost row, and the load ratio was 1.65 at most. A separate trial broke P103.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -99,6 +100,14 @@ class JoinCommandTest {
                 .failed(2, "OUTPUT_EXISTS", "month=01/day=2");
         work.join("--on=k", "--partition=month=01", "--partition=day=2", "--overwrite")
                 .succeeded();
+    }
+
+    @Test
+    @KnownBug("partition-that-another-program-escaped")
+    void refusesAPartitionThatExistsAsAnotherTextOfItsFraction() throws Exception {
+        work.tables(LEFT, RIGHT).write("out/rate=1.50/0.parquet", "SELECT -1 k");
+
+        work.join("--on=k", "--partition=rate=1.5", "--overwrite").failed(2, "OUTPUT_EXISTS", "rate=1.50");
     }
 
     /** They also escape each byte of a letter outside ASCII, and Spark reads each as a letter. */
