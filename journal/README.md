@@ -394,6 +394,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [The rerun of an overwrite that reads another partition keeps later rows (open)](bug-new-rerun-keeps-later-rows.md) **Open, wholly or in part.**
 - [A truncated block of the user's cache on disk loses rows (open)](bug-new-truncated-cache-of-the-user.md) **Open, wholly or in part.**
 - [Under the legacy parser, `evenjoin sql` prints a year without its era (open)](bug-new-year-without-its-era.md) **Open, wholly or in part.**
+- [A stage that was submitted again forgot that it had lost work](bug-new-resubmission-forgot-a-loss.md)
 
 ## The runs
 

@@ -53,6 +53,7 @@ public final class StagePlacement {
     private final List<TaskAttempt> running = new ArrayList<>();
     private final List<TaskAttempt> declining = new ArrayList<>();
     private Map<String, Volume> earlierByExecutor = Map.of();
+    private boolean relaunched;
     private LoadCap cap;
     private boolean lifted;
     private Activity activity = Activity.NONE;
@@ -109,7 +110,7 @@ public final class StagePlacement {
         pool.offer(worker);
         List<TaskAttempt> ofTask = admittedByTask.computeIfAbsent(attempt.task(), any -> new ArrayList<>());
         // The scheduler launches a task again only if the output of its ended attempts is lost.
-        ofTask.removeIf(before -> !before.isRunning());
+        relaunched |= ofTask.removeIf(before -> !before.isRunning());
         if (!admits(attempt, worker)) {
             activity = activity.plus(new Activity(0, 1, 0));
             return Optional.of(delay(attempt, worker));
@@ -155,6 +156,14 @@ public final class StagePlacement {
 
     public synchronized boolean isRunning(int task) {
         return admittedByTask.getOrDefault(task, List.of()).stream().anyMatch(TaskAttempt::isRunning);
+    }
+
+    /** Whether the work of an admitted attempt has been lost, so that its task had to run again, or will have to. */
+    public synchronized boolean hasLostWork() {
+        return relaunched
+                || admittedByTask.values().stream()
+                        .anyMatch(attempts -> !attempts.isEmpty()
+                                && attempts.stream().noneMatch(each -> each.isRunning() || each.hasSucceeded()));
     }
 
     private List<Integer> waitingTasks() {

@@ -66,6 +66,20 @@ class StagePlacementTest {
     }
 
     @Test
+    void itRemembersLostWorkAfterTheTaskHasBeenLaunchedAgain() {
+        start(Map.of(), FOUR);
+        runAllItMay("0@a");
+        assertThat(placement.hasLostWork()).isFalse();
+
+        admitted.get(0).succeeded = false;
+        assertThat(placement.hasLostWork()).isTrue();
+
+        assertThat(placement.decline(new Attempt(admitted.get(0).task(), "1@b", false)))
+                .isEmpty();
+        assertThat(placement.hasLostWork()).isTrue();
+    }
+
+    @Test
     void anAttemptThatFailedIsNoLoad() {
         start(Map.of(), FOUR);
         runAllItMay("0@a");

@@ -49,6 +49,7 @@ final class PlacedRdd<T> extends RDD<T> {
     private final transient String jobProperty;
     private transient volatile List<List<String>> hosts;
     private transient volatile boolean skipsAfterLoss;
+    private transient volatile boolean resubmittedAfterLoss;
 
     /** A partition on the driver. */
     private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
@@ -56,7 +57,8 @@ final class PlacedRdd<T> extends RDD<T> {
             Optional<TaskAttempt> attempt =
                     rdd.isCapped() ? LaunchedAttempt.of(rdd.context(), rdd.jobProperty, index) : Optional.empty();
             boolean skipped = rdd.skipsAfterLoss
-                    && attempt.filter(TaskAttempt::followsLoss).isPresent()
+                    && attempt.filter(launched -> launched.followsLoss() || rdd.resubmittedAfterLoss)
+                            .isPresent()
                     && !rdd.placement.isRunning(index);
             return skipped
                     ? new Skipped(index)
@@ -96,6 +98,11 @@ final class PlacedRdd<T> extends RDD<T> {
      */
     void skipAfterLoss() {
         skipsAfterLoss = true;
+    }
+
+    /** Spark counts a stage's attempts anew in each job, so the tasks of the next one cannot tell that they follow a loss. */
+    void noteResubmission() {
+        resubmittedAfterLoss = skipsAfterLoss && placement.hasLostWork();
     }
 
     /** Sets the hosts that each task prefers, in later submissions. */

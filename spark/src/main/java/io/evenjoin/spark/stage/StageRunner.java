@@ -201,6 +201,7 @@ public final class StageRunner {
                         if (!done) {
                             Thread.sleep(POLL.toMillis());
                             placement.dropPreferences();
+                            placed.noteResubmission();
                         }
                     } catch (InterruptedException e) {
                         throw JobFailures.interrupted(e);
