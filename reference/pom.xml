@@ -36,7 +36,7 @@
         <directory>../workloads</directory>
         <targetPath>workloads</targetPath>
         <includes>
-          <include>*.sql</include>
+          <include>**/*.sql</include>
         </includes>
       </resource>
     </resources>

@@ -60,7 +60,7 @@ public record SlicedWorkload(Workload workload, BigDecimal scale, long seed, Wor
 
     private JavaRDD<String> slices(JavaSparkContext context, String staging) {
         int cores = context.defaultParallelism();
-        int count = cores * Math.toIntExact(1 + rows.left() / (cores * MAX_SLICE_ROWS));
+        int count = cores * Math.toIntExact(1 + Math.max(rows.left(), rows.right()) / (cores * MAX_SLICE_ROWS));
         Broadcast<SerializableConfiguration> hadoop =
                 context.broadcast(new SerializableConfiguration(context.hadoopConfiguration()));
         return context.parallelize(IntStream.range(0, count).boxed().toList(), count)

@@ -43,33 +43,39 @@ public record Workload(String name, String script) implements Serializable {
             "uuids",
             "wide",
             "zipf",
-            "zipf-both");
+            "zipf-both",
+            "enrichment",
+            "sparse");
     private static final Pattern JOIN_OPTION =
             Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
-    private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions) = .+;");
-    private static final Pattern RIGHT_SIZE = Pattern.compile("(?<=SET VARIABLE impressions = ).+(?=;)");
-    private static final Pattern ROW_NUMBERS = Pattern.compile("range(getvariable('clicks'))", Pattern.LITERAL);
+    private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions|left_rows|right_rows) = .+;");
+    private static final Pattern RIGHT_SIZE = Pattern.compile("(?<=SET VARIABLE (?:impressions|right_rows) = ).+(?=;)");
 
-    /**
-     * The sizes of the two tables. Row numbers below {@code left} each make a left row, and those below {@code right} a
-     * right row too.
-     */
+    /** The sizes of the two tables. */
     public record Rows(long left, long right) implements Serializable {}
 
     /** Finds a built-in workload by its name, or any other by the path of its script. */
     public static Workload named(String name) throws IOException {
         if (BUILT_IN.contains(name)) {
-            try (InputStream script = Workload.class.getResourceAsStream("/workloads/" + name + ".sql")) {
-                return new Workload(name, new String(script.readAllBytes(), UTF_8));
-            }
+            return withMacros(name, resource(name));
         }
         if (Files.isRegularFile(Path.of(name))) {
-            return new Workload(name, Files.readString(Path.of(name)));
+            return withMacros(name, Files.readString(Path.of(name)));
         }
         throw new EvenJoinException(
                 ErrorCode.BAD_OPTION,
                 "'" + name + "' is neither a workload nor a .sql file.",
                 Suggestions.remedy(name, BUILT_IN));
+    }
+
+    private static Workload withMacros(String name, String script) throws IOException {
+        return new Workload(name, script.replace("${LOG_MACROS}", resource("macros/logs")));
+    }
+
+    private static String resource(String name) throws IOException {
+        try (InputStream script = Workload.class.getResourceAsStream("/workloads/" + name + ".sql")) {
+            return new String(script.readAllBytes(), UTF_8);
+        }
     }
 
     public static EvenJoinException alreadyExists(Object table) {
@@ -94,15 +100,20 @@ public record Workload(String name, String script) implements Serializable {
                 duckDb.execute(size.group().replace("${SCALE}", literal(scale)));
             }
             return new Rows(
-                    duckDb.queryLong("SELECT getvariable('clicks')"),
-                    duckDb.queryLong("SELECT getvariable('impressions')"));
+                    duckDb.queryLong("SELECT coalesce(getvariable('left_rows'), getvariable('clicks'))"),
+                    duckDb.queryLong("SELECT coalesce(getvariable('right_rows'), getvariable('impressions'))"));
         }
     }
 
     /** One of {@code count} workloads whose tables add up to this one's. Each gets an equal share of both tables. */
     Workload slice(int index, int count, Rows rows) {
+        if (rowNumbers("left_rows").matcher(script).find()) {
+            return replacing(rowNumbers("left_rows"), share(0, rows.left(), index, count))
+                    .replacing(rowNumbers("right_rows"), share(0, rows.right(), index, count));
+        }
+        // Both tables come from one range: each number makes a left row, and the first ones a right row too.
         return replacing(
-                ROW_NUMBERS,
+                rowNumbers("clicks"),
                 "(FROM %s UNION ALL FROM %s)"
                         .formatted(
                                 share(0, rows.right(), index, count), share(rows.right(), rows.left(), index, count)));
@@ -125,6 +136,10 @@ public record Workload(String name, String script) implements Serializable {
     /** DuckDB would multiply a whole number in 32 bits, which the rows of scale 108 overflow. */
     private static String literal(BigDecimal scale) {
         return scale.toPlainString() + (scale.scale() > 0 ? "" : "::BIGINT");
+    }
+
+    private static Pattern rowNumbers(String size) {
+        return Pattern.compile("range(getvariable('" + size + "'))", Pattern.LITERAL);
     }
 
     private static String share(long from, long to, int index, int count) {
