@@ -2,15 +2,14 @@ package io.evenjoin.cli.session;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.text.TextFile;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 
@@ -52,9 +51,7 @@ record SiteSettings(Map<String, String> environment) {
                 .map(folder -> Path.of(folder, "spark-defaults.conf"))
                 .filter(Files::exists);
         if (file.isPresent()) {
-            read(file.get())
-                    .forEach((key, value) ->
-                            settings.put(key.toString(), value.toString().strip()));
+            settings.putAll(read(file.get()));
         }
         settings.keySet()
                 .removeIf(key -> !key.startsWith("spark.")
@@ -87,12 +84,10 @@ record SiteSettings(Map<String, String> environment) {
         return Optional.ofNullable(environment.get(name)).filter(value -> !value.isEmpty());
     }
 
-    private static Properties read(Path file) {
-        try (Reader text = Files.newBufferedReader(file)) {
-            Properties properties = new Properties();
-            properties.load(text);
-            return properties;
-        } catch (IOException | IllegalArgumentException failure) {
+    private static Map<String, String> read(Path file) {
+        try {
+            return TextFile.properties(file);
+        } catch (IOException failure) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "Cannot read " + file + " (" + failure + ").",

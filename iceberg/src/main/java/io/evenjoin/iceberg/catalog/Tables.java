@@ -3,15 +3,15 @@ package io.evenjoin.iceberg.catalog;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.storage.text.TextFile;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
@@ -26,13 +26,16 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
 public record Tables(Catalog catalog, Configuration hadoop) {
     private static final Map<Map<String, String>, Catalog> OPEN = new ConcurrentHashMap<>();
 
+    /** With one of these in its name or place, a catalog would silently be another one. */
+    private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'\\p{Pi}]|\\h#");
+
     /**
      * Opens the catalog that a properties file describes: Iceberg's catalog properties, and the catalog's {@code name}.
      */
     public static Tables of(Path file, Configuration hadoop) {
-        Properties properties = new Properties();
-        try (Reader reader = Files.newBufferedReader(file)) {
-            properties.load(reader);
+        Map<String, String> given;
+        try {
+            given = TextFile.properties(file);
         } catch (IOException e) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
@@ -40,8 +43,15 @@ public record Tables(Catalog catalog, Configuration hadoop) {
                     "Give --catalog a file of properties; docs/iceberg.md has examples.",
                     e);
         }
-        Map<String, String> given = new HashMap<>();
-        properties.stringPropertyNames().forEach(key -> given.put(key, properties.getProperty(key)));
+        for (String key : List.of("name", CatalogProperties.URI, CatalogProperties.WAREHOUSE_LOCATION)) {
+            if (QUOTE_OR_COMMENT.matcher(given.getOrDefault(key, "")).find()) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        "%s has %s=%s, where quotes and comments count as part of the value."
+                                .formatted(file, key, key.equals("name") ? given.get(key) : "..."),
+                        "Write the value without quotes, and put a comment on a line of its own.");
+            }
+        }
         return of(given, hadoop);
     }
 

@@ -6,6 +6,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.text.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -60,7 +61,7 @@ public record Workload(String name, String script) implements Serializable {
             return withMacros(name, resource(name));
         }
         if (Files.isRegularFile(Path.of(name))) {
-            return withMacros(name, Files.readString(Path.of(name)));
+            return withMacros(name, TextFile.read(Path.of(name)));
         }
         throw new EvenJoinException(
                 ErrorCode.BAD_OPTION,
