@@ -335,6 +335,9 @@
           <name>quick</name>
         </property>
       </activation>
+      <properties>
+        <excludedGroups>slow,exhaustive</excludedGroups>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -344,6 +347,7 @@
                 <include>io/evenjoin/core/**/*Test.java</include>
                 <include>io/evenjoin/storage/parquet/*Test.java</include>
                 <include>io/evenjoin/storage/scan/*Test.java</include>
+                <include>**/LocalCommitTest.java</include>
                 <include>io/evenjoin/resilience/*/*Test.java</include>
                 <include>io/evenjoin/harness/**/*Test.java</include>
                 <include>**/ArchitectureTest.java</include>
