@@ -22,6 +22,11 @@ At first only one without a digest counted, and the tester got past that with a 
 **Still open.** A program may read the folder without the jar, or turn the setting off again before it writes, and make constants of what it found. Its rerun is the very statement of a program that was given those constants,
 and that one must simply run. So no fix can exist. Nor is an ordinary UDF or another program's connector taken for a reader of the folder, since every rerun with one would then have to ask. `HiddenOwnInputTest.soDoesOneWhoseConstantAnotherReaderHasTakenFromThePart` is an expected failure.
 
+**The proof, checked again.** Take two programs after the same interrupted overwrite. One reads `max(v)` with pyarrow and gets 1; the other is given 1 by its operator, who has corrected a parameter.
+The plan, the settings, the folder and the record are equal bit for bit, and a reader without the jar leaves no trace. The first must not run and the second must, so no rule is right for both.
+The only safe rule asks whenever an interrupted overwrite comes again with any other constant, UDF or connector. That stops each scheduler's retry that carries its attempt's id, against
+`anOverwriteFromTheValuesOfAStatementSimplyRunsAgain`. A driver could remember that it has read the folder under `readIncomplete`. That would pass the expected failure, which stands in for the other reader, and leave the bug.
+
 **Test.** `HiddenOwnInputTest`, and `ObjectStoreWriteTest.theRerunOfAnOverwriteOfItsOwnCachedRowsAsks`.
 
 **Cost.** After an interrupted commit, the rerun of an overwrite of partitions asks if it has such rows, or if `readIncomplete` is on.

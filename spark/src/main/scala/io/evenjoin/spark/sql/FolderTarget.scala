@@ -78,8 +78,14 @@ final class FolderTarget private (
 
   private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
-  private lazy val mayReadItsFolder =
-    spark.withActive(new OwnInput(spark, root, new RealPaths(hadoop)).isPossible(query, RunningStatement.query(spark)))
+  private lazy val mayReadItsFolder = mayRead(Seq(root))
+
+  private def mayReadPartitions(folders: java.util.List[String]): Boolean = mayRead(folders.asScala.toSeq.map(Location.child(root, _)))
+
+  private def mayRead(folders: Seq[Path]): Boolean = spark.withActive {
+    val real = new RealPaths(hadoop)
+    folders.exists(new OwnInput(spark, _, real).isPossible(query, RunningStatement.query(spark)))
+  }
 
   /** Whatever its plan shows, the program may then have read a part of an interrupted commit, and put what it found into the query. */
   private def mayRestOnAPart: Boolean = !ReadWholeCommits.isOn(spark) && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP
@@ -175,7 +181,7 @@ final class FolderTarget private (
   private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val appends = write.mode != SaveMode.Overwrite
-    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_))
+    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_), mayReadPartitions(_))
     new Statement(
       replaced(_).asJava,
       folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,

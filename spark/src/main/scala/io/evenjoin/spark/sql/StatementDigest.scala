@@ -174,7 +174,8 @@ private object StatementDigest {
       ignored: Path => Boolean,
       isInDoubt: Boolean): Digest = {
     val whole = ScannedFiles.withoutStages(query)
-    val files = ScannedFiles.of(spark, whole).asScala.map(_.describe(ignored)).toSeq
+    val scans = ScannedFiles.of(spark, whole).asScala
+    def filesWithout(leftOut: Path => Boolean) = new StatementDigest(None).of(scans.map(_.describe(leftOut)).toSeq)
     val sources = written.map(new ColumnSources(_))
 
     val coarse = new StatementDigest(None, !isInDoubt)
@@ -183,12 +184,11 @@ private object StatementDigest {
     val coarsest = new StatementDigest(None)
     coarsest.addShape(written.getOrElse(whole))
     val shape = coarsest.of(effect)
-    val inputs = new StatementDigest(None).of(files)
     val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
     if (isInDoubt) exact.note(Reads.UNVERSIONED)
     sources.foreach(known => exact.note(known.reads))
-    val text = exact.of(whole, whole.schema, form, inputs)
-    new Digest(shape, form, inputs, text, exact.reads)
+    val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
+    new Digest(shape, form, filesWithout(_ => false), text, exact.reads)
   }
 
   /**

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.spark.api.java.function.FlatMapGroupsFunction;
@@ -161,11 +162,7 @@ class HiddenOwnInputTest {
                 ? rows().mapPartitions(same, Encoders.row(rows().schema()))
                 : spark.createDataFrame(rows().collectAsList(), rows().schema());
         interrupt(input);
-        rows().where("day = 0")
-                .write()
-                .mode("append")
-                .partitionBy("day", "hour")
-                .parquet(folder.toString());
+        appendToAReplacedPartition();
 
         assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
         spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
@@ -185,21 +182,76 @@ class HiddenOwnInputTest {
     }
 
     @Test
-    @KnownBug("rerun-keeps-later-rows")
     void aRerunThatReadsAnotherPartitionReplacesTheRowsThatWereAppendedSince() throws IOException {
         String other = folder.resolve("day=9/hour=0").toString();
         rows().selectExpr("k", "9L AS v").write().parquet(other);
         Dataset<Row> input = spark.read().parquet(other).selectExpr("k", "0L AS v", "int(k % 2) AS day", "0 AS hour");
         interrupt(input);
-        rows().where("day = 0")
-                .write()
-                .mode("append")
-                .partitionBy("day", "hour")
-                .parquet(folder.toString());
+        appendToAReplacedPartition();
 
         addOne(input);
 
         assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
+    }
+
+    @Test
+    void aRerunThatReadsAPartitionWithLaterRowsAsksAndCanKeepThem() throws IOException {
+        interrupt(spark.read().parquet(folder.toString()));
+        appendToAReplacedPartition();
+
+        assertThatThrownBy(() -> addOne(spark.read().parquet(folder.toString())))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "day=0/hour=0/part-");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
+        addOne(spark.read().parquet(folder.toString()));
+
+        assertThat(counts()).isEqualTo("[[0,20], [1,40]]");
+    }
+
+    /** Only its paths count as proof that a query does not read a partition. */
+    @Test
+    void aRerunThatFiltersThatPartitionOutAsksAndCanReplaceThem() throws IOException {
+        rows().selectExpr("k", "9L AS v")
+                .write()
+                .parquet(folder.resolve("day=9/hour=0").toString());
+        String query = "SELECT k, 0L AS v, int(k %% 2) AS day, 0 AS hour FROM parquet.`%s` t WHERE t.day = 9"
+                .formatted(folder);
+        interrupt(spark.sql(query));
+        appendToAReplacedPartition();
+
+        assertThatThrownBy(() -> addOne(spark.sql(query)))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "day=0/hour=0/part-");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
+        addOne(spark.sql(query));
+
+        assertThat(counts()).isEqualTo("[[1,40], [9,40]]");
+    }
+
+    @Test
+    void aRerunAlsoAsksIfOnlyTheFirstRunFoundAFileThere(@TempDir Path other) throws IOException {
+        rows().select("k", "v").write().mode("append").parquet(other.toString());
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(other, "part-*")) {
+            Path file = Files.copy(files.iterator().next(), folder.resolve("day=0/hour=0/in.parquet"));
+            Files.copy(
+                    file,
+                    Files.createDirectories(folder.resolve("day=9/hour=0")).resolve("in.parquet"));
+        }
+        String query =
+                "SELECT k, v, int(k %% 2) AS day, 0 AS hour FROM parquet.`%s/day=*/hour=0/in.*`".formatted(folder);
+        interrupt(spark.sql(query));
+        appendToAReplacedPartition();
+
+        assertThatThrownBy(() -> addOne(spark.sql(query)))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "day=0/hour=0/part-");
+    }
+
+    @Test
+    void aFileThatReadersSkipHasNoLaterRows() throws IOException {
+        interrupt(spark.read().parquet(folder.toString()));
+        Files.createFile(folder.resolve("day=0/hour=0/_SUCCESS"));
+
+        addOne(spark.read().parquet(folder.toString()));
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
     }
 
     /** To the writer it is the same as the next test. */
@@ -237,6 +289,14 @@ class HiddenOwnInputTest {
 
     private Dataset<Row> rows() {
         return spark.sql("SELECT id AS k, 0L AS v, int(id % 2) AS day, 0 AS hour FROM range(0, 40, 1, 1)");
+    }
+
+    private void appendToAReplacedPartition() {
+        rows().where("day = 0")
+                .write()
+                .mode("append")
+                .partitionBy("day", "hour")
+                .parquet(folder.toString());
     }
 
     private Dataset<Row> rowsWithTheGreatestValue() {

@@ -49,7 +49,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         FolderOutput staging = output.stagingOutput();
         new DeadJobCleaner(staging.store()).cleanUp();
         for (InterruptedRun run : InterruptedRun.of(statement, staging.writers())) {
-            Action action = statement.reruns().byPlan(run.own(), run.facts());
+            Action action = run.judgeBeforeJoin(statement.reruns(), output);
             if (run.moves().replacesPartitions() || !run.isRecognised()) {
                 action = statement.reruns().settle(action, run.facts(), output);
             }

@@ -77,6 +77,18 @@ record InterruptedRun(
         return Optional.of(new InterruptedRun(dead, moves, result.get(), own.get(), isForeign, isRecognised, facts));
     }
 
+    /** Decides from the plan, and from what the partitions that this run has replaced hold now. */
+    Action judgeBeforeJoin(RerunPolicy policy, Object out) throws IOException {
+        Action action = policy.byPlan(own, facts);
+        if (action != Action.COMPLETE) {
+            return action;
+        }
+        return new ReplacedPartitions(folder.store(), folder.fenced(), moves.replaced())
+                .laterFile(manifest.files())
+                .map(file -> policy.overLaterFile(file, moves.replaced(), own, facts, out))
+                .orElse(action);
+    }
+
     /**
      * Decides what to do about this interrupted append: from the plan if possible, or else by comparing its rows with
      * the files that the running job has staged.

@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -110,6 +111,21 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
             }
         }
         return true;
+    }
+
+    /** Finds a file that readers see in a replaced partition, and that is not one of the job's own. */
+    Optional<String> laterFile(List<DataFile> own) throws IOException {
+        Set<String> visible = new TreeSet<>();
+        for (int i = 0; i < folders.size(); i++) {
+            String folder = folders.get(i);
+            if (!store.exists(staged(i))) {
+                PartitionFolders.list(store, folder).orElse(List.of()).stream()
+                        .filter(file -> !DataFile.baseName(file.name()).matches("(?s)[._].*"))
+                        .forEach(file -> visible.add(file.in(folder).name()));
+            }
+        }
+        own.forEach(file -> visible.remove(file.name()));
+        return visible.stream().findFirst();
     }
 
     /** A digest of the old files' names and sizes, wherever they are by now. */

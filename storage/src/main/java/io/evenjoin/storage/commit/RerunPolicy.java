@@ -6,6 +6,7 @@ import io.evenjoin.storage.commit.RowComparison.Overlap;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.commit.Statement.Reads;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -26,8 +27,14 @@ import java.util.function.Predicate;
  *
  * @param appends whether this run only adds rows
  * @param isOtherLine gets an interrupted run's {@link Digest#text}, and says whether it is another line of this run's batch
+ * @param mayRead gets some partition folders, and says whether this run's rows may come from one of them
  */
-public record RerunPolicy(Choice choice, RowComparison comparison, boolean appends, Predicate<String> isOtherLine) {
+public record RerunPolicy(
+        Choice choice,
+        RowComparison comparison,
+        boolean appends,
+        Predicate<String> isOtherLine,
+        Predicate<List<String>> mayRead) {
     public static final String SETTING = "spark.evenjoin.ambiguousRerun";
 
     /** For a write that has no digest, or whose rows cannot be compared. */
@@ -35,7 +42,7 @@ public record RerunPolicy(Choice choice, RowComparison comparison, boolean appen
             new RerunPolicy(Choice.FAIL, (files, inputs, constants) -> RowComparison.UNKNOWN);
 
     RerunPolicy(Choice choice, RowComparison comparison) {
-        this(choice, comparison, true, text -> false);
+        this(choice, comparison, true, text -> false, folders -> true);
     }
 
     /** The values of {@link #SETTING}. */
@@ -94,6 +101,33 @@ public record RerunPolicy(Choice choice, RowComparison comparison, boolean appen
             return Action.COMPLETE;
         }
         return sameRows && run.canReplace() ? Action.REPLACE : Action.AMBIGUOUS;
+    }
+
+    /**
+     * Decides about an overwrite that could be completed, but has got another writer's file in a partition that it had
+     * replaced. Completing it keeps that file, which this run was asked to replace. Running again applies the change twice
+     * if the rows come from those partitions.
+     */
+    Action overLaterFile(String file, List<String> replaced, Digest own, Interrupted run, Object out) {
+        if (choice == Choice.COMPLETE) {
+            return Action.COMPLETE;
+        }
+        // A glob may have matched files there that are gone now. A batch's line records no inputs.
+        boolean sameFiles = Digest.describesAPlan(own.shape()) && own.inputs().equals(run.inputs());
+        if (sameFiles && !mayRead.test(replaced)) {
+            return Action.LEAVE;
+        }
+        if (choice == Choice.KEEP) {
+            return Action.KEEP;
+        }
+        throw new EvenJoinException(
+                ErrorCode.AMBIGUOUS_RERUN,
+                ("An overwrite like this one was interrupted at %s, and %s in %s was added to a partition that it had replaced. "
+                                + "Its rows may come from that partition, so a second run could apply its change twice. This run has written nothing.")
+                        .formatted(run.at(), file, out),
+                "Run it once with " + SETTING
+                        + " set to complete, to finish that run and keep the added rows as they are; "
+                        + "or to keep, to run this one on the folder as it is now and replace them.");
     }
 
     /** Decides by comparing the rows that this run has staged with those of the interrupted one. */
