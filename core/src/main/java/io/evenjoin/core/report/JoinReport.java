@@ -37,11 +37,6 @@ public record JoinReport(
      */
     private static final long MIN_PROMISED_ROWS = 100_000;
 
-    /** An older manifest has no {@code largestScan}. */
-    public JoinReport {
-        largestScan = largestScan == null ? Volume.NONE : largestScan;
-    }
-
     /** A report that does not know the largest scan. */
     public JoinReport(
             RowCounts counts,

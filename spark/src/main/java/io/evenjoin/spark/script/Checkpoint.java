@@ -147,7 +147,9 @@ public final class Checkpoint implements AutoCloseable {
         Optional<String> state = noted(key + ".begun");
         Optional<byte[]> json =
                 state.isEmpty() ? Optional.empty() : store.read(key + ".begun/" + state.get() + FOOTPRINT);
-        return json.isEmpty() ? Optional.empty() : Optional.of(JSON.readValue(json.get(), Footprint.class));
+        return json.isEmpty()
+                ? Optional.empty()
+                : Optional.of(JSON.readValue(json.get(), StoredFootprint.class).live());
     }
 
     List<String> doneKeys() throws IOException {
@@ -193,7 +195,7 @@ public final class Checkpoint implements AutoCloseable {
             store.makeFolder(draft);
             store.makeFolder(draft + "/" + value);
             if (footprint.isPresent()) {
-                write(draft + "/" + value, FOOTPRINT, JSON.writeValueAsBytes(footprint.get()));
+                write(draft + "/" + value, FOOTPRINT, JSON.writeValueAsBytes(StoredFootprint.of(footprint.get())));
             }
             store.force(draft);
             publish(draft, folder);

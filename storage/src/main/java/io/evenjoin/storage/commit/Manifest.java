@@ -1,7 +1,5 @@
 package io.evenjoin.storage.commit;
 
-import static org.apache.commons.lang3.ObjectUtils.allNotNull;
-
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,7 +21,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
 /**
- * Describes a committed result and the job that made it. It is published with the data, as {@value #FILE_NAME}.
+ * Describes a committed result and the job that made it. It is published with the data, as {@value #FILE_NAME}
+ * in the form of a {@link StoredManifest}.
  *
  * @param committedAt an ISO 8601 instant, just before the commit
  * @param options the options that determine the result, in the order given
@@ -69,7 +68,9 @@ public record Manifest(
 
     static Optional<Manifest> ifValid(byte[] json) throws IOException {
         try {
-            return Optional.ofNullable(fromJson(json)).filter(Manifest::isValid);
+            return Optional.ofNullable(JSON.readValue(json, StoredManifest.class))
+                    .map(StoredManifest::live)
+                    .filter(Manifest::isValid);
         } catch (JacksonException | CharConversionException | ArithmeticException damagedOrForeign) {
             return Optional.empty();
         }
@@ -96,16 +97,16 @@ public record Manifest(
     }
 
     public static Manifest fromJson(byte[] json) throws IOException {
-        return JSON.readValue(json, Manifest.class);
+        return JSON.readValue(json, StoredManifest.class).live();
     }
 
     public byte[] toJson() throws IOException {
-        return writer().writeValueAsBytes(this);
+        return writer().writeValueAsBytes(StoredManifest.of(this));
     }
 
     /** The JSON writer. The first call in a process is slow, so a job makes it in the background while tasks run. */
     static ObjectWriter writer() {
-        return JSON.writerFor(Manifest.class).withDefaultPrettyPrinter();
+        return JSON.writerFor(StoredManifest.class).withDefaultPrettyPrinter();
     }
 
     public long bytes() {
@@ -141,11 +142,10 @@ public record Manifest(
     }
 
     /**
-     * Whether all fields are present and consistent. A file that is listed twice or not at all would change the rows.
+     * Whether the fields agree. A file that is listed twice or not at all would change the rows.
      */
     boolean isValid() {
-        return isComplete()
-                && files.stream().allMatch(PartitionFolders::contain)
+        return files.stream().allMatch(PartitionFolders::contain)
                 && Stream.of(FileKind.values())
                                 .flatMap(kind -> files(kind).stream())
                                 .map(DataFile::name)
@@ -156,15 +156,6 @@ public record Manifest(
                 && files(FileKind.RIGHT_CHUNKS).isEmpty() != packed()
                 && files.stream().mapToLong(DataFile::rows).sum() == storedRows()
                 && rows.equals(report.counts().result());
-    }
-
-    private boolean isComplete() {
-        return allNotNull(jobId, left, right, options, rows, files, report)
-                && allNotNull(left.path(), right.path(), left.digest(), right.digest(), report.counts())
-                && allNotNull(report.counts().packed(), report.workers(), report.hotKeys(), report.stages())
-                && report.counts().packed().pairs() != null
-                && !options.containsValue(null)
-                && files.stream().allMatch(file -> file != null && file.name() != null);
     }
 
     public JobDescription job() {

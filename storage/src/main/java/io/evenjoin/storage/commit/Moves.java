@@ -48,15 +48,15 @@ record Moves(
     static Optional<Moves> read(Store store, String file) throws IOException {
         Optional<byte[]> json = store.read(file);
         try {
-            Moves moves = json.isPresent() ? JSON.readValue(json.get(), Moves.class) : null;
-            return Optional.ofNullable(moves).filter(Moves::isValid);
+            StoredMoves moves = json.isPresent() ? JSON.readValue(json.get(), StoredMoves.class) : null;
+            return Optional.ofNullable(moves).map(StoredMoves::live).filter(Moves::isValid);
         } catch (JacksonException | CharConversionException incomplete) {
             return Optional.empty();
         }
     }
 
     byte[] toJson() throws IOException {
-        return JSON.writeValueAsBytes(this);
+        return JSON.writeValueAsBytes(StoredMoves.of(this));
     }
 
     boolean replacesPartitions() {

@@ -1,8 +1,5 @@
 package io.evenjoin.storage.parquet;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.Serializable;
 import java.util.List;
 
@@ -15,12 +12,9 @@ import java.util.List;
  * @param statistics {@link FileStatistics#NONE} unless the layout {@linkplain ResultLayout#withStatistics asks for
  *     them}
  */
-@JsonIgnoreProperties({"partition", "statistics"})
 public record DataFile(String name, long rows, long bytes, List<String> partition, FileStatistics statistics)
         implements Serializable {
-    @JsonCreator
-    public DataFile(
-            @JsonProperty("name") String name, @JsonProperty("rows") long rows, @JsonProperty("bytes") long bytes) {
+    public DataFile(String name, long rows, long bytes) {
         this(name, rows, bytes, List.of(), FileStatistics.NONE);
     }
 
