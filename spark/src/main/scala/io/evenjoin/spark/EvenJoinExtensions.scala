@@ -4,18 +4,19 @@ import io.evenjoin.spark.aggregate.{AggregateBeforeJoin, PartialAggregationStrat
 import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
+import io.evenjoin.spark.guard.{GlobExpansions, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, StagedTableStrategy}
-import io.evenjoin.spark.operator.{
-  ColumnarOutput, CopySubquery, FillCaches, OrderPartialResults, TagInputFileReads, TagLimitedPlans, TagMultipleWrites,
-  TagNumberedRows, TagRandomSplits, TagReusedPartitioning, TagSharedSides, UnlessOff}
-import io.evenjoin.spark.operator.ReplanFailedCaches
+import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults}
+import io.evenjoin.spark.plan.{
+  CopySubquery, ResolveHints, TagInputFileReads, TagLimitedPlans, TagMultipleWrites, TagNumberedRows, TagRandomSplits,
+  TagReusedPartitioning, TagSharedSides, UnlessOff}
+import io.evenjoin.spark.rerun.{FillCaches, ReplanFailedCaches}
 import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
-  EvenJoinStrategy, FallbackReasons, FillLateCaches, JoinBeforeOverwrite, KeepRerunOurs, KeepWriteSafe, PinInputVersions, ReplaceTableStrategy,
-  ResolveHints, RestoreOutput}
-import io.evenjoin.spark.sql.{GlobExpansions, KeepJoinUnderWrite, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
+  EvenJoinStrategy, FallbackReasons, FillLateCaches, JoinBeforeOverwrite, KeepJoinUnderWrite, KeepRerunOurs, KeepWriteSafe,
+  PinInputVersions, ReplaceTableStrategy, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
 import java.util.concurrent.ConcurrentHashMap

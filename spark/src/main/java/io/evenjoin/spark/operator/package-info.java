@@ -1,5 +1,5 @@
 /**
- * The physical join operator, the analysis of its condition, and the policy for which joins it
- * takes. Start at {@code EvenJoinExec} and {@code JoinPolicy}.
+ * The physical join operator, and the views of it for callers that take its batches. Start at {@code
+ * EvenJoinExec}.
  */
 package io.evenjoin.spark.operator;

@@ -10,7 +10,7 @@ import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.operator.PlannedJoin;
-import io.evenjoin.spark.operator.RddLeaves;
+import io.evenjoin.spark.rerun.RddLeaves;
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.SessionScope;

@@ -1,8 +1,8 @@
 package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.evidence.ShuffleSizes
-import io.evenjoin.spark.operator.TagSharedSides
 import io.evenjoin.spark.packed.PackedRelation
+import io.evenjoin.spark.plan.TagSharedSides
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates

@@ -3,7 +3,8 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.aggregate.AggregateCall
 import io.evenjoin.core.batch.ColumnType
 import io.evenjoin.spark.aggregate.PartialResult.WeightedBuffer
-import io.evenjoin.spark.operator.{EvenJoinExec, JoinPolicy}
+import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.JoinPolicy
 import io.evenjoin.spark.rows.ValueEncoding
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.{ProjectExec, SparkPlan}

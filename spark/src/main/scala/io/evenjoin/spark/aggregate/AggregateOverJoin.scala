@@ -3,8 +3,7 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.batch.Side
 import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.evidence.ShuffleSizes
-import io.evenjoin.spark.operator.OnClause
-import io.evenjoin.spark.operator.{JoinEligibility, JoinPolicy, JoinTypes}
+import io.evenjoin.spark.plan.{JoinEligibility, JoinPolicy, JoinTypes, OnClause}
 import org.apache.spark.sql.catalyst.expressions.{Expression, PredicateHelper}
 import org.apache.spark.sql.catalyst.plans.logical.Join
 

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.DeferredColumns
 import io.evenjoin.spark.packed.PackedRelation
+import io.evenjoin.spark.plan.DeferredColumns
 import io.evenjoin.spark.rows.Inlining
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project}

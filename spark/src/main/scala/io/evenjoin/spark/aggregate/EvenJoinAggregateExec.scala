@@ -3,7 +3,8 @@ package io.evenjoin.spark.aggregate
 import io.evenjoin.core.aggregate.{AggregateCall, PartialAggregate}
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.Packing
-import io.evenjoin.spark.operator.{EvenJoinExec, FailedOperators, Memoized}
+import io.evenjoin.spark.operator.{EvenJoinExec, Memoized}
+import io.evenjoin.spark.rerun.FailedOperators
 import io.evenjoin.spark.rows.{Expressions, ValueEncoding}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

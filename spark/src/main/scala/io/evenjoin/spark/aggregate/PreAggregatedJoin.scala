@@ -1,6 +1,6 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.UnbuiltScans
+import io.evenjoin.spark.plan.UnbuiltScans
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.Join
 import scala.collection.compat._

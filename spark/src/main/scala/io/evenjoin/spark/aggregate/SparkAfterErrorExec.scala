@@ -1,6 +1,7 @@
 package io.evenjoin.spark.aggregate
 
-import io.evenjoin.spark.operator.{FailedOperators, Memoized, SparksRun}
+import io.evenjoin.spark.operator.Memoized
+import io.evenjoin.spark.rerun.{FailedOperators, SparksRun}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute

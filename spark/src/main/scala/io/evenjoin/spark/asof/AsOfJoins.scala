@@ -2,7 +2,8 @@ package io.evenjoin.spark.asof
 
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.evidence.TableSamples
-import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, JoinPolicy, OncePerGroup, TagNumberedRows}
+import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, OncePerGroup}
+import io.evenjoin.spark.plan.{JoinPolicy, TagNumberedRows}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._

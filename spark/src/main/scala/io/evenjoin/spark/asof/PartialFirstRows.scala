@@ -1,6 +1,6 @@
 package io.evenjoin.spark.asof
 
-import io.evenjoin.spark.operator.JoinPolicy
+import io.evenjoin.spark.plan.JoinPolicy
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule

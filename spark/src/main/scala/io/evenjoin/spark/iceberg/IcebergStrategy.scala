@@ -1,6 +1,6 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.operator.LateJoins
+import io.evenjoin.spark.plan.LateJoins
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.{StockPlan, WriteDataFiles}

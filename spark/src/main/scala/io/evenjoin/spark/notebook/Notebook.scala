@@ -4,7 +4,8 @@ import com.fasterxml.jackson.databind.ObjectMapper
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.{JoinProgress, Units}
 import io.evenjoin.core.size.SizeForecast
-import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, PlannedJoin}
+import io.evenjoin.spark.operator.{ForcedJoin, PlannedJoin}
+import io.evenjoin.spark.plan.JoinTypes
 import io.evenjoin.spark.report.{HotKeyTable, ReportPage}
 import io.evenjoin.storage.commit.Manifest
 import io.evenjoin.storage.table.TableFiles

@@ -6,6 +6,8 @@ import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{Band, Packing}
 import io.evenjoin.spark.band.Inequality
 import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
+import io.evenjoin.spark.input.PlanInput
+import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.{Expressions, Operands}
 import org.apache.spark.sql.execution.ExecSubqueryExpression
 import org.apache.spark.util.LongAccumulator

@@ -6,6 +6,8 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
+import io.evenjoin.spark.input.PlanInput
+import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.{NullOnError, Operands}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.rdd.RDD

@@ -12,17 +12,19 @@ import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
 import io.evenjoin.spark.failure.RetryPolicy
+import io.evenjoin.spark.input.{MapOutputsExec, PlanInput, SharedSideExec}
+import io.evenjoin.spark.metrics.JoinMetrics
+import io.evenjoin.spark.plan.{JoinPolicy, JoinTypes, OnClause, TagSharedSides}
+import io.evenjoin.spark.rerun.{FailedOperators, JoinOperator, SideReruns, SparksRun}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
-import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.store.Concurrently
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, Literal}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, Repartition}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{BinaryExecNode, PlanLater, RowToColumnarExec, SparkPlan}
-import org.apache.spark.sql.execution.datasources.LogicalRelation
 import org.apache.spark.sql.execution.metric.SQLMetric
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
@@ -40,7 +42,7 @@ case class EvenJoinExec(
     right: SparkPlan,
     columnar: Boolean = false,
     narrowerJoins: Int = 0)
-    extends BinaryExecNode {
+    extends BinaryExecNode with JoinOperator {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
 
@@ -60,7 +62,7 @@ case class EvenJoinExec(
   @transient private lazy val clause = new OnClause(condition, sides.map(side => Expressions.list(side.output)))
   @transient private lazy val errorCheck = new ErrorCheck(this, clause)
 
-  @transient private[operator] lazy val reruns = new SideReruns(this)
+  @transient override private[spark] lazy val reruns = new SideReruns(this)
 
   private def leftRows = condition.collectFirst { case once: OncePerGroup => once.leftOf(this) }.getOrElse(left)
 
@@ -191,14 +193,6 @@ object EvenJoinExec {
   private val UnderOverwrite = TreeNodeTag[Unit]("evenjoin.underOverwrite")
   private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
 
-  /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */
-  private[operator] def fingerprint(join: Join): Int = {
-    val plan = ScannedFiles.withoutStages(join)
-    val sizes = plan.collect { case table: LogicalRelation => table.relation.sizeInBytes }
-    val literals = plan.flatMap(_.expressions.flatMap(_.collect { case literal: Literal => literal.hashCode }))
-    (join.joinType.sql, join.output.map(_.name), sizes, literals).hashCode
-  }
-
   /**
    * Plans a join that [[JoinPolicy]] has taken.
    *
@@ -216,7 +210,7 @@ object EvenJoinExec {
     operator.setLogicalLink(join)
     operator.setTagValue(Reason, reason)
     JoinPolicy.everyPairNotice(join).foreach(operator.setTagValue(EveryPair, _))
-    operator.setTagValue(Fingerprint, fingerprint(join))
+    operator.setTagValue(Fingerprint, JoinPolicy.fingerprint(join))
     operator
   }
 

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.operator
 
+import io.evenjoin.spark.plan.JoinTypes
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._

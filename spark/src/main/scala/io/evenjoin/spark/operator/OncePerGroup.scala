@@ -1,5 +1,6 @@
 package io.evenjoin.spark.operator
 
+import io.evenjoin.spark.plan.ConditionMarker
 import io.evenjoin.spark.shim.SessionScope
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Project, WindowGroupLimit}
@@ -20,7 +21,8 @@ import org.apache.spark.sql.execution.{LogicalRDD, QueryExecution, SparkPlan}
  * @param ids some of `groups`, which are likely to be unique by themselves
  * @param order of the join's rows, which must agree with the join's own choice among a row's partners
  */
-final case class OncePerGroup(ids: Seq[Expression], groups: Seq[Expression], order: Seq[SortOrder]) extends Predicate with Unevaluable {
+final case class OncePerGroup(ids: Seq[Expression], groups: Seq[Expression], order: Seq[SortOrder])
+    extends Predicate with Unevaluable with ConditionMarker {
   override def children: Seq[Expression] = ids ++ groups ++ order
 
   override def nullable: Boolean = false

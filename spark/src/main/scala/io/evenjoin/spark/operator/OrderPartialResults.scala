@@ -1,5 +1,6 @@
 package io.evenjoin.spark.operator
 
+import io.evenjoin.spark.input.{MapOutputsExec, SharedSideExec}
 import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, RowNumber, RowOrdering, SortOrder, XxHash64}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{DeclarativeAggregate, Final, First, Last, MaxMinBy}
 import org.apache.spark.sql.catalyst.rules.Rule

@@ -2,9 +2,10 @@ package io.evenjoin.spark.operator
 
 import scala.annotation.tailrec
 
+import io.evenjoin.spark.input.Subqueries
+import io.evenjoin.spark.plan.TagNumberedRows
 import io.evenjoin.spark.projection.{Pipeline, ProjectionPlan, ProjectionPlanner}
 import io.evenjoin.spark.shim.{BroadcastTable, SessionScope}
-import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
@@ -22,7 +23,7 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
   /** Runs `run` once all subqueries have finished. */
   def whenReady[T](run: => T): T = SessionScope.run(operator.session) {
     plan.prepare()
-    nodes.flatMap(_.expressions).foreach(ProjectedJoin.awaitSubqueries)
+    nodes.flatMap(_.expressions).foreach(Subqueries.await)
     operator.whenReady(run)
   }
 
@@ -54,11 +55,5 @@ object ProjectedJoin {
       case _ => throw new IllegalStateException(s"Another extension has put ${node.nodeName} between the join and its write")
     }
     descend(plan, Nil)
-  }
-
-  /** Spark waits for a prepared operator's subqueries only when it runs that operator. */
-  private[operator] def awaitSubqueries(expression: Expression): Unit = expression.foreach {
-    case subquery: ExecSubqueryExpression => subquery.updateResult()
-    case _ =>
   }
 }

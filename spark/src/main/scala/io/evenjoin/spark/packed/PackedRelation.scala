@@ -3,7 +3,8 @@ package io.evenjoin.spark.packed
 import java.math.BigInteger
 
 import io.evenjoin.core.batch.{Both, Side}
-import io.evenjoin.spark.operator.{EvenJoinHint, ForcedJoin}
+import io.evenjoin.spark.operator.ForcedJoin
+import io.evenjoin.spark.plan.EvenJoinHint
 import io.evenjoin.spark.rows.Infallible
 import io.evenjoin.storage.packed.PackedLayout
 import org.apache.spark.rdd.RDD

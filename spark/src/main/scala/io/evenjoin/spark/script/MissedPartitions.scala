@@ -1,8 +1,8 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.catalog.PartitionSpellings
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
-import io.evenjoin.spark.sql.PartitionSpellings
 import java.util.Locale
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier

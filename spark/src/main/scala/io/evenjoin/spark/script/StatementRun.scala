@@ -3,9 +3,10 @@ package io.evenjoin.spark.script
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.failure.JobMonitor
+import io.evenjoin.spark.guard.ReadWholeCommits
 import io.evenjoin.spark.script.Statement._
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
-import io.evenjoin.spark.sql.{FolderTarget, JoinStatement, ReadWholeCommits, WriteTarget}
+import io.evenjoin.spark.sql.{FolderTarget, JoinStatement, WriteTarget}
 import io.evenjoin.spark.write.WriteRequest
 import io.evenjoin.storage.commit.{Baseline, FolderOutput, Manifest}
 import java.io.FileNotFoundException

@@ -3,7 +3,9 @@ package io.evenjoin.spark.sharing
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.band.AsOf
-import io.evenjoin.spark.operator.{EvenJoinExec, FileSide, OnClause, PlannedJoin}
+import io.evenjoin.spark.input.FileSide
+import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin}
+import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.{ScannedFiles, VersionedFormat}
 import io.evenjoin.spark.write.VersionedRelation

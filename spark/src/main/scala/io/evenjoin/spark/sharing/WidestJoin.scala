@@ -1,10 +1,11 @@
 package io.evenjoin.spark.sharing
 
+import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, PlannedJoin, ProjectedJoin}
+import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.execution.SparkPlan
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.JoinType
-import io.evenjoin.spark.operator.{EvenJoinExec, ForcedJoin, OnClause, PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rows.{Expressions, SideLayout}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}

@@ -3,7 +3,8 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.core.spec.JoinType
-import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin, ProjectedJoin, SparksRun}
+import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin, ProjectedJoin}
+import io.evenjoin.spark.rerun.SparksRun
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Baseline, Committed}

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{DeferredColumns, EvenJoinExec, JoinPolicy, MatchesTogetherExec, RddLeaves, TagSharedSides}
+import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, MatchesTogetherExec, TagSharedSides}
+import io.evenjoin.spark.rerun.RddLeaves
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, ReturnAnswer}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}

@@ -2,7 +2,9 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.ErrorKind
 import io.evenjoin.spark.metrics.ApplicationMetrics
-import io.evenjoin.spark.operator.{JoinMetrics, ProjectedJoin, SparksRun, StaleBroadcasts}
+import io.evenjoin.spark.metrics.JoinMetrics
+import io.evenjoin.spark.operator.ProjectedJoin
+import io.evenjoin.spark.rerun.{SparksRun, StaleBroadcasts}
 import io.evenjoin.storage.commit.Manifest
 import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.rdd.RDD

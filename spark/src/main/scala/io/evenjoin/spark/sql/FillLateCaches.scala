@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.execution.WatchedCaches
-import io.evenjoin.spark.operator.FailedOperators
+import io.evenjoin.spark.rerun.FailedOperators
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.{InternalRow, SQLConfHelper}
 import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}

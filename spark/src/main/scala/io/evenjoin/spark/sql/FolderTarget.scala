@@ -2,9 +2,12 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
+import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, StatementDigest}
 import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
   Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, PendingCatalog, RerunPolicy, Statement}

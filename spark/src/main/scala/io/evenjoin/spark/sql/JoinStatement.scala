@@ -1,8 +1,10 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{ForcedJoin, JoinTypes, OnClause, PlannedJoin, TagSharedSides}
+import io.evenjoin.spark.operator.{ForcedJoin, PlannedJoin}
+import io.evenjoin.spark.plan.{JoinTypes, OnClause, TagSharedSides}
 import io.evenjoin.spark.scan.{FirstVersionSources, ScannedFiles}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.statement.StatementDigest
 import io.evenjoin.spark.write.{InputFiles, Partitioning, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.Statement.Reads
 import io.evenjoin.storage.commit.{Manifest, Output}

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{JoinPolicy, TagNumberedRows, TagSharedSides, UnbuiltScans}
+import io.evenjoin.spark.plan.{JoinPolicy, TagNumberedRows, TagSharedSides, UnbuiltScans}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.FixedPointRules

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.operator.{EvenJoinHint, LateJoins, UnbuiltScans}
+import io.evenjoin.spark.plan.{EvenJoinHint, LateJoins, UnbuiltScans}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.storage.commit.RerunPolicy
 import org.apache.spark.sql.catalyst.expressions.{Exists, ListQuery, SubqueryExpression}
@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 
 /**
  * Keeps the rerun of an interrupted statement on our write. Spark's writer knows nothing of the interrupted run, and
- * would add its rows again. So the write is ours even if [[io.evenjoin.spark.operator.JoinPolicy]] would now choose
+ * would add its rows again. So the write is ours even if [[io.evenjoin.spark.plan.JoinPolicy]] would now choose
  * otherwise, as on a smaller cluster. If it cannot be ours, it fails.
  */
 object KeepRerunOurs extends Rule[LogicalPlan] {

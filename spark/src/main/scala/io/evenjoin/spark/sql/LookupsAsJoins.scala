@@ -1,6 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.{JoinPolicy, NewPlan, ProjectedJoin, TagSharedSides}
+import io.evenjoin.spark.operator.ProjectedJoin
+import io.evenjoin.spark.plan.{JoinPolicy, TagSharedSides}
+import io.evenjoin.spark.rerun.NewPlan
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import org.apache.spark.internal.Logging

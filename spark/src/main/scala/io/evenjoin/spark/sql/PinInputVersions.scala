@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.LateJoins
+import io.evenjoin.spark.plan.LateJoins
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.operator.LateJoins
+import io.evenjoin.spark.catalog.CatalogPartitions
+import io.evenjoin.spark.guard.RestoreTables
+import io.evenjoin.spark.plan.LateJoins
 import io.evenjoin.storage.commit.{FolderOutput, PendingCatalog}
 import io.evenjoin.storage.store.Store
 import java.io.IOException

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.failure.JobFailures
-import io.evenjoin.spark.operator.NewPlan
+import io.evenjoin.spark.rerun.NewPlan
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.version.FileVersion

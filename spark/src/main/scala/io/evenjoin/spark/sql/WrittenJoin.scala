@@ -2,7 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.asof.AsOfJoins
 import io.evenjoin.spark.band.AsOf
-import io.evenjoin.spark.operator.{DeferredColumns, EvenJoinExec, JoinPolicy, UnbuiltScans}
+import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, UnbuiltScans}
 import io.evenjoin.spark.projection.Pipeline
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
 import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression}

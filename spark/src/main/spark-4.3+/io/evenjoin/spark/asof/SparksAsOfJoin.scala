@@ -2,7 +2,7 @@ package io.evenjoin.spark.asof
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.band.{AsOf, Ordered, Sides}
-import io.evenjoin.spark.operator.JoinPolicy
+import io.evenjoin.spark.plan.JoinPolicy
 import io.evenjoin.spark.rows.Infallible
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.expressions._

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.sql.StatementDigest$;
+import io.evenjoin.spark.statement.StatementDigest$;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.commit.Statement.Reads;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.evenjoin.spark.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.operator.StaleBroadcasts;
+import io.evenjoin.spark.rerun.StaleBroadcasts;
 import io.evenjoin.spark.rows.Expressions;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

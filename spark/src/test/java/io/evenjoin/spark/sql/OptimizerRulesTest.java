@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import io.evenjoin.spark.operator.ForcedJoin;
-import io.evenjoin.spark.operator.TagLimitedPlans;
+import io.evenjoin.spark.plan.TagLimitedPlans;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;

@@ -5,8 +5,8 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.operator.JoinEligibility;
-import io.evenjoin.spark.operator.JoinPolicy;
+import io.evenjoin.spark.plan.JoinEligibility;
+import io.evenjoin.spark.plan.JoinPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;

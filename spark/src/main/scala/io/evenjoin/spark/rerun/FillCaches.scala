@@ -1,0 +1,64 @@
+package io.evenjoin.spark.rerun
+
+import io.evenjoin.spark.execution.{LateDuplicates, UnwatchedCaches, WatchedCaches}
+import io.evenjoin.spark.plan.TagSharedSides
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
+import org.apache.spark.sql.catalyst.plans.physical.Partitioning
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanHelper, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
+import org.apache.spark.sql.execution.exchange.{ReusedExchangeExec, ShuffleExchangeExec}
+
+/**
+ * Fills a cache before a query with a join reads it, if its rows may come out differently; see [[WatchedCaches]].
+ * Spark would start a task for each use of a partition that is not yet cached. Two executors then each compute it, and
+ * each keeps its own rows.
+ */
+object FillCaches extends ColumnarRule with AdaptiveSparkPlanHelper {
+
+  /** Adaptive execution applies this to the scan of a cache just before it starts that scan's stage. */
+  object BeforeStage extends Rule[SparkPlan] {
+    override def apply(plan: SparkPlan): SparkPlan = {
+      Some(plan).collect { case scan: InMemoryTableScanExec if TagSharedSides.mustBeWatched(scan.relation) => scan }.foreach(fill)
+      plan
+    }
+  }
+
+  /** Without adaptive execution. With it, all scans are inside stages by now, where this does not look. */
+  override def preColumnarTransitions: Rule[SparkPlan] = plan =>
+    if (!plan.exists(_.isInstanceOf[JoinOperator])) plan
+    else plan.transformUp { case scan: InMemoryTableScanExec if TagSharedSides.mustBeWatched(scan.relation) => FillCacheExec(scan) }
+
+  /** Notes the caches in a side that has begun to run, whose rows cannot come out differently, and the shuffles that ran alone. */
+  private[spark] def trustRepeatable(side: SparkPlan): Unit = foreach(side) {
+    case scan: InMemoryTableScanExec if !TagSharedSides.mayDiffer(scan.relation) => UnwatchedCaches.trust(scan.baseCacheRDD())
+    case stage: ShuffleQueryStageExec =>
+      Some(stage.shuffle).collect { case shuffle: ShuffleExchangeExec => shuffle.shuffleDependency }.foreach(LateDuplicates.ranAlone)
+    case reused: ReusedExchangeExec => trustRepeatable(reused.child)
+    case _ =>
+  }
+
+  private[rerun] def fill(scan: InMemoryTableScanExec): Unit = {
+    val cache = StaleBroadcasts.checkWhileBuilt(scan.relation)(scan.baseCacheRDD())
+    AgelessLineage.watchCache(scan, cache)
+    WatchedCaches.fill(cache)
+  }
+}
+
+/** Fills the cache under it when the plan is prepared, which is before any broadcast above it begins. */
+final case class FillCacheExec(child: SparkPlan) extends UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def outputPartitioning: Partitioning = child.outputPartitioning
+
+  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
+
+  override protected def doPrepare(): Unit = child.collectFirst { case scan: InMemoryTableScanExec => scan }.foreach(FillCaches.fill)
+
+  override protected def doExecute(): RDD[InternalRow] = child.execute()
+
+  override protected def withNewChildInternal(newChild: SparkPlan): FillCacheExec = copy(child = newChild)
+}

@@ -1,0 +1,112 @@
+package io.evenjoin.spark.rerun
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.plan.TagSharedSides
+import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.shim.MapOutputs
+import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
+
+/**
+ * Finds a broadcast or a subquery of Spark's that may hold a mixture of two computations, because a shuffle under it was
+ * lost while it was collected. The ages of the collecting tasks are unknown, so any loss counts, but only of a shuffle
+ * that may come out differently, or of one under it, after which some of its map tasks may have run twice. Such a result
+ * cannot be discarded, so the join must be planned anew.
+ */
+private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
+  private final class Found extends RuntimeException
+
+  private val Mixed = TreeNodeTag[Unit]("evenjoin.mixedCache")
+
+  def caused(failure: Throwable): Boolean =
+    Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).exists(_.isInstanceOf[Found])
+
+  /** Waits for those results, and throws `NOT_REPEATABLE` if one is in doubt. */
+  def check(plan: SparkPlan): Unit = {
+    nodes(plan).foreach {
+      case broadcast: BroadcastExchangeLike => checkUnder(broadcast, () => broadcast.executeBroadcast[Any]())
+      case subquery: SubqueryExec => checkUnder(subquery, () => subquery.executeCollect())
+      case _ =>
+    }
+    if (newCheckpoints(plan).count(RddLeaves.mendsLoss) > 0) throw lossUnderResult
+  }
+
+  /** Any job of Spark's completes the lazy checkpoints under it: one that samples for a range, or one outside this plan. */
+  private def newCheckpoints(plan: SparkPlan): Seq[SparkPlan] = rddScans(plan).filter(RddLeaves.hasNewCheckpoint)
+
+  /**
+   * Does the same for those in a cache's query, which `build` waits for unless they are there already. A later loss does
+   * not count. The cache keeps its broadcasts, so no new plan would help, and all later joins over it must fail too.
+   */
+  def checkWhileBuilt[T](cache: InMemoryRelation)(build: => T): T = {
+    def inDoubt = cachedPlans(cache).filter(plan => newCheckpoints(plan).exists(RddLeaves.hasLoss) || nodes(plan).exists {
+      case result @ (_: BroadcastExchangeLike | _: SubqueryExec) => isInDoubt(result) || rddScans(result).exists(RddLeaves.hasLoss)
+      case _ => false
+    })
+    val before = inDoubt
+    val built = build
+    inDoubt.filterNot(plan => before.exists(_ eq plan)).foreach { plan =>
+      plan.setTagValue(Mixed, ())
+      rddScans(plan).foreach(RddLeaves.mendsLoss)
+    }
+    if (cachedPlans(cache).exists(_.getTagValue(Mixed).nonEmpty))
+      throw new EvenJoinException(
+        ErrorCode.NOT_REPEATABLE,
+        "A shuffle under a broadcast, a subquery or a lazy checkpoint was lost while a cache was filled, " +
+          "and may have come out differently again.",
+        "Unpersist the cached DataFrames that the query reads, cache them again, and run the query again.")
+    built
+  }
+
+  private def cachedPlans(cache: InMemoryRelation): Seq[SparkPlan] =
+    cache.cachedPlan +: nodes(cache.cachedPlan).collect { case scan: InMemoryTableScanExec => cachedPlans(scan.relation) }.flatten
+
+  private def checkUnder(result: SparkPlan, await: () => Any): Unit = if (differing(result).nonEmpty || rddScans(result).nonEmpty) {
+    val _ = await()
+    requireNoLossUnder(result)
+  }
+
+  private[rerun] def shufflesRun(plan: SparkPlan): Seq[ShuffleExchangeExec] =
+    nodes(plan).collect { case shuffle: ShuffleExchangeExec if hasRun(shuffle) => shuffle }
+
+  /** Any loss under the join counts then, also one inside a cache or an RDD. */
+  private[rerun] def requireNoLossWithoutAges(join: SparkPlan): Unit = {
+    val mended = nodes(join).count(AgelessLineage.mendsLoss)
+    requireNoLossUnder(join)
+    if (mended > 0) throw lossUnderResult
+  }
+
+  private def requireNoLossUnder(result: SparkPlan): Unit =
+    if (rddScans(result).count(RddLeaves.mendsLoss) > 0 || isInDoubt(result)) throw lossUnderResult
+
+  private def lossUnderResult = new EvenJoinException(
+    ErrorCode.NOT_REPEATABLE,
+    "A shuffle under a broadcast, a subquery or a side was lost, and may have come out differently again.",
+    "Run the query again.",
+    new Found)
+
+  private def isInDoubt(result: SparkPlan): Boolean = differing(result).flatMap(nodes).exists {
+    case shuffle: ShuffleExchangeExec => hasRun(shuffle) && !MapOutputs.lost(shuffle.shuffleDependency).isEmpty
+    case _ => false
+  }
+
+  private def rddScans(result: SparkPlan): Seq[SparkPlan] = nodes(result).filter(RddLeaves.hasShuffles)
+
+  private def differing(result: SparkPlan): Seq[ShuffleExchangeExec] = nodes(result).collect {
+    case shuffle: ShuffleExchangeExec if mayDiffer(shuffle) => shuffle
+  }
+
+  private def mayDiffer(shuffle: ShuffleExchangeExec): Boolean =
+    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).forall(TagSharedSides.mayDiffer)
+
+  /** Asking any other for its dependency would begin to compute it. */
+  private def hasRun(shuffle: ShuffleExchangeExec): Boolean = shuffle.metrics("dataSize").value > 0
+
+  private[rerun] def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
+    case reused: ReusedExchangeExec => nodes(reused.child)
+    case node => Seq(node)
+  }.flatten
+}

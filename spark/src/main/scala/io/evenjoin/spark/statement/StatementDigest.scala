@@ -1,0 +1,204 @@
+package io.evenjoin.spark.statement
+
+import io.evenjoin.spark.rows.JavaSerialized
+import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
+import io.evenjoin.spark.shim.PythonFunctions
+import io.evenjoin.storage.commit.Statement.{Digest, Reads}
+import java.nio.charset.StandardCharsets.UTF_8
+import java.security.MessageDigest
+import java.util.HexFormat
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{
+  Join, JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
+import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
+import org.apache.spark.unsafe.types.UTF8String
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+/**
+ * Recognises a statement when it is run again, in any application. Two statements have the same digest only if they
+ * have the same plan and read the same versions of the same files. The plan's text will not do, since Spark shortens
+ * it.
+ *
+ * {{{
+ *   in the plan                           in the digest
+ *   plain data                            itself
+ *   a user's function                     its code, and the values that it holds
+ *   a random value                        its seed, if the user chose one
+ *   the time, to the second               how the query computes it
+ *   the current day or hour               itself: on another day it is another statement
+ *   another source, or an unknown object  only that it is there
+ * }}}
+ *
+ * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no
+ * files, no time and no function's code. Runs with the same form are runs of one statement, which may give other rows.
+ * Its ''shape'' leaves out the constants too, since a program may put the id or the time of each run into its query.
+ */
+private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: Boolean = true) {
+  import StatementDigest._
+
+  private val digest = MessageDigest.getInstance("SHA-256")
+  private var reads = Reads.FILES
+
+  /**
+   * Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that
+   * differ between runs.
+   */
+  private val ids = mutable.Map.empty[ExprId, Int]
+
+  private def of(parts: Any*): String = {
+    add(parts)
+    HexFormat.of.formatHex(digest.digest)
+  }
+
+  private def addForm(plan: LogicalPlan): Unit = {
+    plan match {
+      case constants @ (_: LocalRelation | _: Range) => addSource(constants.asInstanceOf[LeafNode])
+      case join: Join => text(join.joinType.sql)
+      case _ => text(plan.nodeName)
+    }
+    plan.expressions.foreach(addForm)
+    (plan.children ++ plan.subqueries).foreach(addForm)
+  }
+
+  private def addForm(expression: Expression): Unit = expression match {
+    case random: ExpressionWithRandomSeed => all(random.nodeName, Some(random.seedExpression).filterNot(isDrawn).map(_.sql))
+    case _: Literal | _: AttributeReference => add(expression)
+    // A list that is made from a Python set has another order in each process.
+    case among: In =>
+      text(among.nodeName)
+      (among.value +: among.list.sortBy(_.sql)).foreach(addForm)
+    case variable: LeafExpression if variable.foldable && !ClockUse.isClock(variable) && !variable.containsPattern(CURRENT_LIKE) =>
+      text(Try(variable.eval()).getOrElse(""))
+    case _ =>
+      text(expression.nodeName)
+      expression.children.foreach(addForm)
+  }
+
+  private def addShape(plan: LogicalPlan): Unit = {
+    text(Some(plan).collect { case join: Join => join.joinType.sql }.getOrElse(plan.nodeName))
+    plan.expressions.foreach(addShape)
+    (plan.children ++ plan.subqueries).foreach(addShape)
+  }
+
+  private def addShape(expression: Expression): Unit = expression match {
+    case _ if expression.foldable =>
+    case column: AttributeReference => add(column.exprId)
+    // Whether the analyzer has added a cast may depend on the size of a number.
+    case cast: Cast => addShape(cast.child)
+    case _ =>
+      text(expression.nodeName)
+      expression.children.foreach(addShape)
+  }
+
+  private def add(part: Any): Unit = {
+    part match {
+      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.FUNCTIONS)
+      case expression: Expression if !expression.deterministic => note(Reads.CHANCE)
+      case _ =>
+    }
+    part match {
+      case null | _: String | _: UTF8String | _: Number | _: Decimal | _: Boolean | _: Char | _: Enum[_] | _: Enumeration#Value =>
+        text(part)
+      case kind: DataType => text(kind.json)
+      case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
+      case constant: Literal if clock.exists(_.mayBeNow(constant)) => all("now", constant.dataType)
+      case constant: Literal if !constant.dataType.isInstanceOf[ObjectType] =>
+        // A time is printed in the session's zone, in which different times may look the same.
+        all(constant.dataType, SQLConf.withExistingConf(InUtc)(constant.sql))
+      case column: AttributeReference => all(column.exprId, column.dataType)
+      case variable: NamedLambdaVariable => all(variable.exprId, variable.dataType)
+      case alias: Alias => all(alias.exprId, alias.child)
+      case random: ExpressionWithRandomSeed if isDrawn(random.seedExpression) => add(random.withNewSeed(0))
+      case udf: ScalaUDF =>
+        val code = Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function)
+        all(code, udf.dataType, udf.children)
+      case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
+      case _: JoinHint =>
+      case leaf: LeafNode => addSource(leaf)
+      case metadata: Metadata => text(metadata.json)
+      case kind: Class[_] if isKnown(kind) => text(kind.getName)
+      case values: Array[_] => add(values.toList)
+      case optional: Option[_] => add(optional.toList)
+      case parts: Iterable[_] =>
+        text(parts.size)
+        parts.foreach(add)
+      case node: Product if isKnown(node.getClass) || node.getClass.getName.startsWith("scala.Tuple") =>
+        all(node.getClass.getName, node.productIterator.toList)
+      case _ => note(Reads.UNVERSIONED)
+    }
+  }
+
+  private def addSource(leaf: LeafNode): Unit = {
+    all(leaf.nodeName, leaf.output)
+    (leaf, Some(leaf).collect { case table: LogicalRelation => table.relation }) match {
+      case (_, Some(files: HadoopFsRelation)) if ScannedFiles.mayChange(files.location) && isKnown(files.fileFormat.getClass) =>
+        all(files.schema, files.fileFormat.toString, (files.options - PinnedScans.Key).toSeq.sorted)
+      case (values: LocalRelation, _) if takesRows => values.data.foreach(row => add(Literal(row, values.schema)))
+      case (range: Range, _) => all(range.start, range.end, range.step)
+      case (_: OneRowRelation, _) =>
+      case _ => note(Reads.UNVERSIONED)
+    }
+  }
+
+  private def note(found: Reads): Unit = if (found.compareTo(reads) > 0) reads = found
+
+  private def all(parts: Any*): Unit = add(parts)
+
+  private def text(value: Any): Unit = digest.update(s"${String.valueOf(value).length}:$value".getBytes(UTF_8))
+}
+
+private[spark] object StatementDigest {
+  private val InUtc = new SQLConf().copy(SQLConf.SESSION_LOCAL_TIMEZONE -> "UTC")
+
+  def of(spark: SparkSession, query: LogicalPlan, written: Option[LogicalPlan], effect: Seq[Any], ignored: Path => Boolean): Digest =
+    of(spark, query, written, effect, ignored, isInDoubt = false)
+
+  /**
+   * @param written the query before the optimizer. Without it, the time counts as any other constant.
+   * @param effect what the statement does with the query's rows
+   * @param ignored the files that the statement itself replaces
+   * @param isInDoubt whether no run may complete another unasked. Local rows, which are slow to digest, are then left out.
+   */
+  def of(
+      spark: SparkSession,
+      query: LogicalPlan,
+      written: Option[LogicalPlan],
+      effect: Seq[Any],
+      ignored: Path => Boolean,
+      isInDoubt: Boolean): Digest = {
+    val whole = ScannedFiles.withoutStages(query)
+    val scans = ScannedFiles.of(spark, whole).asScala
+    def filesWithout(leftOut: Path => Boolean) = new StatementDigest(None).of(scans.map(_.describe(leftOut)).toSeq)
+    val sources = written.map(new ColumnSources(_))
+
+    val coarse = new StatementDigest(None, !isInDoubt)
+    coarse.addForm(written.getOrElse(whole))
+    val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
+    val coarsest = new StatementDigest(None)
+    coarsest.addShape(written.getOrElse(whole))
+    val shape = coarsest.of(effect)
+    val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
+    if (isInDoubt) exact.note(Reads.UNVERSIONED)
+    sources.foreach(known => exact.note(known.reads))
+    val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
+    new Digest(shape, form, filesWithout(_ => false), text, exact.reads)
+  }
+
+  /**
+   * Whether the seed was drawn at random. Spark and PySpark draw a seed of 64 bits where the user gives none, and users
+   * choose small ones.
+   */
+  private def isDrawn(seed: Expression): Boolean = seed match {
+    case Literal(value: Long, _) => !value.isValidInt
+    case _ => false
+  }
+
+  private def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
+}
