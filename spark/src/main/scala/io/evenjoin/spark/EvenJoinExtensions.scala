@@ -5,11 +5,12 @@ import io.evenjoin.spark.asof.{AsOfJoins, FindAsOfJoins, SparksAsOfJoin}
 import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.guard.{GlobExpansions, ReadWholeCommits, RelistFolders, RestorePaths, RestoreTables}
-import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, StagedTableStrategy}
+import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, RestateUuidFilters, StagedTableStrategy}
 import io.evenjoin.spark.operator.{ColumnarOutput, OrderPartialResults}
 import io.evenjoin.spark.plan.{
   CopySubquery, ResolveHints, TagInputFileReads, TagLimitedPlans, TagMultipleWrites, TagNumberedRows, TagRandomSplits,
   TagReusedPartitioning, TagSharedSides, UnlessOff}
+import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.{FillCaches, ReplanFailedCaches}
 import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
@@ -63,6 +64,7 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(new RestoreTables(_))
     extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)
     extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
+    extensions.injectOptimizerRule(_ => UnlessOff(RestateFilters))
     extensions.injectPreCBORule(new ReadWholeCommits(_))
     extensions.injectPreCBORule(_ => KeepJoinUnderWrite.After)
     extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
@@ -84,7 +86,8 @@ private object EvenJoinRules {
       extensions.injectColumnar(_ => new DeltaInputs)
     }
     if (canUse("iceberg", "org.apache.iceberg.spark.SparkCatalog", "IcebergStrategy", "StagedTableStrategy", "IcebergInputs",
-        "PinIcebergWriteInputs")) {
+        "PinIcebergWriteInputs", "RestateUuidFilters")) {
+      extensions.injectPreCBORule(_ => UnlessOff(new RestateUuidFilters))
       extensions.injectPreCBORule(_ => new PinIcebergWriteInputs)
       extensions.injectPlannerStrategy(new IcebergStrategy(_))
       extensions.injectPlannerStrategy(new StagedTableStrategy(_))

@@ -14,3 +14,4 @@ def write_split(name, values, column):
 
 write_split("split-uint64.parquet", pyarrow.array([2**64 - 1 - k for k in keys], pyarrow.uint64()), "v")
 write_split("split-uint64-list.parquet", pyarrow.array([[k] for k in keys], pyarrow.list_(pyarrow.uint64())), "v.list.element")
+pyarrow.parquet.write_table(pyarrow.table({"k": [1, 2, 3], "x": [4, float("nan"), 4]}), "nan-outside-bounds.parquet", store_schema=False)

@@ -25,6 +25,9 @@ import org.apache.hadoop.fs.FileStatus;
  * local folder.
  */
 record DuckDbScan(TableFiles table, List<Path> paths) {
+    /** By default DuckDB takes the bounds of floats for true, though they leave NaN out. */
+    private static final String OPTIONS = "union_by_name = true, can_have_nan = true";
+
     static DuckDbScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
         if (table.isLocal()) {
             return new DuckDbScan(table, files.stream().map(DuckDbScan::local).toList());
@@ -44,7 +47,7 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
 
     /** A table expression of the columns that the files store. */
     String stored() {
-        return "read_parquet(" + pathList() + ", union_by_name = true, hive_partitioning = false)";
+        return "read_parquet(" + pathList() + ", " + OPTIONS + ", hive_partitioning = false)";
     }
 
     /** A table expression of the stored columns and the partition columns. */
@@ -60,8 +63,8 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
         String types = columns.stream()
                 .map(column -> literal(column.escapedName()) + ": " + literal(typeOf(column, storedTypes)))
                 .collect(Collectors.joining(", "));
-        return "(SELECT * RENAME (%s) FROM read_parquet(%s, union_by_name = true, hive_types = {%s}))"
-                .formatted(names, pathList(), types);
+        return "(SELECT * RENAME (%s) FROM read_parquet(%s, %s, hive_types = {%s}))"
+                .formatted(names, pathList(), OPTIONS, types);
     }
 
     void deleteCopies() throws IOException {

@@ -22,7 +22,7 @@ object Infallible {
   private def isInfallibleItself(expression: Expression): Boolean = expression match {
     case _: Attribute | _: Literal | _: GetStructField | _: UnscaledValue => true
     case _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: StringPredicate => true
-    case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce => true
+    case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce | _: Greatest => true
     case _: Lower | _: Upper | _: Substring | _: Length => true
     case _: GetDateField | _: GetTimeField | _: TruncInstant => true
     case cast: Cast => cannotFail(cast.child.dataType, cast.dataType)

@@ -3,42 +3,59 @@ package io.evenjoin.spark.scan
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
+import io.evenjoin.spark.pruning.SafeFilters
 import io.evenjoin.spark.shim.FileScans
 import io.evenjoin.storage.scan.Footer
 import java.util.BitSet
 import org.apache.parquet.filter2.predicate.{FilterApi, FilterPredicate, LogicalInverseRewriter}
 import org.apache.parquet.filter2.statisticslevel.StatisticsFilter
 import org.apache.parquet.schema.{LogicalTypeAnnotation, MessageType, Type}
-import org.apache.spark.sql.execution.FileSourceScanExec
+import org.apache.spark.sql.catalyst.expressions.{And, Literal, PredicateHelper}
+import org.apache.spark.sql.execution.{FileSourceScanExec, ScalarSubquery}
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFilters, ParquetOptions}
+import org.apache.spark.sql.sources.Filter
 import org.apache.spark.sql.types.{DecimalType, StructType}
 
 /**
  * Finds the row groups whose statistics rule out a scan's filters. Spark translates the filters and parquet-java judges
- * the statistics, as in Spark's own reader, so their rules for NaN, signs, calendars and old writers are ours too.
+ * the statistics, as in Spark's own reader, so their rules for signs, calendars and old writers are ours too. They get
+ * only what [[SafeFilters]] leaves them, which is more where a file's writer is known.
  *
  * @param scan its subqueries must have finished
  */
-private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.function.Function[Footer, BitSet] {
+private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.function.Function[Footer, BitSet] with PredicateHelper {
+
+  /** evenjoin gives a chunk with a NaN no bounds. These versions of parquet-java make NaN its maximum, which voids both. */
+  private val CoversNaN = """(evenjoin version |parquet-mr version 1\.1[0-7]\.).*"""
+
   private val session = scan.relation.sparkSession.sessionState
   private val conf = session.conf
   private val rebaseMode = new ParquetOptions(scan.relation.options, conf).datetimeRebaseModeInRead
   private val isEnabled =
     conf.parquetFilterPushDown && session.newHadoopConfWithOptions(scan.relation.options).getBoolean("parquet.filter.stats.enabled", true)
-  private val filters = if (isEnabled) FileScans.pushedFilters(scan) else Nil
+  private val ifNaNIsCovered = safeFilters(coversNaN = true)
+  private val ofAnyWriter = safeFilters(coversNaN = false)
 
   override def apply(footer: Footer): BitSet = {
+    // parquet-java's rewriter copies the statistics of the original writer, and records its name.
+    val coversNaN = footer.createdBy.matches(CoversNaN) && footer.property("original.created.by").isEmpty
+    val filters = if (coversNaN) ifNaNIsCovered else ofAnyWriter
     val pruned = new BitSet
     for {
       file <- if (filters.isEmpty) None else footer.withStatistics.toScala
-      predicate <- predicateFor(footer, file.getFileMetaData.getSchema)
+      predicate <- predicateFor(filters, footer, file.getFileMetaData.getSchema)
       (group, index) <- file.getBlocks.asScala.zipWithIndex
     } pruned.set(index, StatisticsFilter.canDrop(predicate, group.getColumns))
     pruned
   }
 
-  private def predicateFor(footer: Footer, schema: MessageType): Option[FilterPredicate] = {
+  private def safeFilters(coversNaN: Boolean): Seq[Filter] = scan.dataFilters.reduceOption(And).filter(_ => isEnabled).toSeq.flatMap { all =>
+    val known = SafeFilters.revealed(all).transform { case subquery: ScalarSubquery => Literal(subquery.eval(), subquery.dataType) }
+    FileScans.pushedFilters(scan.copy(dataFilters = splitConjunctivePredicates(SafeFilters.restate(known, _ => true, coversNaN))))
+  }
+
+  private def predicateFor(filters: Seq[Filter], footer: Footer, schema: MessageType): Option[FilterPredicate] = {
     val translator = new ParquetFilters(
       new MessageType(schema.getName, schema.getFields.asScala.filterNot(isWidenedIn(scan.requiredSchema)).asJava),
       conf.parquetFilterPushDownDate,

@@ -134,6 +134,23 @@ abstract class WriteContract extends CommitContract {
         }
     }
 
+    /** The format's own writer makes one file of each two rows. */
+    @Test
+    void aFilterUnderAJoinLosesNoNaNAndNoZero() {
+        Lake.Table table = lake.table("uncovered");
+        lake.stock.sql(table.text("""
+                CREATE TABLE $t $using AS SELECT id AS a, double(array('4', 'NaN', '-0.0', '-0.0', '0.0', '0.0')[id]) AS x
+                FROM range(0, 6, 1, 3)"""));
+
+        Map.of("x > 5", 1, "x = 0", 4, "x >= 0", 6, "x = (SELECT max(x) FROM $t)", 1)
+                .forEach((filter, rows) -> assertThat(lake.ours
+                                .sql(table.text(
+                                        "SELECT /*+ EVENJOIN(r) */ a FROM $t t JOIN r ON a = b WHERE " + filter))
+                                .collectAsList())
+                        .as(filter)
+                        .hasSize(rows));
+    }
+
     @Test
     void partitionsOfEveryTypeKeepTheirValues() {
         Lake.Table table = lake.table("partitions");

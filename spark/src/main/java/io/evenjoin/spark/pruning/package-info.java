@@ -1,0 +1,2 @@
+/** Keeps every reader from skipping rows by statistics that do not cover them. */
+package io.evenjoin.spark.pruning;

@@ -1,0 +1,64 @@
+package io.evenjoin.spark.pruning
+
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, Expression}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, Min}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, Join, LogicalPlan, Subquery}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.{AS_OF_JOIN, JOIN, PLAN_EXPRESSION}
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, TextBasedFileFormat}
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
+import org.apache.spark.sql.sources.CatalystScan
+
+/**
+ * Applies [[SafeFilters]] before Spark, Delta or Iceberg has chosen files by a filter. It is not known by then whose
+ * operator will join, and the rows must not depend on that, so this takes every query that has a join or a subquery.
+ *
+ * Spark derives further filters after this rule. So every condition is restated, and not only those on a table.
+ */
+object RestateFilters extends Rule[LogicalPlan] {
+
+  /** The command line sets this, since it also answers for the queries that have no join. */
+  final val InEveryQuery = "evenjoin.restateEveryFilter"
+
+  override def apply(plan: LogicalPlan): LogicalPlan = if (!appliesTo(plan)) plan else plan.transformUp {
+    case filter: Filter => filter.mapExpressions(restate(_, filter))
+    case join: Join => join.mapExpressions(restate(_, join))
+    // Delta and Iceberg would answer these from their bounds.
+    case total: Aggregate if total.groupingExpressions.isEmpty && !total.containsPattern(JOIN) =>
+      total.transformExpressions {
+        case bound @ (_: Max | _: Min)
+            if SafeFilters.isFloating(bound.dataType) && bound.children.forall(SafeFilters.isColumn) &&
+              bound.references.forall(mayHaveStatistics(_, total)) =>
+          bound.mapChildren(SafeFilters.hidden)
+      }
+  }
+
+  def appliesTo(plan: LogicalPlan): Boolean =
+    plan.isInstanceOf[Subquery] || plan.containsAnyPattern(JOIN, AS_OF_JOIN, PLAN_EXPRESSION) || conf.contains(InEveryQuery)
+
+  private def restate(condition: Expression, node: LogicalPlan): Expression =
+    SafeFilters.restate(condition, mayHaveStatistics(_, node), coversNaN = false)
+
+  /** A column that is not a table's own may be another name for any column below it. */
+  private def mayHaveStatistics(column: Attribute, node: LogicalPlan): Boolean = {
+    val tables = node.collectWithSubqueries { case table if table.children.isEmpty => table }
+    tables.find(_.outputSet.contains(column)).fold(tables.exists(withStatistics(_).nonEmpty))(withStatistics(_).contains(column))
+  }
+
+  /** A database is not among these. It evaluates a filter itself, and needs it as it is. */
+  private def withStatistics(table: LogicalPlan): AttributeSet = table match {
+    case source: LogicalRelation =>
+      source.relation match {
+        case files: HadoopFsRelation if !files.fileFormat.isInstanceOf[TextBasedFileFormat] =>
+          AttributeSet(source.output.filterNot(column => files.partitionSchema.exists(field => conf.resolver(field.name, column.name))))
+        case _: CatalystScan => source.outputSet
+        case _ => AttributeSet.empty
+      }
+    case source: DataSourceV2Relation
+        if source.table.isInstanceOf[FileTable] || source.table.getClass.getName.startsWith("org.apache.iceberg.") =>
+      source.outputSet
+    case cache: InMemoryRelation => cache.outputSet
+    case _ => AttributeSet.empty
+  }
+}

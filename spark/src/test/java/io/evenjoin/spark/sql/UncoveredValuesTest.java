@@ -1,0 +1,153 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * No row is skipped by statistics that do not cover it. pyarrow 27 and Polars 2.2 wrote these row groups of four rows:
+ *
+ * <pre>
+ *   id          0 1   2 3   4 to 7   8 to 11   12 to 15   16 17  18   19   20  21  22 23   24 to 27   28 to 31
+ *   x, f, s.x   4 NaN 4 4   0.0      -0.0      NaN        1  NaN null 3    NaN NaN 1  2    10 to 13   null
+ * </pre>
+ *
+ * The timestamp t, in milliseconds, is the row group's number of seconds, and the DECIMAL(9, 2) d is the id. Only
+ * pyarrow's file has text, which is the byte E0 plus the row group's number.
+ */
+class UncoveredValuesTest {
+    private static final List<String> FILTERS = List.of(
+            "x <> 4",
+            "f > 20",
+            "s.x >= 20",
+            "x = double('NaN')",
+            "x IN (1, double('NaN'))",
+            "x NOT IN (4, 5)",
+            "x = 0",
+            "x <= double('-0.0')",
+            "x BETWEEN 0 AND 1",
+            "x < 2",
+            "x > 20 OR id = 5",
+            "s = named_struct('x', double('NaN'))",
+            "x = (SELECT max(x) FROM t)",
+            "t < timestamp_micros(1000500)",
+            "t <> timestamp_micros(1000500)");
+
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @AfterAll
+    static void stop() {
+        sessions.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pyarrow", "polars"})
+    void ourScanFindsThem(String writer) {
+        spark.read().parquet(fileOf(writer)).createOrReplaceTempView("t");
+        for (String filter : FILTERS) {
+            String query = "SELECT /*+ EVENJOIN(r) */ 0, id FROM (SELECT id FROM t WHERE %s) JOIN r ON id = b";
+            assertThat(sorted(spark.sql(query.formatted(filter)))).as(filter).isEqualTo(passing(List.of(filter)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"pyarrow", "polars"})
+    void sparksScanFindsThem(String writer) {
+        assertSparkFinds(spark.read().parquet(fileOf(writer)), FILTERS);
+    }
+
+    @Test
+    void theSecondVersionOfSparksSourceFindsThem() {
+        spark.conf().set("spark.sql.sources.useV1SourceList", "");
+        assertSparkFinds(spark.read().parquet(fileOf("pyarrow")), FILTERS);
+    }
+
+    @Test
+    void aCacheHasThem() {
+        Dataset<Row> cached = spark.read().parquet(fileOf("pyarrow")).cache();
+        try {
+            assertSparkFinds(cached, FILTERS);
+        } finally {
+            cached.unpersist();
+        }
+    }
+
+    @Test
+    void textThatIsNotUtf8IsFound() {
+        assertSparkFinds(spark.read().parquet(fileOf("pyarrow")), List.of("text = string(X'E1')"));
+    }
+
+    @Test
+    void aNarrowerDecimalIsFound() {
+        SparkLine.assumeAtLeast("4.0", "Reading a decimal as a wider one");
+        assertSparkFinds(
+                spark.read().schema("id BIGINT, d DECIMAL(12, 2)").parquet(fileOf("pyarrow")), List.of("d < 25000000"));
+    }
+
+    @Test
+    void aFilterThatSparkDerivesFromTheJoinsConditionFindsThem() {
+        spark.read().parquet(fileOf("pyarrow")).selectExpr("id", "x AS y").createOrReplaceTempView("t");
+
+        assertThat(sorted(spark.sql("SELECT id FROM t JOIN r ON id = b WHERE y > 20 AND b = 1 OR y > 30 AND b = 17")))
+                .containsExactlyInAnyOrder("[1]", "[17]");
+    }
+
+    @Test
+    void whatIsSafeIsStillPushed() {
+        spark.conf().set("spark.sql.maxMetadataStringLength", 1000);
+        spark.read().parquet(fileOf("pyarrow")).createOrReplaceTempView("t");
+        String query = "SELECT id FROM t JOIN r ON id = b WHERE ";
+
+        assertThat(TestSessions.explain(spark, query + "x BETWEEN 1 AND 2 AND f = 3 AND t < timestamp_micros(1)"))
+                .contains(
+                        "GreaterThanOrEqual(x,1.0)", "LessThanOrEqual(x,2.0)", "EqualTo(f,3.0)", "LessThanOrEqual(t,");
+        assertThat(TestSessions.explain(spark, "SELECT id FROM t WHERE x > 1")).contains("GreaterThan(x,1.0)");
+        spark.conf().set(Setting.MODE.key(), "never");
+        assertThat(TestSessions.explain(spark, query + "x > 1")).contains("GreaterThan(x,1.0)");
+    }
+
+    /** A union is a side that Spark computes. */
+    private void assertSparkFinds(Dataset<Row> table, List<String> filters) {
+        table.createOrReplaceTempView("t");
+        String side = IntStream.range(0, filters.size())
+                .mapToObj(i -> "SELECT %d AS number, id FROM t WHERE %s".formatted(i, filters.get(i)))
+                .collect(joining(" UNION ALL "));
+
+        assertThat(sorted(spark.sql("SELECT /*+ EVENJOIN(r) */ number, id FROM (%s) JOIN r ON id = b".formatted(side))))
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(passing(filters));
+    }
+
+    /** Each filter's number with the ids that pass it. The filters are computed as columns, so nothing is skipped. */
+    private List<String> passing(List<String> filters) {
+        return sorted(spark.sql("SELECT pos, id FROM (SELECT id, posexplode(array(%s)) FROM t) WHERE col"
+                .formatted(String.join(", ", filters))));
+    }
+
+    private static String fileOf(String writer) {
+        return UncoveredValuesTest.class
+                .getResource("bounds-of-" + writer + ".parquet")
+                .getPath();
+    }
+}
