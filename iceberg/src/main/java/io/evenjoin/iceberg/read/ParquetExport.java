@@ -1,12 +1,16 @@
 package io.evenjoin.iceberg.read;
 
+import io.evenjoin.iceberg.catalog.ColumnTypes;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Files;
@@ -27,14 +31,25 @@ public final class ParquetExport {
     /** A Parquet file ends with its footer's length and the magic number. */
     private static final int TAIL_BYTES = 8;
 
+    private static final Leaves AS_IN_SPARK =
+            new Leaves(field -> switch (field.type().typeId()) {
+                case UUID -> id -> ((UUID) id).toString();
+                case FIXED -> bytes -> ByteBuffer.wrap((byte[]) bytes);
+                default -> UnaryOperator.identity();
+            });
+
     private ParquetExport() {}
 
     public static void write(PinnedTable table, Path folder) throws IOException {
         LiveRowReader rows = table.rows();
-        Schema schema = table.schema();
+        // The copy has the types that the job saw, so a UUID is compared as text.
+        Schema schema = ColumnTypes.toIceberg(ColumnTypes.toSpark(table.schema()));
         IntStream.range(0, table.files().size())
                 .parallel()
-                .forEach(i -> write(rows.of(table.files().get(i), schema), schema, folder.resolve(i + ".parquet")));
+                .forEach(i -> write(
+                        AS_IN_SPARK.convert(rows.of(table.files().get(i), table.schema()), table.schema()),
+                        schema,
+                        folder.resolve(i + ".parquet")));
         writeColumns(schema, folder.resolve("columns.parquet"));
         try (Stream<Path> copies = java.nio.file.Files.list(folder)) {
             for (Path copy : copies.toList()) {

@@ -22,6 +22,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.StructType;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -110,12 +111,14 @@ public record PinnedTable(
 
     LiveRowReader rows() {
         // A delete may compare a column that has since been dropped.
-        Map<Integer, NestedField> fields = new HashMap<>();
+        Map<Integer, NestedField> columns = new HashMap<>();
         Stream.concat(
                         table.schemas().values().stream().sorted(Comparator.comparing(Schema::schemaId)),
                         Stream.of(schema))
-                .forEach(each -> fields.putAll(TypeUtil.indexById(each.asStruct())));
-        return new LiveRowReader(table.io(), fields, new HashMap<>(table.properties()));
+                .flatMap(each -> each.columns().stream())
+                .forEach(column ->
+                        TypeUtil.indexById(StructType.of(column)).keySet().forEach(id -> columns.put(id, column)));
+        return new LiveRowReader(table.io(), columns, new HashMap<>(table.properties()));
     }
 
     private static Optional<Snapshot> snapshot(Table table, String id) {
@@ -138,7 +141,8 @@ public record PinnedTable(
     }
 
     private static List<FileScanTask> files(Table table, Snapshot snapshot, TablePartition partition) {
-        List<FileScanTask> files = new ArrayList<>(partition.files(table, snapshot));
+        List<FileScanTask> files =
+                new ArrayList<>(new UnboundedDeletes(table).addTo(partition.files(table, snapshot), snapshot));
         if (files.stream().anyMatch(task -> task.file().format() == FileFormat.ORC)) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT, table.name() + " has ORC files.", "Rewrite them as Parquet.");

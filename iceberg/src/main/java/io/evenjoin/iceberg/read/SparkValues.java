@@ -8,6 +8,7 @@ import java.time.OffsetDateTime;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Type;
@@ -22,7 +23,7 @@ import org.apache.spark.sql.catalyst.util.GenericArrayData;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.unsafe.types.UTF8String;
 
-/** Turns the values of Iceberg's records into those of Spark's rows. */
+/** Turns the values of Iceberg's records, in the classes that {@link StoredValues} gives them, into those of Spark's rows. */
 final class SparkValues {
     private SparkValues() {}
 
@@ -46,9 +47,11 @@ final class SparkValues {
 
     private static Function<Object, ?> valueOf(Type type) {
         return switch (type.typeId()) {
+            case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE -> Function.identity();
             case STRING -> value -> UTF8String.fromBytes(((RawText) value).getBytes());
-            case UUID -> value -> UTF8String.fromString(value.toString());
-            case BINARY, FIXED -> value -> value instanceof ByteBuffer bytes ? ByteBuffers.toByteArray(bytes) : value;
+            case UUID -> value -> UTF8String.fromString(((UUID) value).toString());
+            case BINARY -> value -> ByteBuffers.toByteArray((ByteBuffer) value);
+            case FIXED -> byte[].class::cast;
             case DECIMAL -> value -> Decimal.apply((BigDecimal) value);
             case DATE -> value -> DateTimeUtil.daysFromDate((LocalDate) value);
             case TIMESTAMP ->
@@ -58,7 +61,7 @@ final class SparkValues {
             case STRUCT -> rowOf(type.asStructType()).compose(StructLike.class::cast);
             case LIST -> arrayOf(type.asListType().elementType()).compose(value -> (List<?>) value);
             case MAP -> mapOf(type.asMapType()).compose(value -> (Map<?, ?>) value);
-            default -> Function.identity();
+            default -> throw new IllegalArgumentException("Spark has no value of the type " + type);
         };
     }
 
