@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
+    @Tag("exhaustive")
     void aPartitionedOverwriteIsAllOrNothing() throws IOException {
         for (Fault fault : faults()) {
             overwriteUnder(fault);
@@ -65,6 +67,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
+    @Tag("exhaustive")
     void anAppendThatIsRunAgainUnlessItHasDeletedItsRecordAddsItsRowsOnce() throws IOException {
         for (Fault fault : faults()) {
             appendUnder(fault);
@@ -156,6 +159,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
+    @Tag("exhaustive")
     void aRerunThatCrashesLeavesTheRestToTheNextRerun() throws IOException {
         for (int call = 0; ; call++) {
             CommitFixture fixture = fixtureWithOld();
@@ -175,6 +179,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     /** The rerun would give other rows, and may crash too. */
     @Test
+    @Tag("exhaustive")
     void aRerunThatIsNotRepeatableCompletesAnInterruptedAppend() throws IOException {
         Statement statement = new Statement(
                 files -> List.of(),
@@ -216,6 +221,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     @Test
+    @Tag("exhaustive")
     void eachReplacedPartitionIsOldOrNewAndARerunMakesAllNew() throws IOException {
         List<String> contents = NEW.subList(0, 2);
         List<String> replaced = List.of(OLD.get(0), NEW.get(0), NEW.get(1));
@@ -256,6 +262,7 @@ abstract class PartitionContract extends CommitFaultContract {
     /** One of the two is paused at each call, while the other runs until it has ended or is waiting for the first. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    @Tag("exhaustive")
     void anAppendAndAnOverwriteOfItsPartitionEndAsIfOneHadRunFirst(boolean appendIsPaused) throws IOException {
         List<String> added = List.of("day=2/at=9%3A00 one", "day=2/at=9%3A00 two");
         Statement overwrite = replacingWritten(Optional.empty(), Optional.empty());
@@ -382,6 +389,7 @@ abstract class PartitionContract extends CommitFaultContract {
 
     /** Its input has changed, so joining again would update some rows twice. The rerun may crash too. */
     @Test
+    @Tag("exhaustive")
     void aRerunFinishesAnInterruptedOverwriteOfItsOwnInput() throws IOException {
         Statement statement = replacingWritten(Optional.of("update"), Optional.empty());
         for (int call = 0; ; call += callsBetweenCrashesOfARerun()) {
