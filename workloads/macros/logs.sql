@@ -23,3 +23,15 @@ CREATE MACRO word(i, s) AS ['best','news','home','world','sport','how-to','price
 CREATE MACRO host(site) AS word(site, 901) || word(site, 902) || (site % 97) || ['.com','.com','.net','.co.uk','.de','.com.br'][1 + pick(site, 903, 6)];
 CREATE MACRO pageurl(site, page) AS 'https://www.' || host(site) || '/' || word(page, 904) || '/2026/' || word(page, 905) || '-' || word(page, 906) || '-' || word(page, 907) || '-' || word(page, 908) || '-' || word(page, 909) || '-' || pick(page, 910, 90000000) || '.html';
 CREATE MACRO agent(a) AS replace(CASE WHEN a % 5 < 2 THEN 'Mozilla/5.0 (Linux| Android ' || (10 + pick(a, 911, 7)) || '| SM-A' || (100 + pick(a, 912, 800)) || 'F Build/UP1A.' || (230000 + pick(a, 913, 9000)) || '| wv) AppleWebKit/537.36 (KHTML, like Gecko) Version/4.0 Chrome/' || (125 + pick(a, 914, 20)) || '.0.' || (6400 + pick(a, 915, 900)) || '.' || pick(a, 916, 200) || ' Mobile Safari/537.36' WHEN a % 5 < 4 THEN 'Mozilla/5.0 (iPhone| CPU iPhone OS ' || (16 + pick(a, 911, 3)) || '_' || pick(a, 912, 7) || ' like Mac OS X) AppleWebKit/605.1.15 (KHTML, like Gecko) Mobile/15E148' ELSE 'Mozilla/5.0 (Windows NT 10.0| Win64| x64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/' || (125 + pick(a, 914, 20)) || '.0.0.0 Safari/537.36' END, '|', chr(59));
+CREATE MACRO id64(i, s) AS (h(i, s) >> 1)::BIGINT;
+CREATE MACRO guid(i, s) AS hex32(i, s)::UUID::VARCHAR;
+CREATE MACRO country(i, s) AS ['US','IN','BR','GB','DE','JP','FR','ID','MX','CA','TR','KR','ES','IT','AU','NG'][1 + z(i, s, 16)];
+CREATE MACRO bundle(app) AS 'com.' || word(app, 917) || (app % 89) || '.' || word(app, 918);
+CREATE MACRO slot_width(slot) AS [300,728,160,336,970,320][1 + pick(slot, 919, 6)];
+CREATE MACRO slot_height(slot) AS [250,90,600,280,250,50][1 + pick(slot, 919, 6)];
+CREATE MACRO sometimes(i, s, share, v) AS CASE WHEN u(i, s) < share THEN v END;
+-- How far through its table a row is, from 0 to 1.
+CREATE MACRO left_part(i) AS i / getvariable('left_rows');
+CREATE MACRO right_part(i) AS i / getvariable('right_rows');
+-- The share of a key that is hot in both tables. Its pairs then grow with the scale, and not with its square.
+CREATE MACRO giant(share) AS share / sqrt(${SCALE});

@@ -28,9 +28,10 @@ class SlicedWorkloadTest {
     @ParameterizedTest
     @MethodSource("io.evenjoin.cli.generate.WorkloadsTest#names")
     void slicesAddUpToTheWhole(String name) throws Exception {
-        Run.of("generate", name, "--scale", SCALE, "--right-rows", RIGHT_ROWS, "--out", folder.resolve("whole"))
+        long rightRows = Math.min(RIGHT_ROWS, Workload.named(name).rows(SCALE).left());
+        Run.of("generate", name, "--scale", SCALE, "--right-rows", rightRows, "--out", folder.resolve("whole"))
                 .succeeded();
-        Workload workload = Workload.named(name).withRightRows(RIGHT_ROWS);
+        Workload workload = Workload.named(name).withRightRows(rightRows);
         try (Session session = new Session(SparkSettings.defaultsFor("local[3]"))) {
             new SlicedWorkload(workload, SCALE, 1, workload.rows(SCALE))
                     .write(session.spark(), new AuxiliaryJobs(session), folder + "/sliced");
@@ -40,7 +41,7 @@ class SlicedWorkloadTest {
             assertThat(fingerprint(duckDb, "sliced/left")).isEqualTo(fingerprint(duckDb, "whole/left"));
             assertThat(fingerprint(duckDb, "sliced/right"))
                     .isEqualTo(fingerprint(duckDb, "whole/right"))
-                    .startsWith(Long.toString(RIGHT_ROWS));
+                    .startsWith(Long.toString(rightRows));
         }
         assertThat(folder.resolve("sliced").toFile().list()).containsExactlyInAnyOrder("left", "right");
     }

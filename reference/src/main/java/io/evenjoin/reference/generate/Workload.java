@@ -46,7 +46,14 @@ public record Workload(String name, String script) implements Serializable {
             "zipf",
             "zipf-both",
             "enrichment",
-            "sparse");
+            "sparse",
+            "look-back",
+            "conversions",
+            "bid-requests",
+            "shoppers",
+            "households",
+            "click-spam",
+            "labels");
     private static final Pattern JOIN_OPTION =
             Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
     private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions|left_rows|right_rows) = .+;");
