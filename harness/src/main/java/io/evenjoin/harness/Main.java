@@ -2,6 +2,7 @@ package io.evenjoin.harness;
 
 import io.evenjoin.harness.bench.BenchCommand;
 import io.evenjoin.harness.bench.GiantKeysCommand;
+import io.evenjoin.harness.bench.LogsCommand;
 import io.evenjoin.harness.bench.PipelinesCommand;
 import io.evenjoin.harness.bench.QueriesCommand;
 import io.evenjoin.harness.bench.SweepCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             BenchCommand.class,
+            LogsCommand.class,
             SweepCommand.class,
             GiantKeysCommand.class,
             PipelinesCommand.class,

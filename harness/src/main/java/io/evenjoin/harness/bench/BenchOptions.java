@@ -6,7 +6,7 @@ import java.util.Optional;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
-/** The options that {@code bench} and {@code sweep} share. */
+/** The options that {@code bench}, {@code logs} and {@code sweep} share. */
 final class BenchOptions extends RunOptions {
     @Option(names = "--how", description = "Overrides the workload's join type: ${COMPLETION-CANDIDATES}.")
     Optional<Job.How> how = Optional.empty();
@@ -38,6 +38,18 @@ final class BenchOptions extends RunOptions {
 
     @Option(names = "--fingerprint-rows", description = "Above this, a result's heaviest key is counted, not hashed.")
     long maxFingerprintRows = 10_000_000_000L;
+
+    @Option(
+            names = "--tables",
+            paramLabel = "DIR",
+            description = "Keeps the tables and their answers here, for later commands with the same --seed.")
+    Optional<Path> tables = Optional.empty();
+
+    @Option(
+            names = "--runs",
+            paramLabel = "FILE",
+            description = "Appends each run to this file. Its earlier runs with the same --seed count too.")
+    Optional<Path> runs = Optional.empty();
 
     @Option(names = "--baseline", paramLabel = "CHECKOUT", description = "Where the baseline engine is.")
     Path baseline = Shell.HOME.resolve("../baseline");

@@ -1,25 +1,25 @@
 package io.evenjoin.harness.bench;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
 
-    private static final String PACKAGES = "${PACKAGES}";
+    /** One of the counters that Spark's console sink prints. */
+    private static final Pattern READ_BYTES =
+            Pattern.compile("\\.executor\\.filesystem\\.file\\.read_bytes\\s+value = (\\d+)");
 
     private final BenchOptions options;
     private final Scratch scratch;
+    private final Tables tables;
     private final Shell shell;
     private final DuckDb duckDb;
     private final Peers peers;
@@ -27,9 +27,10 @@ final class Benchmark {
     private final Commands commands;
     private long latestResultBytes;
 
-    private Benchmark(BenchOptions options, Scratch scratch) throws IOException, InterruptedException {
+    private Benchmark(BenchOptions options, Scratch scratch, Tables tables) throws IOException, InterruptedException {
         this.options = options;
         this.scratch = scratch;
+        this.tables = tables;
         shell = new Shell(scratch.root().resolve("log"));
         duckDb = new DuckDb(scratch.spill());
         peers = new Peers(shell);
@@ -37,31 +38,38 @@ final class Benchmark {
         store = site.storeUrl()
                 .<Store>map(url -> new Store.Remote(url + "/" + scratch.root().getFileName(), site, peers, shell))
                 .orElseGet(Store.Local::new);
-        commands = new Commands(options, site, scratch, store, peers);
+        commands = new Commands(options, site, scratch, tables, store, peers);
     }
 
     static Results run(Workload workload, BenchOptions options) throws IOException, InterruptedException, SQLException {
         try (Scratch scratch = Scratch.in(options.dir)) {
-            return new Benchmark(options, scratch).compare(workload);
+            return new Benchmark(options, scratch, Tables.of(workload, options, scratch)).compare(workload);
         }
     }
 
     private Results compare(Workload workload) throws IOException, InterruptedException, SQLException {
-        Job job = generate(workload);
-        Answer answer = Answer.of(job, duckDb, options.maxFingerprintRows);
+        Answer answer = tables.prepare(workload, options, shell, peers, duckDb);
+        Job job = answer.job();
         prepare(job);
-        Results results = new Results("%s %s, %s join, seed %d: %,d rows, %s"
-                .formatted(
-                        workload.name(),
-                        workload.scale(),
-                        job.how(),
-                        options.seed,
-                        answer.rows(),
-                        answer.whatIsChecked()));
+        Results results = new Results(
+                "%s %s, %s join, seed %d: %,d rows, %s"
+                        .formatted(
+                                workload.name(),
+                                workload.scale(),
+                                job.how(),
+                                options.seed,
+                                answer.rows(),
+                                answer.whatIsChecked()),
+                tables.bytes());
+        System.err.println(results.title());
+        RunRecord record = new RunRecord(options.runs.orElse(scratch.root().resolve("runs.jsonl")));
+        record.addTo(results);
         for (int repeat = 0; repeat < options.repeats; repeat++) {
             for (Engine engine : options.engines) {
                 if (results.failure(engine).isEmpty()) {
-                    results.add(engine, run(engine, answer, limitSeconds(engine, results)));
+                    Run run = run(engine, answer, limitSeconds(engine, results));
+                    results.add(engine, run);
+                    record.append(results, engine, run);
                 }
             }
         }
@@ -77,26 +85,9 @@ final class Benchmark {
                 .orElse(options.timeoutSeconds);
     }
 
-    private Job generate(Workload workload) throws IOException, InterruptedException, SQLException {
-        String script = workload.script();
-        if (script.contains(PACKAGES)) {
-            script = script.replace(PACKAGES, peers.pythonPackages());
-        }
-        Path file = Files.writeString(scratch.root().resolve("workload.sql"), script);
-        JsonNode join = shell.generate(file.toString(), workload.scale().toPlainString(), options.seed, scratch.root());
-
-        return new Job(
-                duckDb.describe(scratch.left()),
-                duckDb.describe(scratch.right()),
-                List.of(join.get("on").asText().split(", *", -1)),
-                options.how.orElseGet(
-                        () -> Job.How.valueOf(join.get("how").asText().toUpperCase(Locale.ROOT))),
-                Optional.ofNullable(join.get("where")).map(JsonNode::asText));
-    }
-
     private void prepare(Job job) throws IOException, InterruptedException, SQLException {
-        store.upload(scratch.left());
-        store.upload(scratch.right());
+        store.upload(tables.left());
+        store.upload(tables.right());
         if (options.engines.contains(Engine.SPARK_SALTED)) {
             Path file = Files.createDirectory(scratch.heavyKeys()).resolve("keys.parquet");
             duckDb.rows("COPY (" + Salts.heavyKeys(job, options.cores) + ") TO '" + file + "'");
@@ -120,10 +111,8 @@ final class Benchmark {
     }
 
     private Run floor(Path result) throws IOException, InterruptedException {
-        List<Path> input = new ArrayList<>(Scratch.dataFiles(scratch.left()));
-        input.addAll(Scratch.dataFiles(scratch.right()));
-        return new Run.Finished(
-                Floor.seconds(input, latestResultBytes, result), 0, latestResultBytes, 0, List.of(), Optional.empty());
+        double seconds = Floor.seconds(tables.files(), latestResultBytes, result);
+        return new Run.Finished(seconds, CpuTime.NONE, latestResultBytes, 0, 0, List.of(), List.of());
     }
 
     private Run join(Engine engine, Answer answer, Path result, long limitSeconds)
@@ -137,6 +126,7 @@ final class Benchmark {
             return new Run.Failed(exit.seconds(), exit.code().getAsInt());
         }
         List<Double> statementSeconds = statementSeconds();
+        long readBytes = readBytes();
         store.collect(result);
         if (!answer.matches(result, duckDb)) {
             return new Run.Wrong();
@@ -144,8 +134,9 @@ final class Benchmark {
         latestResultBytes = Scratch.dataBytes(result);
         return new Run.Finished(
                 exit.seconds(),
-                exit.cpuSeconds(),
+                exit.cpu(),
                 latestResultBytes,
+                readBytes,
                 shuffleBytes(result),
                 statementSeconds,
                 readBack(result));
@@ -161,6 +152,15 @@ final class Benchmark {
                 : 0;
     }
 
+    private long readBytes() throws IOException {
+        return READ_BYTES
+                .matcher(String.join("\n", shell.output()))
+                .results()
+                .mapToLong(counter -> Long.parseLong(counter.group(1)))
+                .max()
+                .orElse(0);
+    }
+
     private List<Double> statementSeconds() throws IOException {
         return shell.output().stream()
                 .filter(line -> line.startsWith(WarmSession.STATEMENT_SECONDS))
@@ -168,11 +168,11 @@ final class Benchmark {
                 .toList();
     }
 
-    private Optional<Run.ReadBack> readBack(Path result) throws IOException, InterruptedException {
+    private List<Run.ReadBack> readBack(Path result) throws IOException, InterruptedException {
         if (!options.readBack) {
-            return Optional.empty();
+            return List.of();
         }
-        return Optional.of(new Run.ReadBack(
+        return List.of(new Run.ReadBack(
                 shell.require(commands.readInSpark(result)), shell.require(commands.readInDuckDb(result))));
     }
 

@@ -12,14 +12,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Each engine's command line. */
-record Commands(BenchOptions options, Site site, Scratch scratch, Store store, Peers peers) {
+record Commands(BenchOptions options, Site site, Scratch scratch, Tables tables, Store store, Peers peers) {
     private static final String STATEMENTS = "io.evenjoin.peers.SparkStatements";
     private static final String DUCKDB_OUTPUT =
             "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE_BYTES '32MB', PER_THREAD_OUTPUT";
 
     List<String> join(Engine engine, Job job, Path result) throws IOException, InterruptedException {
-        String left = sparkScan(scratch.left());
-        String right = sparkScan(scratch.right());
+        String left = sparkScan(tables.left());
+        String right = sparkScan(tables.right());
         return switch (engine) {
             case EVENJOIN -> evenJoin(Shell.HOME, job, result);
             case BASELINE -> evenJoin(options.baseline, job, result);
@@ -27,8 +27,8 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
                 spark(
                         engine,
                         site.sparkJvmOptions(),
-                        view("lefts", scratch.left()),
-                        view("rights", scratch.right()),
+                        view("lefts", tables.left()),
+                        view("rights", tables.right()),
                         write(job.query("lefts", "rights"), result));
             case SPARK -> sparkJoin(engine, job.query(left, right), result);
             case SPARK_TUNED, COMET -> sparkJoin(engine, hashJoin(job.query(left, right)), result);
@@ -86,7 +86,7 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
         List<String> command = new ArrayList<>(List.of("env"));
         options.heap.ifPresent(heap -> command.add("EVENJOIN_HEAP=" + heap));
         command.addAll(
-                List.of(checkout + "/evenjoin", "join", store.locate(scratch.left()), store.locate(scratch.right())));
+                List.of(checkout + "/evenjoin", "join", store.locate(tables.left()), store.locate(tables.right())));
         command.addAll(List.of("--on", String.join(",", job.keys()), "--out", store.locate(result)));
         command.addAll(List.of("--how", job.how().name().toLowerCase(Locale.ROOT)));
         job.where().ifPresent(where -> command.addAll(List.of("--where", where)));
@@ -164,8 +164,8 @@ record Commands(BenchOptions options, Site site, Scratch scratch, Store store, P
                         peers.python(),
                         Peers.PROJECT.resolve("join.py"),
                         engine,
-                        scratch.left(),
-                        scratch.right(),
+                        tables.left(),
+                        tables.right(),
                         result,
                         scratch.spill(),
                         job.query("lefts", "rights"))

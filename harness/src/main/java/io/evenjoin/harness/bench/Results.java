@@ -3,13 +3,14 @@ package io.evenjoin.harness.bench;
 import io.evenjoin.harness.bench.Run.Finished;
 import io.evenjoin.harness.bench.Run.ReadBack;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /** Every run of a benchmark, and the table that sums them up. */
@@ -19,10 +20,24 @@ final class Results {
             ROW.formatted("", "seconds", "CPU seconds", "out MB", "shuffle", "evenjoin against it\n");
 
     private final String title;
+    private final long inputBytes;
     private final Map<Engine, List<Run>> runs = new LinkedHashMap<>();
 
-    Results(String title) {
+    Results(String title, long inputBytes) {
         this.title = title;
+        this.inputBytes = inputBytes;
+    }
+
+    String title() {
+        return title;
+    }
+
+    long inputBytes() {
+        return inputBytes;
+    }
+
+    Set<Engine> engines() {
+        return runs.keySet();
     }
 
     void add(Engine engine, Run run) {
@@ -54,6 +69,18 @@ final class Results {
                 .min(Comparator.comparingDouble(this::medianSeconds));
     }
 
+    /** How many times as fast as the fastest peer evenjoin is. Empty unless both always finished. */
+    Optional<Double> lead() {
+        return fastestPeer()
+                .filter(peer -> failure(Engine.EVENJOIN).isEmpty())
+                .flatMap(peer -> ours(Finished::seconds, peer))
+                .map(share -> 1 / share);
+    }
+
+    static double geometricMean(Collection<Double> values) {
+        return Math.exp(values.stream().mapToDouble(Math::log).average().orElseThrow());
+    }
+
     /** One table of several benchmarks, with medians and ranges. It ends in our mean lead over the fastest peers. */
     static String table(List<Results> benchmarks) {
         StringBuilder table = new StringBuilder(HEADER);
@@ -61,18 +88,14 @@ final class Results {
             table.append(results.title).append('\n');
             results.runs.keySet().forEach(engine -> table.append(results.row(engine)));
         }
-        double[] leads = benchmarks.stream()
-                .flatMap(results ->
-                        results.fastestPeer().flatMap(peer -> results.ours(Finished::seconds, peer)).stream())
-                .mapToDouble(share -> -Math.log(share))
-                .toArray();
-        if (leads.length > 1) {
-            double mean = Math.exp(Arrays.stream(leads).sum() / leads.length);
+        List<Double> leads =
+                benchmarks.stream().flatMap(results -> results.lead().stream()).toList();
+        if (leads.size() > 1) {
             table.append(String.format(
                     Locale.ROOT,
                     "%.2f times as fast as the fastest peer, in the geometric mean of %d%n",
-                    mean,
-                    leads.length));
+                    geometricMean(leads),
+                    leads.size()));
         }
         return table.toString();
     }
@@ -132,7 +155,7 @@ final class Results {
     }
 
     /** The median, and of several runs also the range. */
-    private static String spread(List<Finished> finished, ToDoubleFunction<Finished> figure, String number) {
+    static String spread(List<Finished> finished, ToDoubleFunction<Finished> figure, String number) {
         double[] sorted = sorted(finished, figure);
         String format = sorted.length == 1 ? number : number + " (" + number + "-" + number + ")";
         return String.format(Locale.ROOT, format, median(finished, figure), sorted[0], sorted[sorted.length - 1]);
@@ -149,7 +172,7 @@ final class Results {
                                 tenths(median(reads, ReadBack::duckDbSeconds)));
     }
 
-    private List<Finished> finished(Engine engine) {
+    List<Finished> finished(Engine engine) {
         return runs.getOrDefault(engine, List.of()).stream()
                 .filter(Finished.class::isInstance)
                 .map(Finished.class::cast)

@@ -13,14 +13,6 @@ record Scratch(Path root) implements AutoCloseable {
         return new Scratch(Files.createTempDirectory(Files.createDirectories(parent.toAbsolutePath()), "bench-"));
     }
 
-    Path left() {
-        return root.resolve("left");
-    }
-
-    Path right() {
-        return root.resolve("right");
-    }
-
     Path heavyKeys() {
         return root.resolve("heavy-keys");
     }

@@ -18,10 +18,10 @@ record Shell(Path log) {
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
     /** How a process ended. It has no exit code if it was stopped at its time limit. */
-    record Exit(OptionalInt code, double seconds, double cpuSeconds) {}
+    record Exit(OptionalInt code, double seconds, CpuTime cpu) {}
 
     Exit time(List<String> command, Duration limit) throws IOException, InterruptedException {
-        double cpuSecondsBefore = childrenCpuSeconds();
+        CpuTime before = CpuTime.ofEndedChildren();
         long startNanos = System.nanoTime();
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
@@ -33,22 +33,11 @@ record Shell(Path log) {
             return new Exit(
                     ended ? OptionalInt.of(process.exitValue()) : OptionalInt.empty(),
                     seconds,
-                    childrenCpuSeconds() - cpuSecondsBefore);
+                    CpuTime.ofEndedChildren().minus(before));
         } finally {
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly().waitFor();
         }
-    }
-
-    /** The user and system time of all our child processes that have ended. Only Linux tells; elsewhere it is zero. */
-    private static double childrenCpuSeconds() throws IOException {
-        Path stat = Path.of("/proc/self/stat");
-        if (!Files.exists(stat)) {
-            return 0;
-        }
-        // The fields cutime and cstime, in hundredths of a second.
-        String[] fields = Files.readString(stat).split(" ", -1);
-        return (Long.parseLong(fields[15]) + Long.parseLong(fields[16])) / 100.0;
     }
 
     /** Runs a step that the benchmark cannot do without, and returns its seconds. */
