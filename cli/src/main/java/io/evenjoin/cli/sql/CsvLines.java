@@ -12,6 +12,13 @@ import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.SQLExecution;
+import scala.Option;
+import scala.collection.immutable.ArraySeq;
 
 /** A query's answer as CSV. A null is an empty field, and the empty string is quoted. */
 final class CsvLines {
@@ -20,11 +27,32 @@ final class CsvLines {
     static List<String> of(Dataset<Row> rows) {
         String header =
                 Stream.of(rows.columns()).map(StringEscapeUtils::escapeCsv).collect(Collectors.joining(","));
-        // Spark's writer gives no line for a single null, so each row gets a last field, which is then cut off.
-        Stream<String> lines = rows.select(to_csv(struct(col("*"), lit(0)), options(rows))).collectAsList().stream()
+        // This refuses a type that CSV lacks before the query runs.
+        asCsv(rows);
+        Stream<String> lines = asCsv(collected(rows)).collectAsList().stream()
                 .map(row -> row.getString(0))
                 .map(line -> line.substring(0, Math.max(0, line.lastIndexOf(','))));
         return Stream.concat(Stream.of(header), lines).toList();
+    }
+
+    /** Spark's writer gives no line for a single null, so each row gets a last field, which is then cut off. */
+    private static Dataset<Row> asCsv(Dataset<Row> rows) {
+        return rows.select(to_csv(struct(col("*"), lit(0)), options(rows)));
+    }
+
+    /**
+     * Runs the query, and moves its rows to a session without the legacy formatter. That drops a year's era and an
+     * offset's seconds, and has another calendar. The query itself may need the legacy parser.
+     */
+    private static Dataset<Row> collected(Dataset<Row> rows) {
+        QueryExecution query = rows.queryExecution();
+        InternalRow[] values = SQLExecution.withNewExecutionId(
+                query, Option.apply("collect"), () -> query.executedPlan().executeCollect());
+        SparkSession printing = query.sparkSession().cloneSession();
+        printing.conf().set("spark.sql.legacy.timeParserPolicy", "CORRECTED");
+        return org.apache.spark.sql.classic.Dataset.ofRows(
+                printing,
+                new LocalRelation(query.analyzed().output(), ArraySeq.unsafeWrapArray(values), false, Option.empty()));
     }
 
     /** Spark's own formats end at milliseconds. */
@@ -32,15 +60,12 @@ final class CsvLines {
         boolean hasNanos = Stream.of(rows.schema().fields())
                 .anyMatch(field -> field.dataType().simpleString().matches("time\\w*\\([7-9]\\)"));
         String time = hasNanos ? "HH:mm:ss.SSSSSSSSS" : "HH:mm:ss.SSSSSS";
-        // The legacy formatter knows no offset with seconds.
-        String policy = rows.sparkSession().conf().get("spark.sql.legacy.timeParserPolicy");
-        String offset = policy.equalsIgnoreCase("legacy") ? "XXX" : "XXXXX";
         return Map.ofEntries(
                 Map.entry("escape", "\""),
                 Map.entry("ignoreLeadingWhiteSpace", "false"),
                 Map.entry("ignoreTrailingWhiteSpace", "false"),
                 Map.entry("timeFormat", time),
-                Map.entry("timestampFormat", "yyyy-MM-dd'T'" + time + offset),
+                Map.entry("timestampFormat", "yyyy-MM-dd'T'" + time + "XXXXX"),
                 Map.entry("timestampNTZFormat", "yyyy-MM-dd'T'" + time));
     }
 }

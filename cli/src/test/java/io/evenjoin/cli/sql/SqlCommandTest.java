@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Main;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -80,11 +79,14 @@ class SqlCommandTest {
     }
 
     @Test
-    @KnownBug("year-without-its-era")
     void printsAYearBeforeTheFirstUnderTheLegacyParser() {
-        Run run = sql("SELECT make_date(-5, 6, 7) AS day", "--conf=spark.sql.legacy.timeParserPolicy=legacy");
+        Run run = sql(
+                "SELECT make_date(k - 5, 6, 7) a, make_timestamp(k - 5, 6, 7, 1, 2, 3) b, array(make_date(k, 1, 1)) c,"
+                        + " make_date(1582, 10, 10 + k) d FROM r LIMIT 1",
+                "--conf=spark.sql.legacy.timeParserPolicy=legacy");
 
-        assertThat(run.out().lines().toList()).startsWith("day", "-0005-06-07");
+        assertThat(run.out().lines().toList())
+                .startsWith("a,b,c,d", "-0005-06-07,-0005-06-07T01:02:03.000000Z,[0000-01-01],1582-10-10");
     }
 
     @Test
