@@ -16,7 +16,7 @@ final class ColumnChunkStatistics {
     private static final int MAX_BOUND_BYTES = 64;
 
     private final Statistics<?> bounds;
-    private boolean sawNaN;
+    private boolean isUnordered;
 
     ColumnChunkStatistics(PrimitiveType type) {
         bounds = Statistics.createStats(type);
@@ -37,13 +37,14 @@ final class ColumnChunkStatistics {
                 addInteger(values.max());
             }
             case FLOAT, DOUBLE -> addFloats(values, indexes, count);
-            case BINARY, FIXED_LEN_BYTE_ARRAY, INT96 -> addBinaries(values, indexes, count);
+            case BINARY, FIXED_LEN_BYTE_ARRAY -> addBinaries(values, indexes, count);
+            case INT96 -> isUnordered = true;
         }
     }
 
-    /** Readers disagree on where NaN sorts, so a chunk that has one gets no bounds. */
+    /** Readers disagree on where NaN sorts, and on the order of INT96, so a chunk that has either gets no bounds. */
     org.apache.parquet.format.Statistics toFooter() {
-        return sawNaN
+        return isUnordered
                 ? new org.apache.parquet.format.Statistics().setNull_count(bounds.getNumNulls())
                 : ParquetMetadataConverter.toParquetStatistics(bounds, MAX_BOUND_BYTES);
     }
@@ -66,7 +67,7 @@ final class ColumnChunkStatistics {
             min = Math.min(min, value);
             max = Math.max(max, value);
         }
-        sawNaN |= Double.isNaN(min);
+        isUnordered |= Double.isNaN(min);
         // The format wants a bound of zero to cover both zeros.
         for (double bound : new double[] {min == 0 ? -0.0 : min, max == 0 ? 0.0 : max}) {
             if (single) {

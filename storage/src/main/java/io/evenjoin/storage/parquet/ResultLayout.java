@@ -15,7 +15,9 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
@@ -87,14 +89,11 @@ public final class ResultLayout implements Serializable {
         return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false, options);
     }
 
-    /** Returns this layout as a user has asked for it. Such a layout cannot be part of a {@link #union}. */
+    /** Returns this layout as a user has asked for it. */
     public ResultLayout with(FileOptions asked) {
         MessageType schema = schema();
-        List<Type> types = schema.getFields().stream()
-                .map(field -> asked.int96() && isInstant(field) ? asInt96(field) : field)
-                .toList();
         return new ResultLayout(
-                new MessageType(schema.getName(), types),
+                asked.int96() ? new MessageType(schema.getName(), withInt96(schema)) : schema,
                 metadata(),
                 fields,
                 reportsStatistics,
@@ -102,13 +101,19 @@ public final class ResultLayout implements Serializable {
                 asked);
     }
 
-    private static boolean isInstant(Type field) {
-        return field.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation time
-                && time.isAdjustedToUTC();
+    private static List<Type> withInt96(GroupType group) {
+        return group.getFields().stream()
+                .map(field -> field.isPrimitive()
+                        ? withInt96(field.asPrimitiveType())
+                        : field.asGroupType().withNewFields(withInt96(field.asGroupType())))
+                .toList();
     }
 
-    private static Type asInt96(Type field) {
-        return new PrimitiveType(field.getRepetition(), PrimitiveType.PrimitiveTypeName.INT96, field.getName());
+    /** As in Spark, local times and nanoseconds keep their type. */
+    private static Type withInt96(PrimitiveType leaf) {
+        return LogicalTypeAnnotation.timestampType(true, TimeUnit.MICROS).equals(leaf.getLogicalTypeAnnotation())
+                ? new PrimitiveType(leaf.getRepetition(), PrimitiveType.PrimitiveTypeName.INT96, leaf.getName())
+                : leaf;
     }
 
     /** Returns this layout for batches that have its columns in other places. */
@@ -124,16 +129,16 @@ public final class ResultLayout implements Serializable {
      * name.
      */
     static ResultLayout union(List<ResultLayout> layouts) {
-        if (!layouts.stream().allMatch(layout -> layout.options.equals(FileOptions.DEFAULT))) {
+        if (!layouts.stream().allMatch(layout -> layout.options.canSharePages())) {
             throw new IllegalArgumentException("Files with options of their own cannot share their pages");
         }
-        Set<ResultColumn> seen = new HashSet<>();
+        Set<StoredField> seen = new HashSet<>();
         List<Type> types = new ArrayList<>();
         List<ResultField> fields = new ArrayList<>();
         for (ResultLayout layout : layouts) {
             MessageType schema = layout.schema();
             for (int i = 0; i < layout.fields.size(); i++) {
-                if (seen.add(layout.fields.get(i).source())) {
+                if (seen.add(layout.storedField(schema, i))) {
                     types.add(schema.getType(i));
                     fields.add(layout.fields.get(i));
                 }
@@ -147,17 +152,30 @@ public final class ResultLayout implements Serializable {
     /** Returns where each leaf column is among those of a {@link #union} that has this layout. */
     List<Integer> leavesIn(ResultLayout union) {
         MessageType schema = union.schema();
-        Map<ResultColumn, List<Integer>> leavesBySource = new HashMap<>();
+        Map<StoredField, List<Integer>> leavesByField = new HashMap<>();
         for (int i = 0, first = 0; i < union.fields.size(); i++) {
-            int end = first + new MessageType("", schema.getType(i)).getPaths().size();
-            leavesBySource.put(
-                    union.fields.get(i).source(),
-                    IntStream.range(first, end).boxed().toList());
+            StoredField field = union.storedField(schema, i);
+            int end = first + field.leaves().size();
+            leavesByField.put(field, IntStream.range(first, end).boxed().toList());
             first = end;
         }
-        return fields.stream()
-                .flatMap(field -> leavesBySource.get(field.source()).stream())
+        MessageType own = schema();
+        return IntStream.range(0, fields.size())
+                .mapToObj(i -> leavesByField.get(storedField(own, i)))
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    /** What decides a field's pages. Two results may store one column's timestamps differently. */
+    private record StoredField(ResultColumn source, List<PrimitiveType.PrimitiveTypeName> leaves) {}
+
+    private StoredField storedField(MessageType schema, int index) {
+        return new StoredField(
+                fields.get(index).source(),
+                new MessageType("", schema.getType(index))
+                        .getColumns().stream()
+                                .map(leaf -> leaf.getPrimitiveType().getPrimitiveTypeName())
+                                .toList());
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */

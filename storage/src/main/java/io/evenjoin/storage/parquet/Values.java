@@ -151,7 +151,16 @@ final class Values {
         max = Long.MIN_VALUE;
     }
 
+    /** @param bits for INT96, the microseconds since 1970 */
     void addNumber(long bits) {
+        if (!areNumbers) {
+            noteLength(width);
+            int at = bytes.extend(width);
+            putInt96(bytes.array(), at, bits);
+            offsets.add(bytes.size());
+            count++;
+            return;
+        }
         makeRoomForNumbers(1);
         numbers[count++] = bits;
         min = Math.min(min, bits);
@@ -328,15 +337,23 @@ final class Values {
         }
     }
 
-    /** An INT96 is the nanoseconds of the day, and then the Julian day. */
     private void gatherInt96(LongColumn micros, int[] rows, int from, int to) {
         noteLength(width);
-        for (int i = from; i < to; i++) {
-            long julianMicros = micros.values()[rows[i]] + JULIAN_DAY_OF_EPOCH * MICROS_PER_DAY;
-            bytes.writeNumber(julianMicros % MICROS_PER_DAY * 1000, Long.BYTES);
-            bytes.writeNumber(julianMicros / MICROS_PER_DAY, Integer.BYTES);
-            offsets.add(bytes.size());
+        int last = offsets.extend(to - from) - 1;
+        BytesColumn.countUp(offsets.array(), last, to - from, width);
+        int at = bytes.extend((long) (to - from) * width);
+        long[] source = micros.values();
+        byte[] target = bytes.array();
+        for (int i = from; i < to; i++, at += width) {
+            putInt96(target, at, source[rows[i]]);
         }
+    }
+
+    /** An INT96 is the nanoseconds of the day, and then the Julian day. This also overwrites the next four bytes. */
+    private static void putInt96(byte[] target, int at, long micros) {
+        long julianMicros = micros + JULIAN_DAY_OF_EPOCH * MICROS_PER_DAY;
+        Words.put(target, at, julianMicros % MICROS_PER_DAY * 1000);
+        Words.put(target, at + Long.BYTES, julianMicros / MICROS_PER_DAY);
     }
 
     /** A column holds a wide decimal in its fewest bytes, and Parquet sign-extends it to a fixed width. */
