@@ -61,13 +61,14 @@ final class BatchValidator {
                 lines.stream()
                         .filter(line -> line.statement().isEmpty() && !jobs.containsKey(line.number()))
                         .toList(),
-                line -> noteMistakes(line.number(), () -> add(line, joinOf(line))));
+                line -> noteMistakes(line.number(), () -> add(line, joinOf(line, lines))));
         Optional<Script> script = addStatements(lines);
         List<BatchJob> all = List.copyOf(jobs.values());
         checkRecords(all);
         BatchOrder order = new BatchOrder(all);
         order.revise();
         all.forEach(this::checkOrder);
+        checkPartitions(lines);
         inParallel(all.stream().filter(BatchJob::canBePlanned).toList(), job -> noteMistakes(job.line(), job::plan));
         order.revise();
         if (!mistakes.isEmpty()) {
@@ -85,8 +86,11 @@ final class BatchValidator {
         return spark.conf().get(SparkSettings.TIME_ZONE) + " " + ResultSettings.of(spark);
     }
 
-    private Work joinOf(Line line) throws IOException {
+    private Work joinOf(Line line, List<Line> all) throws IOException {
         JobOptions join = options.joins().computeIfAbsent(line, Line::options);
+        if (all.stream().anyMatch(other -> other.statement().isPresent())) {
+            join.noteStatements();
+        }
         return new JoinLineWork(line, join, session, this::table, options.checkpoint());
     }
 
@@ -143,6 +147,24 @@ final class BatchValidator {
                     job.line(),
                     "It appends, or changes what the batch reads, so a second run must know whether it is done.",
                     "Give --checkpoint a new folder for each night, and the same one to a second run.");
+        }
+    }
+
+    private void checkPartitions(List<Line> lines) throws IOException {
+        Map<String, Integer> writers = new HashMap<>();
+        for (Line line : lines) {
+            if (line.statement().isEmpty() && !mistakes.containsKey(line.number())) {
+                options.joins()
+                        .computeIfAbsent(line, Line::options)
+                        .partitionAsRead(session)
+                        .map(partition -> writers.putIfAbsent(partition, line.number()))
+                        .filter(first -> !jobs.get(line.number()).work().isRecorded())
+                        .ifPresent(first -> note(
+                                line.number(),
+                                "It and line " + first
+                                        + " spell one partition differently, and readers would get the rows of both.",
+                                "Give each line a partition of its own."));
+            }
         }
     }
 

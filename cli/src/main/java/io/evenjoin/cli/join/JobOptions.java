@@ -7,6 +7,7 @@ import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.catalog.InferredPartitionValue;
 import io.evenjoin.spark.catalog.PartitionSpellings;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
@@ -19,14 +20,18 @@ import io.evenjoin.storage.commit.ObjectStoreOutput;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
+import io.evenjoin.storage.parquet.FileOptions;
 import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -106,6 +111,13 @@ public final class JobOptions {
     /** What the first preparation found in the output. It holds for every later one, in any Spark application. */
     private volatile Baseline baseline;
 
+    private volatile boolean isBesideStatements;
+
+    /** Notes that this is a line of a batch that also has SQL statements. */
+    public void noteStatements() {
+        isBesideStatements = true;
+    }
+
     public JoinDefinition definition() {
         return join.definition();
     }
@@ -140,6 +152,7 @@ public final class JobOptions {
         size.requireStorable(query);
         requireNewColumns(query.selectedNames());
         requireOneSpelling(session.hadoop());
+        Dataset<Row> joined = query.joined();
         WriteRequest request = new WriteRequest(
                 destination,
                 overwrite,
@@ -147,8 +160,10 @@ public final class JobOptions {
                 inputs.right().location(),
                 options,
                 size.limit(definition()),
-                Partitioning.NONE);
-        Dataset<Row> joined = query.joined();
+                Partitioning.NONE,
+                outTable.isPresent() || size.isPacked()
+                        ? FileOptions.DEFAULT
+                        : FileOptions.DEFAULT.with(ResultTimestamps.of(joined, destination, isBesideStatements)));
         JobMonitor monitor = session.monitor();
         JoinJob.Source source = new JoinJob.Source(
                 spark,
@@ -160,7 +175,11 @@ public final class JobOptions {
                     progress.update("validate", 0);
                     declared.requireUnique(side, query.matchableKeys(side), monitor);
                 }),
-                precondition);
+                () -> {
+                    // Another job may have committed the other spelling since.
+                    Uncheck.run(() -> requireOneSpelling(session.hadoop()));
+                    precondition.run();
+                });
         if (baseline == null) {
             baseline = overwrite ? baseline(source.output().get(), inputs) : Baseline.NOTHING;
         }
@@ -243,6 +262,20 @@ public final class JobOptions {
         return partition.entrySet().stream()
                 .map(column -> "/" + folderName(column.getKey(), column.getValue()))
                 .collect(Collectors.joining());
+    }
+
+    /** A name that is equal for all spellings of the partition that it writes into a folder, if it writes one. */
+    public Optional<String> partitionAsRead(Session session) throws IOException {
+        if (out.isEmpty() || partition.isEmpty()) {
+            return Optional.empty();
+        }
+        String timeZone = session.spark().conf().get(SparkSettings.TIME_ZONE);
+        Location table = Location.of(TableFiles.qualified(session.hadoop(), out.get()), session.hadoop());
+        return Optional.of(partition.entrySet().stream()
+                .map(column -> folderName(
+                        column.getKey().toLowerCase(Locale.ROOT),
+                        InferredPartitionValue.of(column.getValue(), timeZone)))
+                .collect(Collectors.joining("/", table.path() + "/", "")));
     }
 
     /** Readers would get the rows of a folder that another program has named for the same partition, beside ours. */

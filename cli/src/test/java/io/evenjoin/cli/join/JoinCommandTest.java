@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -102,12 +101,12 @@ class JoinCommandTest {
                 .succeeded();
     }
 
-    @Test
-    @KnownBug("partition-that-another-program-escaped")
-    void refusesAPartitionThatExistsAsAnotherTextOfItsFraction() throws Exception {
-        work.tables(LEFT, RIGHT).write("out/rate=1.50/0.parquet", "SELECT -1 k");
+    @ParameterizedTest
+    @CsvSource({"1.50, 1.5", "2027-1-5, 2027-01-05", "2027-01-05%2009%3A00%3A00.000000, 2027-01-05 9:00:00"})
+    void refusesAPartitionThatExistsAsAnotherTextOfItsFractionOrTime(String stored, String given) throws Exception {
+        work.tables(LEFT, RIGHT).write("out/p=" + stored + "/0.parquet", "SELECT -1 k");
 
-        work.join("--on=k", "--partition=rate=1.5", "--overwrite").failed(2, "OUTPUT_EXISTS", "rate=1.50");
+        work.join("--on=k", "--partition=p=" + given, "--overwrite").failed(2, "OUTPUT_EXISTS", "p=" + stored);
     }
 
     /** They also escape each byte of a letter outside ASCII, and Spark reads each as a letter. */

@@ -21,7 +21,6 @@ import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.StagedJoin;
 import io.evenjoin.spark.write.StagingSinks;
 import io.evenjoin.storage.parquet.DataFile;
-import io.evenjoin.storage.parquet.FileOptions;
 import io.evenjoin.storage.store.Concurrently;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,12 +53,12 @@ public final class SharedWrite {
     public record Job(CommittedJoin write, PlannedJoin join, JoinShape shape) {
         /**
          * Whether its column chunks can be encoded once and copied between jobs: it only selects columns, is not
-         * partitioned, and has the default file options.
+         * partitioned, and has the default codec and size of files.
          */
         public boolean isCopied() {
             return join.projection().steps().isEmpty()
                     && !write.request().partitioning().exists()
-                    && write.request().files().equals(FileOptions.DEFAULT);
+                    && write.request().files().canSharePages();
         }
     }
 

@@ -19,8 +19,13 @@ import scala.util.Try
  * only the folder of its own spelling, and readers would get the old rows beside the new.
  *
  * @param columns the partition columns, the outermost first
+ * @param normalize gives one text for all texts of a value
  */
-private[spark] final class PartitionSpellings(files: FileSystem, root: Path, columns: StructType) {
+private[spark] final class PartitionSpellings(
+    files: FileSystem,
+    root: Path,
+    columns: StructType,
+    normalize: (String, DataType) => String = PartitionSpellings.inSpark) {
   private val conf = PartitionSpellings.conf
 
   /** @param replaced folders of one depth, as the writer spells them */
@@ -42,7 +47,7 @@ private[spark] final class PartitionSpellings(files: FileSystem, root: Path, col
     // Spark misreads a letter that is escaped as UTF-8, so a catalog has such a folder under another value.
     val misread = if (replaced.forall(_.forall(_ < 128))) Nil else inFolders(fromUtf8).filter(name => fromUtf8(name) != inSpark(name))
     val spellings = others.map(name => name -> inSpark(name)) ++ misread.map(name => name -> fromUtf8(name))
-    for ((other, ours) <- spellings.headOption) throw new EvenJoinException(
+    for ((other, value) <- spellings.headOption; ours = wanted.find(inSpark(_) == value).getOrElse(value)) throw new EvenJoinException(
       ErrorCode.OUTPUT_EXISTS,
       s"$root has the partition ${other.mkString("/")}, which readers take for ${ours.mkString("/")}. " +
         "The write spells that otherwise, and would leave its rows.",
@@ -61,9 +66,9 @@ private[spark] final class PartitionSpellings(files: FileSystem, root: Path, col
 
   private def levelsOf(folder: String): Seq[String] = folder.split('/').toList
 
-  private def inSpark(levels: Seq[String]): Seq[String] = respelt(levels, unescapePathName, PartitionSpellings.inSpark)
+  private def inSpark(levels: Seq[String]): Seq[String] = respelt(levels, unescapePathName, normalize)
 
-  private def fromUtf8(levels: Seq[String]): Seq[String] = respelt(levels, PartitionColumn.unescaped, PartitionSpellings.inSpark)
+  private def fromUtf8(levels: Seq[String]): Seq[String] = respelt(levels, PartitionColumn.unescaped, normalize)
 
   private def respelt(levels: Seq[String], unescape: String => String, spell: (String, DataType) => String): Seq[String] =
     levels.zip(columns).map { case (level, column) =>
@@ -87,10 +92,11 @@ object PartitionSpellings extends SQLConfHelper {
 
   /**
    * For one partition whose values are only known as text. Others may escape it differently, as in `site=New%20York`, and
-   * readers take a whole number for one. Nor may a file lie beside it.
+   * readers infer the values' types. Nor may a file lie beside it.
    */
   def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit = {
-    val table = new PartitionSpellings(files, root, StructType(columns.asScala.toSeq.map(StructField(_, LongType))))
+    val texts = StructType(columns.asScala.toSeq.map(StructField(_, StringType)))
+    val table = new PartitionSpellings(files, root, texts, (text, _) => InferredPartitionValue.of(text, conf.sessionLocalTimeZone))
     table.requireNoOther(Seq(folder), None)
     table.requireNoFileBeside(folder)
   }

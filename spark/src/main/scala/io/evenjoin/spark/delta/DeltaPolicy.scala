@@ -45,7 +45,7 @@ private object DeltaPolicy {
       .orElse(Option.when(optimized)("it is an optimized write, which shuffles the result"))
       .orElse(settings.headOption)
       .toLeft(())
-      .flatMap(_ => FileSettings.of(honoured.toMap, metadata.schema.map(_.dataType), forHive = false))
+      .flatMap(_ => FileSettings.of(honoured.toMap, metadata.schema.map(_.dataType), FileSettings.timestampsIfSet(spark.sessionState.conf)))
       .filterOrElse(!_.int96, "it wants INT96 timestamps, which give no statistics")
   }
 

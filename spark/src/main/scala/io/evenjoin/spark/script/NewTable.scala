@@ -2,7 +2,6 @@ package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
-import io.evenjoin.spark.sql.FileSettings
 import java.net.URI
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SaveMode
@@ -38,11 +37,7 @@ private final class NewTable private (spark: ClassicSession, table: CatalogTable
 
   /** The write to the table's folder, not yet analysed. Its caller must see to it that the folder is empty. */
   def write: LogicalPlan = {
-    if (DDLUtils.isHiveTable(table)) {
-      requireTypesOfHive()
-      // Hive wants INT96, but the write does not know that it is for Hive. No other statement uses this session.
-      if (!spark.conf.getAll.contains(FileSettings.Timestamps)) spark.conf.set(FileSettings.Timestamps, "INT96")
-    }
+    if (DDLUtils.isHiveTable(table)) requireTypesOfHive()
     files.planForWriting(SaveMode.Overwrite, query)
   }
 

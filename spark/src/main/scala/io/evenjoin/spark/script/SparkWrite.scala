@@ -5,7 +5,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.{JoinProgress, JoinReport, PackedRowCounts, RowCounts}
 import io.evenjoin.spark.failure.{CommitLatch, JobMonitor}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
-import io.evenjoin.spark.sql.FolderTarget
+import io.evenjoin.spark.sql.{FolderTarget, FollowTableTimestamps}
 import io.evenjoin.spark.write.WriteRequest
 import io.evenjoin.storage.commit._
 import io.evenjoin.storage.parquet.DataFile
@@ -76,7 +76,7 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
     val tracker = new FileTracker(DataTypeUtils.fromAttributes(write.partitionColumns), zone)
     SQLExecution.withNewExecutionId(query, Some("insert")) {
       FileFormatWriter.write(
-        spark, query.executedPlan, write.fileFormat, protocol, files, hadoop,
+        spark, query.executedPlan, FollowTableTimestamps.in(write).fileFormat, protocol, files, hadoop,
         write.partitionColumns, write.bucketSpec, Seq(tracker), write.options)
     }
     target.requireWithinPartition(protocol.files)

@@ -1,23 +1,25 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.shim.{CatalystRules, SinceSpark40}
-import io.evenjoin.storage.parquet.FileOptions
+import io.evenjoin.storage.parquet.{FileOptions, TimestampEncoding}
 import java.util.Locale
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
-import org.apache.spark.sql.execution.datasources.DataSourceUtils
+import org.apache.spark.sql.execution.datasources.{DataSourceUtils, FileFormat}
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFileFormat, ParquetUtils}
-import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, TimestampType}
+import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.types.{ArrayType, DataType, MapType, StructType, TimestampType, UserDefinedType}
 import scala.util.Try
 
 /**
- * Reads what a write's options and the session's settings ask of Spark's Parquet writer. Only a setting that someone
- * has made counts: where Spark has a default, we use ours.
+ * Reads what a write's options and the session's settings ask of Spark's Parquet writer. The files get the types that
+ * Spark would give them. For the codec, only a setting that someone has made counts.
  */
 private[spark] object FileSettings extends SQLConfHelper {
   private val Codec = "spark.sql.parquet.compression.codec"
   val Timestamps = "spark.sql.parquet.outputTimestampType"
+  private val AnnotatesVariants = "spark.sql.parquet.variant.annotateLogicalType.enabled"
   private val MaxRecords = "spark.sql.files.maxRecordsPerFile"
 
   private val DateRebase = CatalystRules.dateRebaseKeys
@@ -30,9 +32,8 @@ private[spark] object FileSettings extends SQLConfHelper {
    * How our writer must make the files, or why it cannot.
    *
    * @param columns those of the files
-   * @param forHive whether Hive reads the files, which makes INT96 the default
    */
-  def of(options: Map[String, String], columns: Seq[DataType], forHive: Boolean): Either[String, FileOptions] = {
+  def of(options: Map[String, String], columns: Seq[DataType], timestamps: TimestampEncoding): Either[String, FileOptions] = {
     val set = CaseInsensitiveMap(options ++ conf.getAllConfs)
     def first(keys: String*) = keys.collectFirst { case key if set.contains(key) => key -> set(key).toLowerCase(Locale.ROOT) }
     def oneOf(keys: String*)(supported: String*) = first(keys: _*) match {
@@ -42,15 +43,30 @@ private[spark] object FileSettings extends SQLConfHelper {
     for {
       _ <- Either.cond(!mayBeEncrypted, (), "it may be encrypted")
       _ <- oneOf("spark.sql.parquet.writeLegacyFormat")("false")
+      _ <- if (columns.exists(hasLeaf(_, _.typeName == "variant"))) oneOf(AnnotatesVariants)("true") else Right(None)
       _ <- oneOf(DateRebase: _*)("corrected")
       codec <- oneOf("compression", "parquet.compression", Codec)("zstd", "snappy")
-      timestamps <- oneOf(Timestamps)("timestamp_micros", "int96")
-      int96 = timestamps.fold(forHive)(_ == "int96") && columns.exists(hasTimestamp)
+      _ <- oneOf(Timestamps)("timestamp_micros", "int96")
+      int96 = timestamps == TimestampEncoding.INT96 && columns.exists(hasTimestamp)
       _ <- if (int96) oneOf(Int96Rebase: _*)("corrected") else Right(None)
       isNested = columns.exists(column => column != TimestampType && hasTimestamp(column))
       _ <- Either.cond(!(int96 && isNested), (), "it has a nested timestamp, and wants INT96")
       maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption.toRight("its maxRecordsPerFile is no number")
     } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue)
+  }
+
+  /** How Spark's writer stores timestamps under these settings. */
+  def timestampsOf(settings: SQLConf): TimestampEncoding =
+    if (settings.parquetOutputTimestampType == SQLConf.ParquetOutputTimestampType.INT96) TimestampEncoding.INT96 else TimestampEncoding.INT64
+
+  /** For files that need not match Spark's by default. INT64 is smaller, and has statistics. */
+  def timestampsIfSet(settings: SQLConf): TimestampEncoding =
+    if (settings.contains(Timestamps)) timestampsOf(settings) else TimestampEncoding.INT64
+
+  /** How Spark's writer stores timestamps in this format, if it is plain Parquet. */
+  def timestampsIn(format: FileFormat): Option[TimestampEncoding] = format match {
+    case following: ParquetWithTimestamps => Some(following.encoding)
+    case other => Some(timestampsOf(conf)).filter(_ => other.getClass == classOf[ParquetFileFormat])
   }
 
   /** Why Spark must write these columns: it refuses them, or stores more of them than we do. */
@@ -70,10 +86,13 @@ private[spark] object FileSettings extends SQLConfHelper {
   /** A site can encrypt all that Spark writes by Hadoop's settings alone. */
   private def mayBeEncrypted: Boolean = SparkSession.active.sessionState.newHadoopConf().get("parquet.crypto.factory.class") != null
 
-  private def hasTimestamp(kind: DataType): Boolean = kind match {
-    case struct: StructType => struct.exists(field => hasTimestamp(field.dataType))
-    case array: ArrayType => hasTimestamp(array.elementType)
-    case map: MapType => hasTimestamp(map.keyType) || hasTimestamp(map.valueType)
-    case other => other == TimestampType
+  def hasTimestamp(kind: DataType): Boolean = hasLeaf(kind, _ == TimestampType)
+
+  private def hasLeaf(kind: DataType, matches: DataType => Boolean): Boolean = kind match {
+    case struct: StructType => struct.exists(field => hasLeaf(field.dataType, matches))
+    case array: ArrayType => hasLeaf(array.elementType, matches)
+    case map: MapType => hasLeaf(map.keyType, matches) || hasLeaf(map.valueType, matches)
+    case defined: UserDefinedType[_] => hasLeaf(defined.sqlType, matches)
+    case leaf => matches(leaf)
   }
 }

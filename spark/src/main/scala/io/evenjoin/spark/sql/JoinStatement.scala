@@ -82,11 +82,12 @@ object JoinStatement {
     val execution = spark.sessionState.executePlan(FirstVersionSources(write.query), CommandExecutionMode.SKIP)
     val names = write.outputColumnNames
     val types = write.query.output.map(_.dataType)
+    def timestamps = FileSettings.timestampsIn(FollowTableTimestamps.in(write).fileFormat).get
     if (write.fileFormat.getClass != classOf[ParquetFileFormat] || write.options.keys.exists(!_.equalsIgnoreCase("path")))
       Left("it does not say USING parquet, or has options")
     else if (names.exists(name => names.count(name.equalsIgnoreCase) > 1)) Left("its columns' names are not distinct")
     else if (LinkedFolders.isLink(write.outputPath)) Left("its folder is a symbolic link")
-    else FileSettings.unsupported(write.query.schema).toLeft(()).flatMap(_ => FileSettings.of(Map.empty, types, forHive = false)).flatMap { files =>
+    else FileSettings.unsupported(write.query.schema).toLeft(()).flatMap(_ => FileSettings.of(Map.empty, types, timestamps)).flatMap { files =>
       def id(query: LogicalPlan) = {
         val digest = StatementDigest.of(spark, query, None, names :+ files.toString :+ settings, ignored = _ => false)
         if (digest.reads == Reads.FILES) digest.text else UUID.randomUUID.toString

@@ -9,9 +9,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Cast, Empty2Null, Expression, FileSourceMetadataAttribute, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project, Sort}
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import org.apache.spark.sql.execution.command.DDLUtils
 import org.apache.spark.sql.execution.datasources.{BucketingUtils, DataSourceUtils, InsertIntoHadoopFsRelationCommand, WriteFiles}
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.StringType
 import scala.collection.compat._
 import scala.jdk.CollectionConverters._
@@ -72,15 +70,16 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
   /** How our writer must make the files, or why they or their folders would differ from Spark's. */
   def fileOptions: Either[String, FileOptions] = unsupportedFormat.orElse(unsupportedColumns).toLeft(()).flatMap { _ =>
     val storedTypes = all.indices.diff(partitionOrdinals).map(all(_).dataType)
-    FileSettings.of(write.options, storedTypes, write.catalogTable.exists(DDLUtils.isHiveTable))
+    FileSettings.of(write.options, storedTypes, FileSettings.timestampsIn(write.fileFormat).get)
   }
 
   private def varying: Seq[Int] = all.indices.diff(partitionOrdinals.take(constants.size))
 
   private def unsupportedFormat: Option[String] = {
-    val known = HarmlessOptions ++ FileSettings.Options
+    val known = HarmlessOptions ++ FileSettings.Options ++
+      Seq(FileSettings.Timestamps).filter(_ => write.fileFormat.isInstanceOf[ParquetWithTimestamps])
     val others = write.options.keys.filterNot(key => known.exists(_.equalsIgnoreCase(key)))
-    if (write.fileFormat.getClass != classOf[ParquetFileFormat]) Some("it is not plain Parquet")
+    if (FileSettings.timestampsIn(write.fileFormat).isEmpty) Some("it is not plain Parquet")
     else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
     else if (Try(overwritesDynamically).isFailure) Some(s"Spark does not know its ${DataSourceUtils.PARTITION_OVERWRITE_MODE}")
     else others.headOption.map(key => s"it has its own $key")

@@ -5,7 +5,6 @@ import static org.apache.spark.sql.functions.struct;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -180,7 +179,6 @@ class AsInSparkWriteTest {
     }
 
     @Test
-    @KnownBug("two-kinds-of-timestamp")
     void timestampsHaveSparksTypeByDefault() throws IOException {
         compare(this::storedTimestampType);
     }
