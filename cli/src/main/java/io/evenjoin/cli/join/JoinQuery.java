@@ -3,6 +3,7 @@ package io.evenjoin.cli.join;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 
+import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -27,6 +28,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.StructField;
 
 /** Builds the DataFrame of a join definition, as a user would write it. Turns Spark's analysis errors into ours. */
 final class JoinQuery {
@@ -49,6 +51,7 @@ final class JoinQuery {
                 join.select(Stream.concat(selection.stream().map(column -> selected(column, join)), constants.stream())
                         .toArray(Column[]::new)),
                 definition.asOf().isPresent());
+        UnreadableColumns.requireNoneIn(joined().queryExecution().analyzed());
     }
 
     Dataset<Row> joined() {
@@ -153,10 +156,11 @@ final class JoinQuery {
     private List<KeyColumn> keys(Side side) {
         return definition.keys(side).stream()
                 .map(name -> ColumnNames.require(name, side, columns(side)))
-                .map(name -> new KeyColumn(
-                        name,
-                        column(side, name),
-                        table(side).schema().apply(name).dataType()))
+                .map(name -> {
+                    StructField field = table(side).schema().apply(name);
+                    UnreadableColumns.requireReadable(field.metadata());
+                    return new KeyColumn(name, column(side, name), field.dataType());
+                })
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package io.evenjoin.cli.sql;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.JsonSummary;
+import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.table.InputTable;
@@ -71,7 +72,7 @@ public final class SqlCommand implements Callable<Integer> {
             // Accept only queries. A failed attempt is retried, which is not safe for a statement that writes.
             spark.sessionState().sqlParser().parseQuery(query);
             session.awaitWorkers(console::tell);
-            return session.monitor().runReading(() -> CsvLines.of(spark.sql(query)));
+            return session.monitor().runReading(() -> CsvLines.of(UnreadableColumns.checked(spark.sql(query))));
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             EvenJoinException error = JobFailures.of(failure);
             Throwable cause = failure instanceof AnalysisException ? failure : error.getCause();

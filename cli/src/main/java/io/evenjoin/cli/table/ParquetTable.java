@@ -2,6 +2,7 @@ package io.evenjoin.cli.table;
 
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
 
+import io.evenjoin.cli.schema.TableSchema;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
@@ -14,11 +15,13 @@ import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
@@ -41,10 +44,15 @@ import scala.collection.immutable.Map.Map2;
  * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
  * a truncated file halfway through the join, and silently drop a column that only newer files have.
  *
- * @param footers one for each schema and writer that the files have
+ * @param groups one for each schema and writer that the files have
  */
-public record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Footer> footers)
+public record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Group> groups)
         implements InputTable {
+    /** Files of one schema and writer, with the footer of the first. */
+    record Group(List<Path> files, Footer footer, boolean hasRows) {}
+
+    private record GroupKey(Object schema, boolean hasRows) {}
+
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
 
     /** Spark 4.3's vectorized reader fails on a list or a map of these, once it outgrows its first buffer. */
@@ -61,14 +69,17 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
                 .build();
         FileVersions versions = files.versions();
         FooterCache cache = new FooterCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE);
-        Map<Object, FileStatus> bySchema = new LinkedHashMap<>();
-        Concurrently.map(files.files(), file -> Map.entry(schemaOf(file, versions, cache, hadoop), file))
-                .forEach(each -> bySchema.putIfAbsent(each.getKey(), each.getValue()));
-        return new ParquetTable(
-                files,
-                versions,
-                cache,
-                Concurrently.map(List.copyOf(bySchema.values()), file -> footer(file, versions, hadoop, schemaOnly)));
+        Map<GroupKey, List<FileStatus>> bySchema = new LinkedHashMap<>();
+        Concurrently.map(files.files(), file -> Map.entry(keyOf(file, versions, cache, hadoop), file))
+                .forEach(each -> bySchema.computeIfAbsent(each.getKey(), any -> new ArrayList<>())
+                        .add(each.getValue()));
+        List<Group> groups = Concurrently.map(
+                List.copyOf(bySchema.entrySet()),
+                group -> new Group(
+                        group.getValue().stream().map(FileStatus::getPath).toList(),
+                        footer(group.getValue().get(0), versions, hadoop, schemaOnly),
+                        group.getKey().hasRows()));
+        return new ParquetTable(files, versions, cache, groups);
     }
 
     @Override
@@ -88,7 +99,13 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
 
     @Override
     public Dataset<Row> read(SparkSession spark) {
-        StructType stored = new StoredColumns(spark.sessionState().conf()).of(footers);
+        StoredColumns columns = new StoredColumns(spark.sessionState().conf());
+        boolean isCurrent = StoredColumns.areCurrent(groups.stream().map(Group::footer));
+        TableSchema schema = new TableSchema(groups.stream()
+                .map(group ->
+                        new TableSchema.Part(group.files(), columns.of(group.footer(), isCurrent), group.hasRows()))
+                .toList());
+        StructType stored = schema.merged();
         if (Stream.of(stored.fields())
                 .map(field -> field.dataType().catalogString())
                 .anyMatch(NESTED_NANOSECONDS.asPredicate())) {
@@ -100,7 +117,7 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
                 partitions.partitionColumns(),
                 stored,
                 Option.empty(),
-                new VersionedParquet(versions, cache),
+                new VersionedParquet(versions, cache, schema.byFile()),
                 new Map2<>("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"),
                 spark));
     }
@@ -140,19 +157,20 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
      * A key that is equal for files with the same schema. A file that our reader refuses gets a key of its own, so that
      * parquet-java reads its footer and reports any error.
      */
-    private static Object schemaOf(FileStatus file, FileVersions versions, FooterCache cache, Configuration hadoop) {
+    private static GroupKey keyOf(FileStatus file, FileVersions versions, FooterCache cache, Configuration hadoop) {
         Path path = file.getPath();
         InputFile input =
                 new InputFile(path.toUri(), file.getLen(), versions.find(path).orElseThrow());
         try {
-            return cache.<Object>inspect(
+            return cache.inspect(
                             input,
                             hadoop,
-                            footer -> Optional.of(
-                                    List.of(footer.schema(), footer.property(SPARK_SCHEMA), footer.createdBy())))
-                    .orElse(path);
+                            footer -> Optional.of(new GroupKey(
+                                    List.of(footer.schema(), footer.property(SPARK_SCHEMA), footer.createdBy()),
+                                    LongStream.of(footer.rowGroupRows()).sum() > 0)))
+                    .orElse(new GroupKey(path, true));
         } catch (EvenJoinException refused) {
-            return path;
+            return new GroupKey(path, true);
         } catch (UncheckedIOException failure) {
             throw explain(file, versions, hadoop, failure.getCause());
         }

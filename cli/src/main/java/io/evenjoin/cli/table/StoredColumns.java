@@ -1,10 +1,10 @@
 package io.evenjoin.cli.table;
 
+import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.shim.CatalystRules;
-import io.evenjoin.spark.shim.Schemas;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +21,7 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DayTimeIntervalType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.LongType;
@@ -32,7 +33,7 @@ import org.apache.spark.sql.types.UserDefinedType;
 import org.apache.spark.sql.types.VariantType;
 import org.apache.spark.sql.types.YearMonthIntervalType;
 
-/** Derives a table's Spark schema from its Parquet footers. */
+/** Derives a file's Spark schema from its Parquet footer. */
 final class StoredColumns {
     private static final Pattern KEEPS_NO_STALE_SCHEMA = Pattern.compile("parquet-mr |evenjoin ");
 
@@ -40,40 +41,43 @@ final class StoredColumns {
     private final boolean takesBytesForText;
 
     StoredColumns(SQLConf conf) {
-        converter = new ParquetToSparkSchemaConverter(conf);
+        SQLConf withNullType = conf.clone();
+        withNullType.setConfString("spark.sql.parquet.reader.respectUnknownTypeAnnotation.enabled", "true");
+        converter = new ParquetToSparkSchemaConverter(withNullType);
         takesBytesForText = conf.isParquetBinaryAsString();
     }
 
-    /** The merged schema: every column that any file has. */
-    StructType of(List<Footer> footers) {
-        boolean isCurrent = footers.stream()
-                .map(footer -> footer.getParquetMetadata().getFileMetaData().getCreatedBy())
+    /** Whether no file's writer keeps a schema of Spark's that has gone stale. */
+    static boolean areCurrent(Stream<Footer> footers) {
+        return footers.map(
+                        footer -> footer.getParquetMetadata().getFileMetaData().getCreatedBy())
                 .allMatch(writer ->
                         writer != null && KEEPS_NO_STALE_SCHEMA.matcher(writer).lookingAt());
-        StructType merged = new StructType();
-        for (Footer footer : footers) {
-            requireDistinctNames(footer);
-            try {
-                merged = Schemas.merge(merged, columnsOf(footer, isCurrent));
-            } catch (Exception failure) {
-                throw unreadable(footer, failure);
-            }
-        }
-        return CatalystRules.asNullable(merged);
     }
 
     /**
      * The file's own columns. Spark's schema in the footer can only refine their types, as from a number to an
      * interval: Arrow keeps it unchanged when it adds, renames or casts a column.
      */
-    private StructType columnsOf(Footer footer, boolean isCurrent) {
-        StructType declared = ParquetFileFormat.readSchemaFromFooter(footer, converter);
-        return new StructType(Stream.of(converter.convert(schemaOf(footer)).fields())
+    StructType of(Footer footer, boolean isCurrent) {
+        requireDistinctNames(footer);
+        StructType declared = declaredIn(footer);
+        return CatalystRules.asNullable(new StructType(schemaOf(footer).getFields().stream()
+                .map(field -> convert(field, footer))
                 .map(stored -> Stream.of(declared.fields())
-                        .filter(field -> refines(field, stored, isCurrent))
+                        .filter(field -> !UnreadableColumns.isOne(stored) && refines(field, stored, isCurrent))
                         .findFirst()
                         .orElse(stored))
-                .toArray(StructField[]::new));
+                .toArray(StructField[]::new)));
+    }
+
+    private StructType declaredIn(Footer footer) {
+        try {
+            return ParquetFileFormat.readSchemaFromFooter(footer, converter);
+        } catch (Exception ofSomeColumn) {
+            // The file has no schema of Spark's, and converting each column tells which one fails.
+            return new StructType();
+        }
     }
 
     private boolean refines(StructField declared, StructField stored, boolean isCurrent) {
@@ -125,25 +129,16 @@ final class StoredColumns {
         }
     }
 
-    private EvenJoinException unreadable(Footer footer, Exception failure) {
-        String column = schemaOf(footer).getFields().stream()
-                .filter(field -> !isReadable(field))
-                .map(field -> "the column '" + field.getName() + "'")
-                .findFirst()
-                .orElse("the columns");
-        return new EvenJoinException(
-                ErrorCode.UNREADABLE_COLUMN,
-                "Spark cannot read " + column + " of " + footer.getFile() + ": " + JobFailures.gist(failure),
-                "Rewrite the column as a type that Spark reads, the same in all the table's files.",
-                failure);
-    }
-
-    private boolean isReadable(Type field) {
+    private StructField convert(Type field, Footer footer) {
         try {
-            converter.convert(new MessageType("alone", field));
-            return true;
-        } catch (Exception unreadable) {
-            return false;
+            return converter.convert(new MessageType("alone", field)).fields()[0];
+        } catch (Exception failure) {
+            return UnreadableColumns.field(
+                    field.getName(),
+                    DataTypes.StringType,
+                    "Spark cannot read the column '%s' of %s: %s"
+                            .formatted(field.getName(), footer.getFile(), JobFailures.gist(failure)),
+                    "Leave the column out, as with --select, or rewrite it as a type that Spark reads.");
         }
     }
 

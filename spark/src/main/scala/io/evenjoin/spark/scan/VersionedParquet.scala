@@ -15,7 +15,12 @@ import org.apache.spark.sql.types.StructType
  *
  * @param footers the footers of these file versions that the driver has read already
  */
-final class VersionedParquet(@transient val versions: FileVersions, @transient val footers: FooterCache) extends ParquetFileFormat {
+final class VersionedParquet(@transient val versions: FileVersions, @transient val footers: FooterCache, @transient private val schemas: FileSchemas)
+    extends ParquetFileFormat {
+  def this(versions: FileVersions, footers: FooterCache) = this(versions, footers, FileSchemas.Uniform)
+
+  override def supportBatch(spark: SparkSession, schema: StructType): Boolean = !schemas.needCasts(schema) && super.supportBatch(spark, schema)
+
   override def buildReaderWithPartitionValues(
       spark: SparkSession,
       dataSchema: StructType,
@@ -24,7 +29,10 @@ final class VersionedParquet(@transient val versions: FileVersions, @transient v
       filters: Seq[Filter],
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
-    val open = super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
+    val open = schemas.reader(requiredSchema, partitionSchema, filters) {
+      // Spark writes the columns into the configuration, so each reader needs its own.
+      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, _, _, options, new Configuration(hadoop))
+    }
     VersionCheck.around(open, versions, spark, options, hadoop)
   }
 }

@@ -1,0 +1,74 @@
+package io.evenjoin.cli.schema;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.MetadataBuilder;
+import org.apache.spark.sql.types.StructField;
+
+/** A column that cannot be read stays in its table, with the error in its metadata. Only a query that reads it fails. */
+public final class UnreadableColumns {
+    private static final String ERROR = "evenjoin.unreadable";
+
+    private UnreadableColumns() {}
+
+    /** @param type stands in for the column's while a query is analysed */
+    public static StructField field(String name, DataType type, String problem, String remedy) {
+        return new StructField(
+                name,
+                type,
+                true,
+                new MetadataBuilder()
+                        .putStringArray(ERROR, new String[] {problem, remedy})
+                        .build());
+    }
+
+    public static boolean isOne(StructField field) {
+        return field.metadata().contains(ERROR);
+    }
+
+    public static void requireReadable(Metadata column) {
+        if (column.contains(ERROR)) {
+            String[] error = column.getStringArray(ERROR);
+            throw new EvenJoinException(ErrorCode.UNREADABLE_COLUMN, error[0], error[1]);
+        }
+    }
+
+    /** The query, unless it still reads such a column once Spark has pruned those that it does not need. */
+    public static Dataset<Row> checked(Dataset<Row> query) {
+        if (mayRead(query.queryExecution().analyzed())) {
+            LogicalPlan pruned = query.queryExecution().optimizedPlan();
+            asJava(pruned.output()).forEach(column -> requireReadable(column.metadata()));
+            requireNoneIn(pruned);
+        }
+        return query;
+    }
+
+    private static boolean mayRead(LogicalPlan plan) {
+        return operators(plan)
+                .flatMap(operator -> Stream.of(operator.schema().fields()))
+                .anyMatch(UnreadableColumns::isOne);
+    }
+
+    /** Fails if an operator of the plan or of its subqueries refers to such a column. */
+    public static void requireNoneIn(LogicalPlan plan) {
+        operators(plan)
+                .filter(operator -> operator.children().nonEmpty())
+                .flatMap(operator -> asJava(operator.references().toSeq()).stream())
+                .forEach(column -> requireReadable(column.metadata()));
+    }
+
+    private static Stream<LogicalPlan> operators(LogicalPlan plan) {
+        return Stream.concat(
+                Stream.of(plan),
+                Stream.concat(asJava(plan.children()).stream(), asJava(plan.subqueries()).stream())
+                        .flatMap(UnreadableColumns::operators));
+    }
+}
