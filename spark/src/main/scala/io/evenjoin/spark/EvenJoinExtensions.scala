@@ -16,7 +16,7 @@ import io.evenjoin.spark.scan.VersionedScans
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40
 import io.evenjoin.spark.sql.{
-  EvenJoinStrategy, FallbackReasons, FillLateCaches, JoinBeforeOverwrite, KeepJoinUnderWrite, KeepRerunOurs, KeepWriteSafe,
+  EvenJoinStrategy, FallbackReasons, FillLateCaches, FollowTableTimestamps, JoinBeforeOverwrite, KeepJoinUnderWrite, KeepRerunOurs, KeepWriteSafe,
   PinInputVersions, ReplaceTableStrategy, RestoreOutput}
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
@@ -62,6 +62,7 @@ private object EvenJoinRules {
     extensions.injectPreCBORule(new ReplanFailedCaches(_))
     extensions.injectPreCBORule(new RestoreOutput(_))
     extensions.injectPreCBORule(new RestoreTables(_))
+    extensions.injectPreCBORule(_ => UnlessOff(FollowTableTimestamps))
     extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)
     extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
     extensions.injectOptimizerRule(_ => UnlessOff(RestateFilters))

@@ -49,8 +49,6 @@ private[spark] object FileSettings extends SQLConfHelper {
       _ <- oneOf(Timestamps)("timestamp_micros", "int96")
       int96 = timestamps == TimestampEncoding.INT96 && columns.exists(hasTimestamp)
       _ <- if (int96) oneOf(Int96Rebase: _*)("corrected") else Right(None)
-      isNested = columns.exists(column => column != TimestampType && hasTimestamp(column))
-      _ <- Either.cond(!(int96 && isNested), (), "it has a nested timestamp, and wants INT96")
       maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption.toRight("its maxRecordsPerFile is no number")
     } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue)
   }
