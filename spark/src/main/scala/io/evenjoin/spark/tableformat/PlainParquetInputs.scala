@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
 import org.apache.spark.sql.execution.{ColumnarRule, FileSourceScanExec, FilterExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.datasources.{FileIndex, HadoopFsRelation, PartitionDirectory}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
-import org.apache.spark.sql.types.StructType
+import org.apache.spark.sql.types.{DoubleType, FloatType, StructType}
 
 /**
  * Lets our Parquet reader read a table under our join. It replaces the format's scan by a plain scan of the files that
@@ -48,11 +48,15 @@ abstract class PlainParquetInputs extends ColumnarRule with PredicateHelper {
     case _ => false
   }
 
-  /** Lets the scan skip row groups by the filter above it. A filter finds a column in the file by its name. */
+  /**
+   * Lets the scan skip row groups by the filter above it. A filter finds a column in the file by its name.
+   * Floating-point columns are not used: a footer's bounds may leave NaN out, and Iceberg's own reader still finds it.
+   */
   private def skipping(condition: Expression, scan: FileSourceScanExec): FileSourceScanExec = {
     val stored = AttributeMap(scan.output.take(scan.requiredSchema.size).map(column => column -> column))
     val usable = splitConjunctivePredicates(condition).takeWhile(_.deterministic)
       .filter(filter => filter.references.forall(stored.contains) && !filter.exists(_.isInstanceOf[PlanExpression[_]]))
+      .filterNot(_.exists(part => part.dataType == FloatType || part.dataType == DoubleType))
     val filtered = scan.copy(dataFilters = usable.map(_.transform { case column: Attribute => stored(column) }))
     filtered.copyTagsFrom(scan)
     filtered

@@ -6,9 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
+import java.io.ByteArrayInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -96,6 +104,33 @@ class UncoveredValuesTest {
     @Test
     void textThatIsNotUtf8IsFound() {
         assertSparkFinds(spark.read().parquet(fileOf("pyarrow")), List.of("text = string(X'E1')"));
+    }
+
+    @Test
+    void nullsThatTheFooterDoesNotCountAreFound(@TempDir Path folder) throws IOException {
+        String written = folder.resolve("written").toString();
+        spark.range(0, 2, 1, 1).selectExpr("id", "nullif(id, 0) AS n").write().parquet(written);
+        byte[] bytes = Files.readAllBytes(
+                Path.of(URI.create(spark.read().parquet(written).inputFiles()[0])));
+        int tail = bytes.length - 2 * Integer.BYTES;
+        int start = tail - Integer.reverseBytes(ByteBuffer.wrap(bytes).getInt(tail));
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, tail - start));
+        footer.getRow_groups()
+                .get(0)
+                .getColumns()
+                .get(1)
+                .getMeta_data()
+                .getStatistics()
+                .unsetNull_count();
+        Path file = folder.resolve("uncounted.parquet");
+        try (DataOutputStream out = new DataOutputStream(Files.newOutputStream(file))) {
+            out.write(bytes, 0, start);
+            Util.writeFileMetaData(footer, out);
+            out.writeInt(Integer.reverseBytes(out.size() - start));
+            out.writeBytes("PAR1");
+        }
+
+        assertSparkFinds(spark.read().parquet(file.toString()), List.of("n IS DISTINCT FROM 1", "n IS NULL"));
     }
 
     @Test

@@ -25,7 +25,9 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.CommitMetadata;
+import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.spark.SparkCatalog;
+import org.apache.iceberg.types.Types;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -217,6 +219,23 @@ class IcebergWriteSuite extends WriteContract {
         }
 
         table.assertRead(true, "SELECT a FROM $t t JOIN r ON t.a = r.b WHERE score = double('NaN')");
+    }
+
+    /** The file's upper bound is a negative number to Iceberg, and so below its lower bound. */
+    @Test
+    void aFilterFindsAUuidWhateverItsFirstBit() throws Exception {
+        Lake.Table table = lake.table("uuids").prepare("CREATE TABLE $t (a BIGINT) $using");
+        Spark3Util.loadIcebergTable(lake.stock, table.name)
+                .updateSchema()
+                .addColumn("u", Types.UUIDType.get())
+                .commit();
+        String rest = "0000000-0000-0000-0000-000000000000";
+        lake.stock.sql(
+                table.text("INSERT INTO $t SELECT id, lower(hex(id)) || '%s' FROM range(0, 16, 1, 1)".formatted(rest)));
+
+        assertThat(Lake.sorted(lake.ours.sql(
+                        table.text("SELECT a FROM $t t JOIN r ON a = b WHERE u = 'e%s'".formatted(rest)))))
+                .containsExactly("{\"a\":14}");
     }
 
     /** Gives a file the bounds that Parquet's format asks for, and that Arrow's writer stores. */
