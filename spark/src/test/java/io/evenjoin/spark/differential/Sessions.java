@@ -1,5 +1,7 @@
 package io.evenjoin.spark.differential;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.rows.Expressions;
@@ -9,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
@@ -33,6 +36,13 @@ import org.apache.spark.sql.types.DataTypes;
 /** Two sessions with the same tables and settings: a stock Spark, which shuffles its joins, and one with the extension. */
 final class Sessions {
     static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    /** The settings that give even the smallest joins to our operator. */
+    static final Map<String, String> FORCED = Map.ofEntries(
+            Map.entry(Setting.MODE.key(), "always"),
+            Map.entry(Setting.MIN_PAIRS.key(), "0"),
+            Map.entry(Setting.MIN_JOIN_BYTES.key(), "0"),
+            Map.entry("spark.sql.autoBroadcastJoinThreshold", "-1"));
 
     /** What our operator was seen to do for a query. */
     enum Event {
@@ -63,10 +73,7 @@ final class Sessions {
         SparkSession.clearActiveSession();
         stock = stockParent.newSession();
         ours = ourParent.newSession();
-        set(Setting.MODE.key(), "always");
-        set(Setting.MIN_PAIRS.key(), "0");
-        set(Setting.MIN_JOIN_BYTES.key(), "0");
-        set("spark.sql.autoBroadcastJoinThreshold", "-1");
+        FORCED.forEach(this::set);
         set("spark.sql.planChangeValidation", "true");
         set("spark.sql.shuffle.partitions", "3");
         set("spark.sql.session.timeZone", "UTC");
@@ -91,6 +98,11 @@ final class Sessions {
         ours.conf().set(key, value);
     }
 
+    void unset(String key) {
+        stock.conf().unset(key);
+        ours.conf().unset(key);
+    }
+
     /** Stores a query's rows as Parquet, to be read under this name. */
     void table(String name, String query) {
         String path = newPath().toString();
@@ -101,6 +113,21 @@ final class Sessions {
 
     Dataset<Row> planned(String query) {
         return ours.sql(query);
+    }
+
+    /** The extension's first plan of a query, or of its write to a Parquet table. Neither is run. */
+    SparkPlan physicalPlan(String query, boolean written) {
+        if (!written) {
+            return ours.sql(query).queryExecution().executedPlan();
+        }
+        ours.sql("DROP TABLE IF EXISTS result");
+        ours.sql("CREATE TABLE result (%s) USING parquet LOCATION '%s'"
+                .formatted(ours.sql(query).schema().toDDL(), newPath()));
+        LogicalPlan insert =
+                assertDoesNotThrow(() -> ours.sessionState().sqlParser().parsePlan("INSERT INTO result " + query));
+        return ours.sessionState()
+                .executePlan(insert, CommandExecutionMode.SKIP())
+                .executedPlan();
     }
 
     Outcome ofStock(String query) {
