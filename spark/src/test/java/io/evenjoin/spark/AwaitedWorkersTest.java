@@ -10,22 +10,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskKilled;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.scheduler.ExecutorDecommissionInfo;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Column;
@@ -44,9 +49,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
 import scala.collection.immutable.Map$;
 
-/** A join waits for workers that are busy or missing, and the wait ends. Spark's scheduler has its default settings. */
+/**
+ * A join waits for workers that are busy or missing only if it is told to, and that wait ends. Spark's scheduler has its
+ * default settings.
+ */
 @Tag("slow")
 @Timeout(240)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -66,7 +75,14 @@ class AwaitedWorkersTest {
     @BeforeAll
     static void start() throws Exception {
         cluster = new LocalCluster(
-                WORKERS, Map.of("spark.executor.instances", WORKERS, "spark.shuffle.io.maxRetries", 0));
+                WORKERS,
+                Map.of(
+                        "spark.executor.instances",
+                        WORKERS,
+                        "spark.shuffle.io.maxRetries",
+                        0,
+                        "spark.decommission.enabled",
+                        true));
         spark = cluster.spark();
         spark.range(0, ROWS, 1, 2 * WORKERS).write().parquet(tables.toString() + "/ids");
     }
@@ -80,6 +96,8 @@ class AwaitedWorkersTest {
     void reset() throws InterruptedException {
         spark.sparkContext().requestTotalExecutors(WORKERS, 0, Map$.MODULE$.empty());
         cluster.awaitExecutors(WORKERS);
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
+        spark.conf().unset(Setting.MIN_WORKERS.key());
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 3600);
         spark.conf().set(Setting.TIMEOUT_SECONDS.key(), 3600);
     }
@@ -161,6 +179,26 @@ class AwaitedWorkersTest {
 
     @Test
     @Order(5)
+    void byDefaultAJoinRunsOnTheExecutorsThatAreFree() throws Exception {
+        spark.conf().unset(Setting.ACCEPT_UNEVEN_LOAD.key());
+        spark.conf().unset(Setting.PLACEMENT_WAIT_SECONDS.key());
+
+        JoinReport report = whileHolding(WORKERS / 2, this::join);
+
+        assertThat(report.workers()).hasSize(WORKERS / 2).allMatch(worker -> worker.load() > 0);
+    }
+
+    @Test
+    @Order(6)
+    void andWithoutThoseThatWereOnlyAskedFor() throws Exception {
+        spark.conf().unset(Setting.ACCEPT_UNEVEN_LOAD.key());
+        shrinkToOne();
+
+        assertThat(join().workers()).hasSize(1);
+    }
+
+    @Test
+    @Order(7)
     void aJoinWaitsForExecutorsThatAreYetToCome() throws Exception {
         shrinkToOne();
 
@@ -172,7 +210,7 @@ class AwaitedWorkersTest {
     }
 
     @Test
-    @Order(6)
+    @Order(8)
     void executorsThatNeverComeDelayOnlyTheFirstJoin() throws Exception {
         shrinkToOne();
         spark.conf().set(Setting.TIMEOUT_SECONDS.key(), 1);
@@ -180,6 +218,29 @@ class AwaitedWorkersTest {
 
         spark.conf().set(Setting.TIMEOUT_SECONDS.key(), 3600);
         assertThat(join().workers()).hasSize(1);
+    }
+
+    /** Two of four are no majority, and a wait for the others would last an hour. It runs last, as the cluster does not recover. */
+    @Test
+    @Order(9)
+    void byDefaultAJoinGoesOnWithoutThoseThatLeaveWithNotice() {
+        spark.conf().unset(Setting.ACCEPT_UNEVEN_LOAD.key());
+        spark.conf().set(Setting.MIN_WORKERS.key(), Quorum.MAJORITY);
+        var scheduler = (ExecutorAllocationClient) spark.sparkContext().schedulerBackend();
+        Queue<String> leaving =
+                new ArrayDeque<>(Expressions.list(scheduler.getExecutorIds()).subList(0, WORKERS / 2));
+
+        JoinReport report = write(ids().toDF("a"), col("a").equalTo(col("b")), (stage, fraction) -> {
+            while (stage.startsWith("join") && !leaving.isEmpty()) {
+                scheduler.decommissionExecutor(
+                        leaving.remove(), new ExecutorDecommissionInfo("test", Option.empty()), true, false);
+            }
+        });
+
+        assertThat(report.workers())
+                .hasSize(WORKERS)
+                .filteredOn(WorkerLoad::upThroughout)
+                .hasSize(WORKERS / 2);
     }
 
     private static void shrinkToOne() throws InterruptedException {
@@ -255,11 +316,15 @@ class AwaitedWorkersTest {
     }
 
     private JoinReport write(Dataset<Row> left, Column condition) {
+        return write(left, condition, JoinProgress.NONE);
+    }
+
+    private JoinReport write(Dataset<Row> left, Column condition, JoinProgress progress) {
         String out = folder.resolve("out").toString();
         JoinReport report = CommittedJoin.run(
                         left.join(ids().toDF("b"), condition),
                         new WriteRequest(out, true, "l", "r", Map.of()),
-                        JoinProgress.NONE)
+                        progress)
                 .manifest()
                 .report();
         assertThat(spark.read().parquet(out).where("a = b").collectAsList())

@@ -103,6 +103,7 @@ class SharedClusterTest {
 
     @Test
     void fourWritesAtOnceEachKeepTheBound() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Callable<JoinReport>> joins = IntStream.range(0, WORKERS)
                 .<Callable<JoinReport>>mapToObj(job -> () -> {
@@ -135,6 +136,7 @@ class SharedClusterTest {
 
     @Test
     void theCapIsLiftedIfTheUserAcceptsAnUnevenLoad() throws Exception {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 3600);
         spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), true);
 
         assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
@@ -143,6 +145,7 @@ class SharedClusterTest {
 
     @Test
     void aJobThatIsTooSmallToBreakTheBoundDoesNotWaitForOtherJobs() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().unset(Setting.MIN_TASK_ROWS.key());
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
 
@@ -152,6 +155,7 @@ class SharedClusterTest {
 
     @Test
     void theBoundIsNotGivenUpForWorkersThatAnotherJobHolds() {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
 
         assertThatThrownBy(() -> whileHolding(WORKERS - 1, () -> join("out", any -> true)))
@@ -166,6 +170,7 @@ class SharedClusterTest {
     /** The tasks that hold the workers have the join's query id, as those of another branch would. */
     @Test
     void aJoinWaitsLongerForItsOwnQuery() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
         spark.sparkContext().setLocalProperty("spark.sql.execution.root.id", "1000000");
         JoinProgress releasing = (stage, fraction) -> CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS)
@@ -182,6 +187,7 @@ class SharedClusterTest {
     /** The fair scheduler gives each core back to the job that had it. */
     @Test
     void andForAJobThatGetsOn() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 4);
         JavaRDD<Long> ids =
                 spark.range(0, ROWS, 1, WORKERS).javaRDD().repartition(WORKERS).repartition(4 * WORKERS);
@@ -197,6 +203,7 @@ class SharedClusterTest {
     /** Each job is in a pool of its own and keeps its two workers, until the join gives up its cores for a moment. */
     @Test
     void aSideThatMayDifferEachTimeGetsTheWorkersOfALongJob() {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.sparkContext().setLocalProperty("spark.scheduler.pool", "other");
         var other = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .parallelize(IntStream.range(0, 600).boxed().toList(), 600)
@@ -258,6 +265,7 @@ class SharedClusterTest {
     /** Two workers of four cannot keep the bound. A stage that lost its finished tasks in each wait would never end. */
     @Test
     void withoutThatConsentItFailsAndCommitsNothing() {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 2);
 
         assertWorkersBusy(() -> whileHolding(WORKERS / 2, () -> joinTo(idsThatMayDiffer(), JoinProgress.NONE)));
@@ -285,6 +293,7 @@ class SharedClusterTest {
     /** The short tasks run on the one worker that has no room, so they are no reason to wait longer. */
     @Test
     void withoutConsentSuchAStallEndsInAnError() throws Exception {
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         assertFewDeclinesBesideShortTasks(() -> assertWorkersBusy(this::runTwoEqualTasks));
     }
 

@@ -42,13 +42,22 @@ public record LoadCap(Volume input, Volume stage, Volume job, Volume expected, i
 
     private static final double ROUNDING = 1e-9;
 
+    /** What stands for the average in one worker's cap, as a multiple of the plain average. See {@link Shares}. */
+    public record Share(double ofStage, double ofJob) {
+        public static final Share EVEN = new Share(1, 1);
+    }
+
     /**
      * What one worker has so far.
      *
      * @param earlier its measured load in the earlier stages
      * @param taken the tasks of this stage that it is running or has finished
      */
-    public record Load(Volume earlier, TaskCost taken) {
+    public record Load(Volume earlier, TaskCost taken, Share share) {
+        public Load(Volume earlier, TaskCost taken) {
+            this(earlier, taken, Share.EVEN);
+        }
+
         private Volume inJob() {
             return earlier.plus(taken.certain());
         }
@@ -68,16 +77,18 @@ public record LoadCap(Volume input, Volume stage, Volume job, Volume expected, i
      */
     public boolean admits(Load load, TaskCost task, double idle) {
         double cap = Math.min(FIRST_CAP + idle, LAST_CAP);
-        return fits(inputOf(load.taken()), inputOf(task), input, cap)
-                && fits(load.taken().volume(), task.volume(), stage, cap)
-                && fits(load.inJob(), task.certain(), job, cap);
+        Share share = load.share();
+        return fits(inputOf(load.taken()), inputOf(task), input, cap, share.ofStage())
+                && fits(load.taken().volume(), task.volume(), stage, cap, share.ofStage())
+                && fits(load.inJob(), task.certain(), job, cap, share.ofJob());
     }
 
     /** Says whether a task leaves a worker within the promised bound for the job so far, with the guesses and without. */
     public boolean keepsBound(Load load, TaskCost task) {
         Volume withGuesses = load.earlier().plus(load.taken().volume()).plus(task.volume());
-        return !load.inJob().plus(task.certain()).exceeds(job.times(BOUND / workers))
-                && !withGuesses.exceeds(expected.times(BOUND / workers));
+        double bound = BOUND * load.share().ofJob() / workers;
+        return !load.inJob().plus(task.certain()).exceeds(job.times(bound))
+                && !withGuesses.exceeds(expected.times(bound));
     }
 
     /**
@@ -90,15 +101,18 @@ public record LoadCap(Volume input, Volume stage, Volume job, Volume expected, i
                 .average()
                 .orElse(0);
         return among.stream()
-                .filter(worker -> weight(loads.apply(worker)) <= average + ROUNDING)
+                .filter(worker -> weight(loads.apply(worker)) <= average + ROUNDING * Math.max(1, average))
                 .toList();
     }
 
     private double weight(Load load) {
-        Volume shares = inputOf(load.taken())
+        Volume ofStage = inputOf(load.taken())
                 .inUnitsOf(input)
-                .plus(load.taken().volume().inUnitsOf(stage))
-                .plus(load.inJob().inUnitsOf(job));
+                .plus(load.taken().volume().inUnitsOf(stage));
+        Volume shares = ofStage.times(1 / Math.max(ROUNDING, load.share().ofStage()))
+                .plus(load.inJob()
+                        .inUnitsOf(job)
+                        .times(1 / Math.max(ROUNDING, load.share().ofJob())));
         return shares.rows() + shares.bytes();
     }
 
@@ -111,9 +125,9 @@ public record LoadCap(Volume input, Volume stage, Volume job, Volume expected, i
      * also takes it if it has no load at all; or, under the last cap, if its load is at most the average without that
      * task, which is always true of some worker.
      */
-    private boolean fits(Volume load, Volume task, Volume total, double cap) {
-        Volume underCap = total.times(cap / workers).minus(task);
-        Volume average = total.minus(task).times(1.0 / workers);
+    private boolean fits(Volume load, Volume task, Volume total, double cap, double share) {
+        Volume underCap = total.times(cap * share / workers).minus(task);
+        Volume average = total.minus(task).times(share / workers);
         return !load.exceeds(underCap.atLeast(cap == LAST_CAP ? average : Volume.NONE));
     }
 }

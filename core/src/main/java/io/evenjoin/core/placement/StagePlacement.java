@@ -8,18 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Admits or declines each attempt of one stage, as the scheduler launches it, also when its tasks run again for a later
  * stage. It keeps the attempts that it has admitted, and reads their state from the scheduler's own records, so it is
  * never behind.
  *
- * <p>A worker takes a task that leaves it under the {@link LoadCap}. If no available worker of the {@link WorkerPool}
+ * <p>A worker takes a task that leaves it under the {@link LoadCap} for its {@link Shares share}. If no available worker of the {@link WorkerPool}
  * has room for a task, it is for the first of these groups that has a member:
  *
  * <ol>
  *   <li>if a majority is available, the less loaded of those that it leaves within the promised bound;
- *   <li>the awaited workers that have room;
+ *   <li>the awaited workers that have room, of which there are none by default;
  *   <li>the less loaded of all available workers, since no wait would make room.
  * </ol>
  */
@@ -46,6 +47,7 @@ public final class StagePlacement {
 
     private final List<TaskCost> costs;
     private final WorkerPool pool;
+    private final Map<Worker, Duration> timesAtStart;
     private final Map<Worker, Volume> earlier = new HashMap<>();
     private final Map<Worker, List<TaskAttempt>> admitted = new HashMap<>();
     private final Map<Integer, List<TaskAttempt>> admittedByTask = new HashMap<>();
@@ -55,6 +57,7 @@ public final class StagePlacement {
     private Map<String, Volume> earlierByExecutor = Map.of();
     private boolean relaunched;
     private LoadCap cap;
+    private Shares shares;
     private boolean lifted;
     private Activity activity = Activity.NONE;
 
@@ -70,6 +73,7 @@ public final class StagePlacement {
     public StagePlacement(List<TaskCost> costs, WorkerPool pool) {
         this.costs = costs;
         this.pool = pool;
+        timesAtStart = pool.attendance().times();
         update();
     }
 
@@ -87,7 +91,9 @@ public final class StagePlacement {
         admittedByTask
                 .values()
                 .forEach(attempts -> attempts.forEach(each -> attemptsOf(each).add(each)));
-        cap = LoadCap.of(costs, earlier.values(), pool.size());
+        Shares.Attendance attendance = pool.attendance();
+        cap = LoadCap.of(costs, earlier.values(), attendance.workers());
+        shares = new Shares(attendance, timesAtStart, progress(attendance.there()));
     }
 
     /** Admits every attempt from now on. */
@@ -106,8 +112,7 @@ public final class StagePlacement {
      * busy.
      */
     public synchronized Optional<Duration> decline(TaskAttempt attempt) {
-        Worker worker = pool.workerOf(attempt.executor().name());
-        pool.offer(worker);
+        Worker worker = pool.offer(attempt.executor());
         List<TaskAttempt> ofTask = admittedByTask.computeIfAbsent(attempt.task(), any -> new ArrayList<>());
         // The scheduler launches a task again only if the output of its ended attempts is lost.
         relaunched |= ofTask.removeIf(before -> !before.isRunning());
@@ -177,7 +182,7 @@ public final class StagePlacement {
         LoadCap.Load load = loadOf(worker, task);
         if (lifted
                 || cap.admits(load, costs.get(task), 0)
-                || cap.admits(load, costs.get(task), isUrgent(attempt) ? 1 : idleShare())) {
+                || cap.admits(load, costs.get(task), isUrgent(attempt) ? 1 : idleShare() + shares.lead(worker))) {
             return true;
         }
         List<Worker> available = pool.available();
@@ -198,7 +203,10 @@ public final class StagePlacement {
                 return awaited;
             }
         }
-        return cap.lessLoaded(withinBound.isEmpty() ? available : withinBound, worker -> loadOf(worker, task));
+        return cap.lessLoaded(withinBound.isEmpty() ? available : withinBound, worker -> {
+            LoadCap.Load load = loadOf(worker, task);
+            return shares.keepsPlainBound() ? new LoadCap.Load(load.earlier(), load.taken()) : load;
+        });
     }
 
     private boolean hasRoom(Worker worker, int task) {
@@ -236,7 +244,32 @@ public final class StagePlacement {
                 .distinct()
                 .map(costs::get)
                 .toList();
-        return new LoadCap.Load(earlier.getOrDefault(worker, Volume.NONE), TaskCost.sum(taken));
+        return new LoadCap.Load(earlier.getOrDefault(worker, Volume.NONE), TaskCost.sum(taken), shares.of(worker));
+    }
+
+    private Shares.Progress progress(Set<Worker> there) {
+        Map<Worker, Double> rows = new HashMap<>();
+        earlier.forEach((worker, load) -> rows.put(worker, load.rows()));
+        double finished = 0;
+        double begun = 0;
+        for (List<TaskAttempt> attempts : admittedByTask.values()) {
+            Optional<TaskAttempt> winner =
+                    attempts.stream().filter(TaskAttempt::hasSucceeded).findFirst();
+            if (winner.isPresent()) {
+                double load = costs.get(winner.get().task()).load();
+                rows.merge(pool.workerOf(winner.get().executor().name()), load, Double::sum);
+                finished += load;
+            } else if (attempts.stream().anyMatch(TaskAttempt::isRunning)) {
+                begun += costs.get(attempts.get(0).task()).load();
+            }
+        }
+        // A running task counts as half done, but only as far as finished ones show that the stage gets on.
+        double left = cap.stage().rows() - finished - Math.min(finished, begun / 2);
+        double job = Math.max(1, cap.expected().rows());
+        rows.keySet().removeAll(there);
+        double ofAbsent =
+                rows.values().stream().mapToDouble(Double::doubleValue).sum();
+        return new Shares.Progress(1 - left / Math.max(1, cap.stage().rows()), 1 - left / job, ofAbsent / job);
     }
 
     private double idleShare() {

@@ -1,85 +1,114 @@
 package io.evenjoin.core.placement;
 
-import java.util.ArrayList;
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
- * Records which workers a job has had, and which of them were up throughout. An executor that replaces a lost one on
- * the same host counts as the same worker, under its first name. Otherwise a machine could hide any load by restarting.
+ * Records which workers a job has had, and for how long each was available to it. A worker is one of the {@link Places}
+ * that has been free for the job, whether or not it got a task. An executor that was only asked for is none, and
+ * neither is one that other jobs have held all along.
  */
 public final class WorkerHistory {
-    private final Set<Worker> workers = new LinkedHashSet<>();
-    private final Map<String, Worker> byExecutor = new HashMap<>();
+    /**
+     * For so long after another job has taken its last core, a worker still counts as being there. A declined attempt and
+     * the next census take up to a second more, so no core idles for over 3 s.
+     */
+    static final Duration HELD_WAIT = Duration.ofSeconds(2);
+
+    private final Places places;
+    private final LongSupplier nanoClock;
     private final Set<Worker> throughout;
-    private final List<Worker> newcomers = new ArrayList<>();
-    private final boolean onePerHost;
-    private Set<Worker> absent = Set.of();
+    private final Map<Worker, Long> availableNanos = new HashMap<>();
+    private final Map<Worker, Long> lastFreeNanos = new HashMap<>();
+    private final Set<Worker> offered = new HashSet<>();
+    private Set<Worker> lastAvailable = Set.of();
+    private Set<Worker> there = Set.of();
+    private int heldForLong;
+    private long lastCensusNanos;
 
     /**
      * @param onePerHost whether the cluster gives a job one executor on each machine. A second is then a replacement,
      *     even if the first is never found to be lost.
      */
-    public WorkerHistory(List<Worker> atStart, boolean onePerHost) {
-        this.onePerHost =
-                onePerHost && atStart.stream().map(Worker::host).distinct().count() == atStart.size();
-        throughout = new HashSet<>(atStart);
-        atStart.forEach(this::register);
+    public WorkerHistory(Census atStart, boolean onePerHost, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        long hosts = atStart.up().stream().map(Worker::host).distinct().count();
+        places = new Places(atStart.free(), onePerHost && hosts == atStart.up().size());
+        throughout = new HashSet<>(atStart.free());
+        lastCensusNanos = nanoClock.getAsLong();
+        note(atStart);
     }
 
-    /** Records the executors that are up now. A replacement may appear before its predecessor is known to be lost. */
-    public synchronized void note(List<Worker> executors) {
-        throughout.retainAll(new HashSet<>(executors));
-        for (Worker executor : executors) {
-            if (!byExecutor.containsKey(executor.name())) {
-                Optional<Worker> ofHost = onePerHost ? firstOn(executor.host(), workers) : Optional.empty();
-                register(executor);
-                newcomers.add(executor);
-                ofHost.ifPresent(first -> merge(executor, first));
-            }
+    /** To be called several times a second while the job runs. */
+    public synchronized void note(Census census) {
+        long now = nanoClock.getAsLong();
+        List<Worker> free = census.up().stream()
+                .filter(executor -> !census.held().contains(executor) || offered.contains(executor))
+                .toList();
+        places.seat(census.up(), free);
+        free.forEach(executor -> lastFreeNanos.put(executor, now));
+        there = census.up().stream()
+                .filter(each -> lastFreeNanos.containsKey(each) && now - lastFreeNanos.get(each) < HELD_WAIT.toNanos())
+                .collect(toSet());
+        heldForLong = census.up().size() - there.size();
+        throughout.retainAll(there);
+
+        Set<Worker> available = new HashSet<>(free);
+        available.addAll(census.leaving());
+        available.addAll(offered);
+        // An executor that has come or gone since the last census is taken to have done so halfway.
+        long half = (now - lastCensusNanos) / 2;
+        for (Set<Worker> executors : List.of(lastAvailable, available)) {
+            executors.forEach(executor -> availableNanos.merge(executor, half, Long::sum));
         }
-        absent = new LinkedHashSet<>(workers);
-        executors.forEach(executor -> absent.remove(workerOf(executor.name())));
-        absent.forEach(lost -> newcomers.stream()
-                .filter(each -> each.host().equals(lost.host()) && !absent.contains(each))
-                .findFirst()
-                .ifPresent(successor -> merge(successor, lost)));
+        lastAvailable = available;
+        lastCensusNanos = now;
+        offered.clear();
     }
 
     public synchronized List<Worker> workers() {
-        return List.copyOf(workers);
+        return places.all();
     }
 
     /**
      * Returns the worker that an executor counts as. It may have come, or come and gone, since the last {@link #note}.
      */
-    public synchronized Worker workerOf(String name) {
-        return Optional.ofNullable(byExecutor.get(name))
-                .or(() -> firstOn(Worker.hostOf(name), onePerHost ? workers : absent))
-                .orElseGet(() -> Worker.named(name));
+    public synchronized Worker workerOf(String executor) {
+        return places.of(Worker.named(executor));
     }
 
+    /** Whether its first executor has been there for the job from the start until now. */
     public synchronized boolean wasUpThroughout(Worker worker) {
         return throughout.contains(worker);
     }
 
-    private static Optional<Worker> firstOn(String host, Set<Worker> candidates) {
-        return candidates.stream().filter(each -> each.host().equals(host)).findFirst();
+    /** For how long each worker has had a core free for the job, or has been running its tasks. */
+    public synchronized Map<Worker, Duration> availableTimes() {
+        Map<Worker, Duration> times = new HashMap<>();
+        availableNanos.forEach(
+                (executor, nanos) -> times.merge(places.of(executor), Duration.ofNanos(nanos), Duration::plus));
+        return times;
     }
 
-    private void register(Worker executor) {
-        workers.add(executor);
-        byExecutor.put(executor.name(), executor);
+    /** An executor that is offered a task is free for the job, even if no census finds it so. */
+    synchronized void noteOffer(Worker executor) {
+        offered.add(executor);
     }
 
-    private void merge(Worker successor, Worker lost) {
-        newcomers.remove(successor);
-        workers.remove(successor);
-        byExecutor.replaceAll((name, worker) -> worker.equals(successor) ? lost : worker);
+    /** The workers that are up, and that other jobs have not held for long. */
+    synchronized Set<Worker> there() {
+        return there.stream().map(places::of).collect(toSet());
+    }
+
+    /** How many executors are up, but not {@link #there}. */
+    synchronized int heldForLong() {
+        return heldForLong;
     }
 }

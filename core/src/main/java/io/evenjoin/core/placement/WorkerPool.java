@@ -1,7 +1,5 @@
 package io.evenjoin.core.placement;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -9,13 +7,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The workers that share the load of a join, in all its stages: those that it has had, idle ones included, and those that
- * it expects. Each is in one of three states.
+ * The workers that share the load of a join, in all its stages: those that it has had, idle ones included. Each is in one
+ * of three states.
  *
  * <pre>
- *   available   it is up, and gets tasks or is assumed to
- *   awaited     it is busy with other jobs, lost, or yet to come; a task that only it has room for waits
- *   given up    it has been awaited in vain, and is no other job's; no task waits for it
+ *   available   it is there, and gets tasks or is assumed to
+ *   awaited     it is busy with other jobs, lost, or yet to come, and the join has the {@link Patience} for that; a task
+ *               that only it has room for waits
+ *   given up    no task waits for it. By default that holds at once of any worker that is not there.
  * </pre>
  *
  * A worker is available again as soon as the scheduler offers it a task.
@@ -25,6 +24,7 @@ public final class WorkerPool {
     private static final Worker EXPECTED = new Worker("", "");
 
     private final WorkerHistory history;
+    private final boolean awaitsMissing;
     private final Set<Worker> offered = new HashSet<>();
     private final Set<Worker> passedOver = new HashSet<>();
     private final Set<Worker> busy = new HashSet<>();
@@ -33,16 +33,18 @@ public final class WorkerPool {
     private int expected;
     private int cores;
 
-    public WorkerPool(WorkerHistory history) {
+    /** @param awaitsMissing see {@link Patience#awaitsMissing} */
+    public WorkerPool(WorkerHistory history, boolean awaitsMissing) {
         this.history = history;
+        this.awaitsMissing = awaitsMissing;
     }
 
-    /** Takes note of the executors that are up. */
-    public synchronized void update(List<Worker> executors, int allCores) {
+    /** Takes note of the history's last census. */
+    public synchronized void update(int allCores) {
         cores = allCores;
-        live = executors.stream().map(each -> workerOf(each.name())).collect(toSet());
+        live = history.there();
         offered.retainAll(live);
-        expected = Math.max(expected, live.size());
+        expected = Math.max(expected, live.size() + history.heldForLong());
     }
 
     /** Takes those of these workers for busy that have been offered no task since the last call. */
@@ -72,14 +74,18 @@ public final class WorkerPool {
         givenUp.removeAll(heldByOtherJobs);
     }
 
+    synchronized void giveUpBusyWorkers() {
+        givenUp.addAll(busy);
+    }
+
     /** Returns the worker that an executor counts as. One that has replaced another takes on its load. */
     public Worker workerOf(String executor) {
         return history.workerOf(executor);
     }
 
-    /** Whether fewer executors are up than should be. */
+    /** Whether fewer executors are up than should be, and the rest are awaited. */
     public synchronized boolean isShort() {
-        return live.size() < expected;
+        return awaitsMissing && live.size() < expected;
     }
 
     public synchronized boolean hasLiveMajority() {
@@ -92,20 +98,34 @@ public final class WorkerPool {
         return 2 * available > size() && 4 * available < 3 * size();
     }
 
-    synchronized void offer(Worker worker) {
+    /** Takes note that an executor is offered a task, and returns the worker that it counts as. */
+    synchronized Worker offer(Worker executor) {
+        history.noteOffer(executor);
+        Worker worker = workerOf(executor.name());
         offered.add(worker);
         passedOver.remove(worker);
         busy.remove(worker);
         givenUp.remove(worker);
+        return worker;
     }
 
     /**
-     * How many workers the average is taken over. If most of them are gone for good, no placement can keep the bound,
-     * and the rest share the load as if they were all.
+     * How many workers the cap's average is taken over. It leaves room for a minority of executors that are down or held,
+     * since they lower the average if they turn up before the end. If most workers have been awaited in vain, no
+     * placement can keep the bound, and the rest share the load as if they were all.
      */
     synchronized int size() {
-        int all = Math.max(expected, history.workers().size());
-        return Math.max(1, isShort() || 2 * live.size() > all ? all : live.size());
+        int known = history.workers().size();
+        int all = Math.max(expected, known);
+        int withoutMajority = awaitsMissing ? live.size() : known;
+        return Math.max(1, isShort() || 2 * live.size() > all ? all : withoutMajority);
+    }
+
+    /** A join that waits for missing workers does so to keep the plain bound, so it takes them all for steady. */
+    synchronized Shares.Attendance attendance() {
+        long throughout =
+                history.workers().stream().filter(history::wasUpThroughout).count();
+        return new Shares.Attendance(size(), live, history.availableTimes(), awaitsMissing || 2 * throughout > size());
     }
 
     synchronized List<Worker> available() {

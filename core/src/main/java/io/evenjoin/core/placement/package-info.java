@@ -1,6 +1,11 @@
 /**
- * Which worker may run a task. {@link LoadCap} is the rule by which a worker declines one, and {@link StagePlacement}
- * applies it. {@link Locality} says where it would best run, {@link WorkerHistory} records the workers that a job
- * has had, and {@link WorkerPool} says which of them a task may wait for.
+ * Which worker may run a task. Nothing here reads a clock or asks a scheduler by itself.
+ *
+ * <pre>
+ *   who the workers are     Census --> WorkerHistory, Places --> WorkerPool
+ *   how much each may take  Shares --> LoadCap
+ *   who takes a task        StagePlacement, and Locality for where it would best run
+ *   how a wait ends         StallTimer --> StallPolicy, by the job's Patience
+ * </pre>
  */
 package io.evenjoin.core.placement;

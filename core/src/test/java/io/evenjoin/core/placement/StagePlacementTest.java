@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A stage of 80 equal tasks, mostly on four workers of one core. An even part is then 20 tasks, and the last cap 34. */
+/**
+ * A stage of 80 equal tasks, mostly on four workers of one core. An even part is then 20 tasks, and the last cap 34. It waits
+ * for missing workers; {@link ChangingClusterTest} has the default, which does not.
+ */
 class StagePlacementTest {
     private static final String[] FOUR = {"0@a", "1@b", "2@c", "3@d"};
 
@@ -264,9 +267,10 @@ class StagePlacementTest {
     }
 
     private void start(List<TaskCost> tasks, Map<String, Volume> earlier, String... executors) {
-        history = new WorkerHistory(Stream.of(executors).map(Worker::named).toList(), false);
+        history = new WorkerHistory(
+                Census.of(Stream.of(executors).map(Worker::named).toList()), false, () -> 0);
         tasksInAll = tasks.size();
-        pool = new WorkerPool(history);
+        pool = new WorkerPool(history, true);
         placement = new StagePlacement(tasks, pool);
         placement.follow(earlier);
         update(executors);
@@ -274,8 +278,8 @@ class StagePlacementTest {
 
     private void update(String... executors) {
         List<Worker> live = Stream.of(executors).map(Worker::named).toList();
-        history.note(live);
-        pool.update(live, live.size());
+        history.note(Census.of(live));
+        pool.update(live.size());
         placement.update();
     }
 
@@ -293,7 +297,7 @@ class StagePlacementTest {
 
     private long tasksOn(String executor) {
         return admitted.stream()
-                .filter(attempt -> attempt.executor.equals(executor))
+                .filter(attempt -> attempt.executor().name().equals(executor))
                 .count();
     }
 
@@ -318,61 +322,5 @@ class StagePlacementTest {
         Attempt attempt = new Attempt(admitted.size(), executor, false);
         attempt.running = placement.decline(attempt).isEmpty();
         return attempt.running && admitted.add(attempt);
-    }
-
-    private static final class Attempt implements TaskAttempt {
-        private final int task;
-        private final String executor;
-        private final boolean speculative;
-        private boolean running = true;
-        private boolean succeeded;
-        private boolean preferred;
-        private int number;
-
-        Attempt(int task, String executor, boolean speculative) {
-            this.task = task;
-            this.executor = executor;
-            this.speculative = speculative;
-        }
-
-        @Override
-        public int task() {
-            return task;
-        }
-
-        @Override
-        public int number() {
-            return number;
-        }
-
-        @Override
-        public boolean isOnPreferredHost() {
-            return preferred;
-        }
-
-        @Override
-        public Worker executor() {
-            return Worker.named(executor);
-        }
-
-        @Override
-        public boolean followsLoss() {
-            return false;
-        }
-
-        @Override
-        public boolean isSpeculative() {
-            return speculative;
-        }
-
-        @Override
-        public boolean isRunning() {
-            return running;
-        }
-
-        @Override
-        public boolean hasSucceeded() {
-            return succeeded;
-        }
     }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.core.round;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.placement.Census;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.JoinReport;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkerLoadsTest {
     private final WorkerLoads loads = new WorkerLoads();
-    private WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"), false);
+    private WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"), false, () -> 0);
 
     @Test
     void aReplacedExecutorAddsToItsPredecessorsLoad() {
@@ -72,7 +73,7 @@ class WorkerLoadsTest {
 
     @Test
     void whereAMachineHasOneExecutorASecondIsAReplacementEvenIfTheFirstIsNeverMissed() {
-        history = new WorkerHistory(executors("0@a", "1@b"), true);
+        history = new WorkerHistory(executors("0@a", "1@b"), true, () -> 0);
         history.note(executors("0@a", "1@b", "2@b", "3@c", "4@c"));
         List.of("0@a", "1@b", "2@b", "3@c", "4@c", "5@a").forEach(executor -> read(executor, 100));
 
@@ -127,9 +128,9 @@ class WorkerLoadsTest {
         return new JoinReport(null, loads.report(history), List.of(), List.of(), 1, 0, 0, 1, 1, loads.largestScan());
     }
 
-    private static List<Worker> executors(String... names) {
-        return Arrays.stream(names)
+    private static Census executors(String... names) {
+        return Census.of(Arrays.stream(names)
                 .map(name -> new Worker(name.substring(0, 1), name.substring(2)))
-                .toList();
+                .toList());
     }
 }

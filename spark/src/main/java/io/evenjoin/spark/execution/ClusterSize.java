@@ -42,8 +42,7 @@ public record ClusterSize(int cores, int workers) {
 
     /** The executors that are up, or if they are fewer, those that a join of so many stored bytes wants and may get. */
     public static ClusterSize now(SparkContext spark, long inputBytes) {
-        ClusterSize present = new ClusterSize(
-                ExecutorState.cores(spark), new LiveWorkers(spark).now().size());
+        ClusterSize present = new ClusterSize(ExecutorState.cores(spark), LiveWorkers.count(spark));
         if (spark.isLocal()) {
             return present;
         }

@@ -127,7 +127,7 @@ public final class JoinRun implements AutoCloseable {
         this.spark = spark;
         this.operands = operands;
         this.inputs = inputs;
-        workers = new LiveWorkers(spark);
+        workers = new LiveWorkers(spark, conf);
         plannedWorkers = cluster.workers();
         metrics = ApplicationMetrics.of(spark);
         long seed = Setting.SEED.number(conf);

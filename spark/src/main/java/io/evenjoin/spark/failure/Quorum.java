@@ -10,8 +10,8 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
 /**
- * How many workers a job needs: a majority of the most that it has had, unless the user has named a number. A command
- * keeps one quorum from its start to its end, and gives it to the {@link JobMonitor} of each of its jobs. So no phase
+ * How many workers a job needs: a majority of the most that it has had, less those that left with notice, unless the user
+ * has named a number. A command keeps one quorum from its start to its end, and gives it to the {@link JobMonitor} of each of its jobs. So no phase
  * forgets how many workers there were, or how long they have been gone.
  *
  * <pre>
@@ -26,14 +26,17 @@ public final class Quorum {
     private static final String NONE = "none";
     private static final Duration POLL = Duration.ofMillis(200);
     /**
-     * The local property that carries a monitor's {@link #minWorkers} and {@link #mostWorkers} to the stages of its
-     * job.
+     * The local property that carries a monitor's {@link #minWorkers}, {@link #mostWorkers} and {@link #departures} to
+     * the stages of its job.
      */
     private static final String PROPERTY = "evenjoin.quorum";
 
     private final long minWorkers;
     private final OutageTimer outage;
     private int mostWorkers;
+
+    /** The application's {@link Departures} at the last look. Those before the first look are not this job's. */
+    private int departures = Integer.MAX_VALUE;
 
     /** @param minWorkers 0 for a majority */
     public Quorum(long minWorkers, Duration timeout) {
@@ -51,6 +54,7 @@ public final class Quorum {
             String[] counts = monitored.split(" ", -1);
             Quorum copy = new Quorum(Long.parseLong(counts[0]), timeout(spark, conf));
             copy.expect(Integer.parseInt(counts[1]));
+            copy.noteDepartures(Integer.parseInt(counts[2]));
             return Optional.of(copy);
         }
         String rule = Setting.MIN_WORKERS.text(conf);
@@ -78,7 +82,7 @@ public final class Quorum {
      * Spark's planner lies between a job and its stages, and passes nothing on but local properties.
      */
     synchronized void passToStages(SparkContext spark) {
-        spark.setLocalProperty(PROPERTY, minWorkers + " " + mostWorkers);
+        spark.setLocalProperty(PROPERTY, minWorkers + " " + mostWorkers + " " + departures);
     }
 
     /** Counts workers towards the most that the job has had, although they may be gone. */
@@ -86,11 +90,28 @@ public final class Quorum {
         mostWorkers = Math.max(mostWorkers, workers);
     }
 
-    /** Returns once the workers are enough, or have been too few for the timeout. */
-    public void await(IntSupplier workers) {
-        for (int now = workers.getAsInt(); check(now).isEmpty() && !isMetBy(now); now = workers.getAsInt()) {
+    /** Takes note of how many executors have left the application with notice so far. They are no loss. */
+    synchronized void noteDepartures(int soFar) {
+        mostWorkers = Math.max(0, mostWorkers - Math.max(0, soFar - departures));
+        departures = soFar;
+    }
+
+    /** Returns once the executors are enough, or have been too few for the timeout. */
+    public void await(SparkContext spark, IntSupplier executors) {
+        while (check(spark, executors).isEmpty() && !isMetBy(spark, executors)) {
             JobThread.pause(POLL);
         }
+    }
+
+    /** Like {@link #check(int)}. The executors are counted after the departures, so that none is taken for both. */
+    public synchronized Optional<EvenJoinException> check(SparkContext spark, IntSupplier executors) {
+        noteDepartures(Departures.withNotice(spark));
+        return check(executors.getAsInt());
+    }
+
+    synchronized boolean isMetBy(SparkContext spark, IntSupplier executors) {
+        noteDepartures(Departures.withNotice(spark));
+        return isMetBy(executors.getAsInt());
     }
 
     /**

@@ -13,7 +13,7 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
 
     @Override
     public Optional<EvenJoinException> check() {
-        return enforced().flatMap(needed -> needed.check(workers()));
+        return enforced().flatMap(needed -> needed.check(spark, this::workers));
     }
 
     /**
@@ -21,7 +21,9 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
      * thread.
      */
     void awaitEnough() {
-        while (enforced().filter(needed -> !needed.isMetBy(workers())).isPresent()) {
+        while (enforced()
+                .filter(needed -> !needed.isMetBy(spark, this::workers))
+                .isPresent()) {
             JobThread.pause(POLL);
         }
         OutageTimer starting = new OutageTimer(START_TIMEOUT);

@@ -96,23 +96,25 @@ public enum Setting {
             "The fewest workers that a join goes on with: a number, majority, or none. The command line's default is majority."),
     PLACEMENT_WAIT_SECONDS(
             "placementWaitSeconds",
-            "60",
-            "How long a stage may go without progress, because other jobs hold the workers that have room for its tasks,"
-                    + " before it fails. The command line's default is 3600, since all those jobs are its own."),
+            "auto",
+            "How long a stage waits for executors that other jobs hold. With auto that is under 3 s, or 60 s if"
+                    + " acceptUnevenLoad is false. The command line's default is 3600, since all those jobs are its own."),
     /**
-     * Gains a join that goes on after 3 s, where it would wait for busy workers and fail after a minute; the time saved
-     * was not measured. It is off because it gives up the bound on the load: ratios of 3.0 to 4.0 were seen. Turn it on
-     * where other jobs hold most workers for long, and the free ones can carry the join. See
-     * journal/bug-r12-cap-lifted-beside-other-jobs.md.
+     * False gains the plain bound on the load even if most workers come late or are held for a while. It is off because the
+     * others idle meanwhile: a job of 112 s took 271 s, and one beside a long query failed. Turn it on where no worker may
+     * get more than its plain share, such as of the shuffle's disk space. See journal/workers-are-places.md.
      */
     ACCEPT_UNEVEN_LOAD(
             "acceptUnevenLoad",
-            "false",
-            "Whether a join gives up the bound on the load, once it has waited 3 s for workers that are busy or missing."),
+            "auto",
+            "What a join does if most workers are missing or held by other jobs. With auto it goes on, and holds each"
+                    + " worker to twice its share by available time. With false it waits for them, and fails if other jobs"
+                    + " hold them for too long. With true it also gives up every bound once a stage has stalled for 3 s."),
     TIMEOUT_SECONDS(
             "timeoutSeconds",
             "60",
-            "How long a join waits for missing workers, and under minWorkers for input or name node;"
+            "How long a join waits for the workers that minWorkers or acceptUnevenLoad=false asks for, and under"
+                    + " minWorkers for input or name node;"
                     + " for input, once more for every 100 workers, and as long again as it has worked."),
     SEED(
             "seed",

@@ -12,11 +12,14 @@ import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.resource.ResourceProfile;
 import org.apache.spark.scheduler.HealthTracker;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.BlockManagerMessages;
 import org.apache.spark.storage.RDDBlockId;
+import scala.Option;
 import scala.concurrent.ExecutionContext;
 import scala.reflect.ClassTag;
 
@@ -66,6 +69,23 @@ public final class ExecutorState {
                 .filter(executor -> spark.taskScheduler() instanceof TaskSchedulerImpl scheduler
                         && scheduler.isExecutorBusy(executor.id()))
                 .toList();
+    }
+
+    /** Whether an executor could start a task now. One that was started for another resource profile cannot. */
+    public static boolean hasFreeCore(SparkContext spark, String id) {
+        if (!(spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend cluster)) {
+            return true;
+        }
+        // The count is an integer or a decimal, depending on the version of Spark.
+        Option<?> free = cluster.getExecutorAvailableCpus(id);
+        return free.isDefined()
+                && ((Number) free.get()).doubleValue() >= spark.conf().getDouble("spark.task.cpus", 1)
+                && cluster.getExecutorResourceProfileId(id) == ResourceProfile.DEFAULT_RESOURCE_PROFILE_ID();
+    }
+
+    /** Whether an executor is being decommissioned, or has lately left that way. */
+    public static boolean hasGivenNotice(SparkContext spark, String id) {
+        return spark.taskScheduler().getExecutorDecommissionState(id).isDefined();
     }
 
     /** Those of these executors that answer a call. To the scheduler, a frozen one only looks busy. */

@@ -2,6 +2,8 @@ package io.evenjoin.spark.shim;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import io.evenjoin.core.placement.StallTimer.Watched;
+import io.evenjoin.core.placement.Worker;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -33,8 +35,7 @@ public final class RunningAttempts {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
             attempts = stagesWith(spark, property)
-                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
-                            .map(stage.taskInfos()::apply)
+                    .flatMap(stage -> runningIn(stage)
                             .filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
                     .toList();
         }
@@ -63,8 +64,7 @@ public final class RunningAttempts {
         long now = System.currentTimeMillis();
         synchronized (spark.taskScheduler()) {
             return stagesIn(spark.taskScheduler().rootPool())
-                    .flatMap(stage -> asJava(stage.runningTasksSet()).stream()
-                            .map(stage.taskInfos()::apply)
+                    .flatMap(stage -> runningIn(stage)
                             .filter(attempt ->
                                     !hasPrefix(stage, prefix) || now - attempt.launchTime() > DECLINED_MILLIS)
                             .filter(attempt ->
@@ -72,6 +72,20 @@ public final class RunningAttempts {
                     .map(TaskInfo::executorId)
                     .collect(Collectors.toSet());
         }
+    }
+
+    /** The executors that run any attempt of the jobs that have this local property, even of an abandoned stage. */
+    public static Set<Worker> executorsOf(SparkContext spark, String property) {
+        synchronized (spark.taskScheduler()) {
+            return stagesWith(spark, property)
+                    .flatMap(RunningAttempts::runningIn)
+                    .map(attempt -> new Worker(attempt.executorId(), attempt.host()))
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private static Stream<TaskInfo> runningIn(TaskSetManager stage) {
+        return asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply);
     }
 
     private static boolean isOf(TaskSetManager stage, String query) {
@@ -109,10 +123,13 @@ public final class RunningAttempts {
         }
     }
 
-    /** Whether there were some, and all have since been killed. */
-    public boolean wereKilled() {
+    /** What has become of them, once they {@link #haveEnded}. An attempt that is declined ends as killed. */
+    public Watched outcome() {
+        if (isEmpty()) {
+            return Watched.NONE;
+        }
         synchronized (scheduler) {
-            return !isEmpty() && attempts.stream().allMatch(TaskInfo::killed);
+            return attempts.stream().allMatch(TaskInfo::killed) ? Watched.ALL_DECLINED : Watched.SOME_RAN;
         }
     }
 }

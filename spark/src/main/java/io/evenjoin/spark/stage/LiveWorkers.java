@@ -1,33 +1,73 @@
 package io.evenjoin.spark.stage;
 
+import io.evenjoin.core.placement.Census;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.RunningAttempts;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
+import org.apache.spark.sql.internal.SQLConf;
 
-/** The executors to which Spark gives tasks, now and over the course of a job. */
+/** The executors to which Spark gives tasks, now and over the course of a join. */
 public final class LiveWorkers {
+    static final String JOB_PROPERTY_PREFIX = "evenjoin.placed.";
+
     private final SparkContext spark;
+    private final String jobProperty = JOB_PROPERTY_PREFIX + UUID.randomUUID();
+    private final boolean awaitsHeld;
     private final WorkerHistory history;
 
-    public LiveWorkers(SparkContext spark) {
+    public LiveWorkers(SparkContext spark, SQLConf conf) {
         this.spark = spark;
-        history = new WorkerHistory(find(), hasOneExecutorPerMachine(spark));
+        awaitsHeld = PatienceSettings.awaitsHeld(conf);
+        history = new WorkerHistory(census(), hasOneExecutorPerMachine(spark), System::nanoTime);
     }
 
+    /** How many executors are up, whether or not they are free. */
+    public static int count(SparkContext spark) {
+        int count = find(spark).size();
+        ExpectedWorkers.note(spark, count);
+        return count;
+    }
+
+    /** The executors that are up, whether or not they are free. */
     public List<Worker> now() {
-        List<Worker> workers = find();
-        history.note(workers);
-        ExpectedWorkers.note(spark, workers.size());
-        return workers;
+        Census census = census();
+        history.note(census);
+        ExpectedWorkers.note(spark, census.up().size());
+        return census.up();
     }
 
     public WorkerHistory history() {
         now();
         return history;
+    }
+
+    /** The local property that marks the Spark jobs of this join. */
+    String jobProperty() {
+        return jobProperty;
+    }
+
+    private Census census() {
+        List<Worker> up = find(spark);
+        // A task may start or end while the cores are counted, so the join's own are looked for before and after.
+        Set<Worker> working = new HashSet<>(RunningAttempts.executorsOf(spark, jobProperty));
+        Set<Worker> held = up.stream()
+                .filter(executor -> !awaitsHeld && !working.contains(executor))
+                .filter(executor -> !ExecutorState.hasFreeCore(spark, executor.id()))
+                .collect(Collectors.toCollection(HashSet::new));
+        if (!held.isEmpty()) {
+            held.removeAll(RunningAttempts.executorsOf(spark, jobProperty));
+        }
+        up.forEach(working::remove);
+        working.removeIf(executor -> !ExecutorState.hasGivenNotice(spark, executor.id()));
+        return new Census(up, held, working);
     }
 
     /** A standalone master starts one executor on each machine, unless {@code spark.executor.cores} is set. */
@@ -36,7 +76,7 @@ public final class LiveWorkers {
     }
 
     /** The active executors, in the numeric order of their ids. */
-    private List<Worker> find() {
+    private static List<Worker> find(SparkContext spark) {
         if (spark.isLocal()) {
             return List.of(ExecutorState.self());
         }

@@ -2,7 +2,8 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.Locality;
 import io.evenjoin.core.placement.StagePlacement;
-import io.evenjoin.core.placement.StagePlacement.Activity;
+import io.evenjoin.core.placement.StallTimer;
+import io.evenjoin.core.placement.StallTimer.Watched;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.JobFailures;
@@ -13,11 +14,9 @@ import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.RunningAttempts;
 import io.evenjoin.spark.shim.ShuffleFiles;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -37,20 +36,12 @@ import scala.runtime.BoxedUnit;
  * set to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
  *
  * <p>A stage has <i>stalled</i> if all its attempts are declined: the workers that have room for its tasks are away, or
- * busy with other jobs. {@link JoinPlacement} says how that ends. If its declined attempts occupy cores that others want,
+ * busy with other jobs. {@link io.evenjoin.core.placement.StallPolicy} says how that ends. If its declined attempts occupy cores that others want,
  * it is cancelled, and after a pause submitted again. That lets jobs exchange their workers, since Spark's fair scheduler
  * gives a free core back to the job that had it.
  */
 public final class StageRunner {
-    private static final Duration POLL = Duration.ofMillis(200);
-    private static final Duration STALL = Duration.ofMillis(400);
-
-    /** A stage that is offered no core for longer is waiting its turn, as any job does, and the rest of that time is no stall. */
-    private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
-
-    /** An attempt that hangs looks like a slow one, and the stage never stalls. After this time the others go on. */
-    private static final Duration MAX_WAIT = Duration.ofMinutes(20);
-
+    private static final Duration POLL = StallTimer.POLL;
     private static final String INTERRUPT_ON_CANCEL = "spark.job.interruptOnCancel";
 
     private final SparkContext spark;
@@ -167,11 +158,8 @@ public final class StageRunner {
         private final Supplier<SimpleFutureAction<?>> submitUnfinished;
         private final IntSupplier finished;
         private final long startNanos = System.nanoTime();
+        private final StallTimer stall = new StallTimer(System::nanoTime);
         private long nanosUntilEnough = POLL.toNanos();
-        private long admittedNanos = startNanos;
-        private OptionalLong declinedNanos = OptionalLong.empty();
-        private Duration stalled = Duration.ZERO;
-        private Duration sinceSubmission = Duration.ZERO;
 
         Stage(
                 String name,
@@ -221,8 +209,8 @@ public final class StageRunner {
          */
         private SimpleFutureAction<?> submit() {
             awaitQuorum();
-            checkQuorum(placement.update());
-            sinceSubmission = Duration.ZERO;
+            updateWorkers();
+            stall.noteSubmission();
             String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
             spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
             spark.setLocalProperty(placement.jobProperty(), spark.isLocal() ? null : "true");
@@ -253,18 +241,17 @@ public final class StageRunner {
                 RunningAttempts watched = new RunningAttempts(spark, placement.jobProperty());
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
-                    checkQuorum(placement.update());
+                    updateWorkers();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
                     }
                     if (watched.haveEnded()) {
-                        if (hasStalled(watched) && watched.wereKilled() && placement.shouldResubmit()) {
+                        if (hasStalled(watched.outcome()) && placement.shouldResubmit()) {
                             return false;
                         }
                         watched = new RunningAttempts(spark, placement.jobProperty());
-                    } else if (System.nanoTime() - admittedNanos > MAX_WAIT.toNanos()) {
-                        admittedNanos = System.nanoTime();
-                        placement.passOverRunningTasks();
+                    } else if (stall.takeHang()) {
+                        placement.stalls().passOverRunningTasks();
                     }
                 }
                 job.value().get().get();
@@ -285,31 +272,13 @@ public final class StageRunner {
         }
 
         /** Takes note of the attempts since the last look. Those that were running then have all ended. */
-        private boolean hasStalled(RunningAttempts watched) {
-            long now = System.nanoTime();
-            Activity activity = placement.takeActivity();
-            if (activity.succeeded() > 0) {
-                stalled = Duration.ZERO;
-                placement.advanced();
-            }
-            if (activity.succeeded() > 0 || activity.admitted() > 0 || !(watched.isEmpty() || watched.wereKilled())) {
-                admittedNanos = now;
-                declinedNanos = OptionalLong.empty();
-                sinceSubmission = Duration.ZERO;
+        private boolean hasStalled(Watched watched) {
+            if (!stall.look(placement.stalls().takeActivity(), watched)) {
                 return false;
             }
-            // An attempt that is declined may be too short to be seen running.
-            if (activity.declined() == 0 && watched.isEmpty()) {
-                return false;
-            }
-            Duration gap = Duration.ofNanos(now - declinedNanos.orElse(now - POLL.toNanos()));
-            gap = Collections.min(List.of(gap, LONGEST_GAP));
-            declinedNanos = OptionalLong.of(now);
-            stalled = stalled.plus(gap);
-            sinceSubmission = sinceSubmission.plus(gap);
             awaitQuorum();
-            placement.stalled(name, stalled, placed.getNumPartitions() - finished.getAsInt());
-            return sinceSubmission.compareTo(STALL) >= 0;
+            placement.stalled(name, stall.stalled(), placed.getNumPartitions() - finished.getAsInt());
+            return watched == Watched.ALL_DECLINED && stall.shouldYield();
         }
     }
 
@@ -317,12 +286,14 @@ public final class StageRunner {
      * Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout.
      */
     private void awaitQuorum() {
-        quorum.ifPresent(needed -> needed.await(() -> workers.now().size()));
+        quorum.ifPresent(needed -> needed.await(spark, () -> workers.now().size()));
     }
 
-    private void checkQuorum(int live) {
-        quorum.flatMap(needed -> needed.check(live)).ifPresent(tooFew -> {
-            throw tooFew;
-        });
+    private void updateWorkers() {
+        quorum.ifPresentOrElse(
+                needed -> needed.check(spark, placement::update).ifPresent(tooFew -> {
+                    throw tooFew;
+                }),
+                placement::update);
     }
 }

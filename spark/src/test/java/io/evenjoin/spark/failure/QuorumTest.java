@@ -18,6 +18,20 @@ class QuorumTest {
     }
 
     @Test
+    void workersThatLeaveWithNoticeAreNoLoss() {
+        Quorum quorum = new Quorum(0, Duration.ZERO);
+        quorum.expect(6);
+        quorum.noteDepartures(10);
+        assertThat(quorum.check(3)).as("after departures before the job").isPresent();
+
+        quorum.noteDepartures(13);
+
+        assertThat(quorum.check(3)).isEmpty();
+        assertThat(quorum.check(2)).isEmpty();
+        assertThat(quorum.check(1).orElseThrow()).hasMessageContainingAll("needs 2", "now 1 of 3");
+    }
+
+    @Test
     void theUserMayAskForFewer() {
         Quorum quorum = new Quorum(2, Duration.ZERO);
 
