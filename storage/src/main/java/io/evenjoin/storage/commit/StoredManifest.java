@@ -74,13 +74,14 @@ record StoredManifest(
         }
     }
 
-    record File(String name, long rows, long bytes) {
+    /** @param inFolder follows from the name, and is not read */
+    record File(String name, long rows, long bytes, boolean inFolder) {
         File {
             requireNonNull(name);
         }
 
         static File of(DataFile file) {
-            return new File(file.name(), file.rows(), file.bytes());
+            return new File(file.name(), file.rows(), file.bytes(), file.isInFolder());
         }
 
         DataFile live() {

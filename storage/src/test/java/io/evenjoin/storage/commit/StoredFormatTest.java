@@ -34,7 +34,7 @@ class StoredFormatTest {
              "right": {"path": "file:/r", "files": 3, "bytes": 4, "digest": "rd"},
              "options": {"on": "k"},
              "rows": 47,
-             "files": [{"name": "part-1.parquet", "rows": 47, "bytes": 5}],
+             "files": [{"name": "part-1.parquet", "rows": 47, "bytes": 5, "inFolder": false}],
              "report": {
                "counts": {"left": 6, "right": 11, "hotInBoth": 7, "hotInOne": 8, "cold": 9, "padding": 10,
                           "packed": {"stored": 0, "pairs": 0}, "projected": 13},
