@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.apache.commons.io.function.Uncheck;
 
 /**
  * Lets a line run before an earlier one, or beside it, only if their analysed plans show them to be independent. A line
@@ -57,10 +58,21 @@ record BatchOrder(List<BatchJob> jobs) {
         conflicting(job, jobs.subList(jobs.indexOf(job) + 1, jobs.size())).stream()
                 .filter(later -> later.work().isRecorded() && !job.work().isRecorded())
                 .findFirst()
-                .ifPresent(later -> job.failIfWaiting(new EvenJoinException(
-                        ErrorCode.BAD_QUERY,
-                        "It must come before line " + later.line() + ", which an earlier run has done without it.",
-                        "Undo the change to the batch, or run what must be done again with a new checkpoint.")));
+                .ifPresent(later -> job.failIfWaiting(overtaken(job, later)));
+    }
+
+    private static EvenJoinException overtaken(BatchJob job, BatchJob later) {
+        if (job.work() instanceof JoinLineWork && Uncheck.get(later.work().record()::isOld)) {
+            return new EvenJoinException(
+                    ErrorCode.BAD_QUERY,
+                    "It must come before line " + later.line() + ", which evenjoin 0.2.0 has done. "
+                            + "That version did not record join lines, so the checkpoint cannot show that this one is done.",
+                    "If its result is there, take this line out of the batch. Otherwise run what must be done again with a new checkpoint.");
+        }
+        return new EvenJoinException(
+                ErrorCode.BAD_QUERY,
+                "It must come before line " + later.line() + ", which an earlier run has done without it.",
+                "Undo the change to the batch, or run what must be done again with a new checkpoint.");
     }
 
     private static List<BatchJob> conflicting(BatchJob job, List<BatchJob> others) {

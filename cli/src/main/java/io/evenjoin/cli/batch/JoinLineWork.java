@@ -47,6 +47,7 @@ final class JoinLineWork implements Work {
                 checkpoint,
                 LineRecord.hash(line.words()),
                 () -> List.of(left, right, out, BatchValidator.settingsOf(session.spark())),
+                List::of,
                 this::footprint,
                 this::footprint,
                 true);

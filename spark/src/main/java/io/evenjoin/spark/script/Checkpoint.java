@@ -35,6 +35,8 @@ import org.apache.hadoop.conf.Configuration;
  *   KEY.overtaken/OTHER-KEY/       the other line has changed its tables since this one was done
  *   .ID.lock                       held by the one batch that may run lines
  * </pre>
+ *
+ * <p>{@link OldCheckpoint} reads the format of 0.2.0.
  */
 public final class Checkpoint implements AutoCloseable {
     private static final String DEFINITION = "/table";
@@ -76,6 +78,9 @@ public final class Checkpoint implements AutoCloseable {
                         "Let it finish or kill it, then run this command again.");
             }
             lock = FolderLock.tryTake(store);
+            if (lock.isPresent() && old().hasLines()) {
+                tell.accept(OldCheckpoint.NOTICE);
+            }
         }
         noteOnce(FIRST_RUN, firstRun, Optional.empty());
         firstRun = noted(FIRST_RUN).orElseThrow();
@@ -84,6 +89,10 @@ public final class Checkpoint implements AutoCloseable {
     /** Tells it all the lines that the batch has now. Call it before any of them runs. */
     public void noteLines(List<LineRecord> lines) throws IOException {
         overtaking = Overtaking.in(this, store, lines);
+    }
+
+    OldCheckpoint old() {
+        return new OldCheckpoint(store);
     }
 
     Overtaking overtaking() {

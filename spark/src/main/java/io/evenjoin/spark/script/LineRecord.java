@@ -16,6 +16,7 @@ public final class LineRecord {
     private final Checkpoint checkpoint;
     private final String key;
     private final Supplier<List<String>> meaning;
+    private final Supplier<List<String>> oldMeaning;
     private final Supplier<Footprint> footprint;
     private final Supplier<Footprint> deletions;
     private final boolean writesRows;
@@ -23,6 +24,7 @@ public final class LineRecord {
     /**
      * @param key names the line in the checkpoint
      * @param meaning all that decides its rows besides its text and its inputs' rows, such as settings and views
+     * @param oldMeaning the part of that which an {@link OldLine} has recorded
      * @param deletions writes the folders that it may delete
      * @param writesRows false if it only changes the catalog
      */
@@ -30,12 +32,14 @@ public final class LineRecord {
             Checkpoint checkpoint,
             String key,
             Supplier<List<String>> meaning,
+            Supplier<List<String>> oldMeaning,
             Supplier<Footprint> footprint,
             Supplier<Footprint> deletions,
             boolean writesRows) {
         this.checkpoint = checkpoint;
         this.key = key;
         this.meaning = meaning;
+        this.oldMeaning = oldMeaning;
         this.footprint = footprint;
         this.deletions = deletions;
         this.writesRows = writesRows;
@@ -59,17 +63,26 @@ public final class LineRecord {
      * it could double them.
      */
     public void requireSameAsBegun() throws IOException {
-        String context = hash(meaning.get());
-        if (checkpoint
-                .begun(key)
-                .filter(earlier -> !earlier.context().equals(context))
-                .isPresent()) {
+        if (!isSameAsBegun()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_QUERY,
                     "An earlier run with this checkpoint began this line when it had other views, folders or settings, "
                             + "or when the batch had it more or less often.",
                     "Undo that change, or run only what is left, with a new checkpoint.");
         }
+    }
+
+    private boolean isSameAsBegun() throws IOException {
+        Optional<OldLine> old = oldLine();
+        return old.isPresent()
+                ? old.get().hasMeaning(oldMeaning.get())
+                : checkpoint.begun(key).stream()
+                        .allMatch(earlier -> earlier.context().equals(hash(meaning.get())));
+    }
+
+    /** Whether version 0.2.0 has begun the line. */
+    public boolean isOld() throws IOException {
+        return oldLine().isPresent();
     }
 
     /** Throws if the line is done, and another has changed its tables since, unless that is among those that follow it. */
@@ -163,8 +176,12 @@ public final class LineRecord {
     }
 
     /** An id that all runs of this line with this checkpoint share. */
-    String identity() {
-        return hash(List.of(checkpoint.id(), key));
+    String identity() throws IOException {
+        return oldLine().map(OldLine::identity).orElseGet(() -> hash(List.of(checkpoint.id(), key)));
+    }
+
+    Optional<OldLine> oldLine() throws IOException {
+        return checkpoint.old().line(key);
     }
 
     Optional<Baseline> baseline() {

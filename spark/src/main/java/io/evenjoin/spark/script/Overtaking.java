@@ -22,6 +22,7 @@ record Overtaking(Store store, List<LineRecord> lines, Map<String, Footprint> re
         Map<String, Footprint> removed = new HashMap<>();
         for (String key : checkpoint.doneKeys()) {
             if (!present.contains(key)) {
+                checkpoint.old().requireRemovable(key);
                 checkpoint.footprint(key).ifPresent(footprint -> removed.put(key, footprint));
             }
         }

@@ -10,6 +10,7 @@ import java.util.{Locale, Optional}
 import java.util.function.Function
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{AnalysisException, SparkSession}
+import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.{LocalTempView, UnresolvedIdentifier, UnresolvedRelation, UnresolvedTable}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
@@ -67,13 +68,18 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
    */
   def restoreTables(): Unit = if (hasInMemoryCatalog) {
     val done = statements.filter(each => (each.kind.createsTable || each.kind == Drop) && each.record.isDone)
-    // A CREATE TABLE IF NOT EXISTS that found its table has no definition, and has changed nothing.
-    val latest = done.filter(each => each.kind == Drop || each.record.definition.isPresent).map(each => each.table.get -> each).toMap
+    // A CREATE TABLE IF NOT EXISTS that found its table has changed nothing. It has no definition, but 0.2.0 recorded that table.
+    val latest = done.foldLeft(Map.empty[TableIdentifier, Statement]) { (before, each) =>
+      def foundTable = before.get(each.table.get).fold(spark.sessionState.catalog.tableExists(each.table.get))(_.kind != Drop)
+      val counts = each.kind == Drop || each.record.definition.isPresent || (checkpoint.old.tableSql(each.key).isPresent && !foundTable)
+      if (counts) before.updated(each.table.get, each) else before
+    }
     for ((table, statement) <- latest) {
       // This deletes no file, since the catalog so far has only external tables.
       spark.sessionState.catalog.dropTable(table, ignoreIfNotExists = true, purge = false)
-      for (definition <- statement.record.definition.toScala) {
+      if (statement.kind != Drop) {
         val session = newSession(statement.preamble.filter(settings.map(definitions)))
+        val definition = statement.record.definition.orElseGet(() => OldTable.definition(session, checkpoint.old.tableSql(statement.key).get))
         NewTable.restore(session, statement.parsedIn(session), definition)
       }
     }
@@ -192,9 +198,11 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
         else new Footprint(java.util.List.of(), names.folders(table.get).map(_.toString).asJava, partition.asJava, false)
       val hash = LineRecord.hash(Seq(withVariables(text)).asJava)
       val paths = used.paths ++ table.fold(folder.toSeq.map(_.toString))(names.locations)
-      val meaning = Seq(spark.sessionState.catalog.getCurrentDatabase, settingsOf(spark)) ++ used.views.toSeq.sorted.map(viewTexts) ++ paths
+      val database = spark.sessionState.catalog.getCurrentDatabase
+      val views = used.views.toSeq.sorted.map(viewTexts)
+      val meaning = Seq(database, settingsOf(spark)) ++ views ++ paths
       val target = folder.orElse(table.flatMap(names.folders(_).headOption))
-      new Statement(this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, preamble, kind, table, target, footprint, deletions)
+      new Statement(this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, database +: views, preamble, kind, table, target, footprint, deletions)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {

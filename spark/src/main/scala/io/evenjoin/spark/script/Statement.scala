@@ -12,6 +12,7 @@ import scala.jdk.CollectionConverters._
  *
  * @param key names it in the checkpoint: a hash of its text, and which of the statements with that text it is
  * @param meaning its database, its settings, and the temporary views and paths that it uses
+ * @param oldMeaning its database and its temporary views, which is all that version 0.2.0 recorded
  * @param preamble the settings and the temporary views that it needs, as statements
  * @param table the one that it makes, changes or drops
  * @param footprint as far as its text shows it
@@ -23,6 +24,7 @@ final class Statement private[script] (
     private[script] val text: String,
     private[script] val key: String,
     private[script] val meaning: Seq[String],
+    oldMeaning: Seq[String],
     private[script] val preamble: Seq[String],
     private[script] val kind: Statement.Kind,
     private[script] val table: Option[TableIdentifier],
@@ -44,6 +46,7 @@ final class Statement private[script] (
     script.checkpoint,
     key,
     () => (script.copiesOf(key).toString +: meaning).asJava,
+    () => (script.copiesOf(key).toString +: oldMeaning).asJava,
     () => footprint,
     () => deletions,
     kind.hasQuery)

@@ -83,6 +83,7 @@ final class StatementRun private[script] (statement: Statement) {
       target.flatMap(_.finishInterrupted()).foreach(earlier => finish(earlier.manifest))
       // Read the checkpoint again: finishInterrupted may have waited for the commit of a batch that had lost the lock.
       if (!record.isDone) {
+        requireNoRowsOfOldVersion()
         requireNewFolder()
         requireNoOwnRowsInInput()
         record.keep(baseline)
@@ -172,12 +173,22 @@ final class StatementRun private[script] (statement: Statement) {
   /** An interrupted append to an object store is run again, and must not read the rows that it has left there. */
   private def requireNoOwnRowsInInput(): Unit = for (found <- analysed if record.begun.isPresent && footprint.changesInputOf(footprint)) {
     if (!FolderOutput.supports(spark.sessionState.newHadoopConf(), found.folder)) {
-      throw new EvenJoinException(
-        ErrorCode.COMMIT_UNKNOWN,
-        s"An earlier run began to commit this statement, which reads its own target, and ${statement.target} may hold some of its rows.",
-        s"If it holds all, make the folder ${record.path}.done. Otherwise remove those that it holds, and delete ${record.path}.begun.")
+      throw mayHoldRows("An earlier run began to commit this statement, which reads its own target")
     }
   }
+
+  /** Hive, which made some of 0.2.0's new tables, creates a table before its rows. */
+  private def requireNoRowsOfOldVersion(): Unit = for (found <- analysed; line <- record.oldLine.toScala) {
+    val files = found.folder.getFileSystem(spark.sessionState.newHadoopConf())
+    if ((kind == CreateAs && tableExists) || !line.canRunAgain(files, found.folder, footprint.changesInputOf(footprint))) {
+      throw mayHoldRows("evenjoin 0.2.0 began this statement and left no record of how far it got")
+    }
+  }
+
+  private def mayHoldRows(reason: String) = new EvenJoinException(
+    ErrorCode.COMMIT_UNKNOWN,
+    s"$reason, and ${statement.target} may hold some of its rows.",
+    s"If it holds all, make the folder ${record.path}.done. Otherwise remove those that it holds, and delete ${record.path}.begun.")
 
   private def markDone(): Unit = if (!record.isDone) {
     analysed.flatMap(_.newTable).foreach(_.declare())

@@ -1,0 +1,16 @@
+package io.evenjoin.spark.script
+
+import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
+import org.apache.spark.sql.execution.CommandExecutionMode
+import org.apache.spark.sql.execution.command.CreateDataSourceTableCommand
+
+/** A table in an [[OldCheckpoint]]. */
+private object OldTable {
+
+  /** Converts the text of SHOW CREATE TABLE to the definition that [[NewTable.restore]] takes. A managed table has no location there. */
+  def definition(spark: ClassicSession, sql: String): String = spark.withActive {
+    val plan = spark.sessionState.executePlan(spark.sessionState.sqlParser.parsePlan(sql), CommandExecutionMode.SKIP).analyzed
+    val table = plan.asInstanceOf[CreateDataSourceTableCommand].table
+    s"${table.storage.locationUri.mkString}\n${table.partitionColumnNames.size}\n${table.schema.json}"
+  }
+}
