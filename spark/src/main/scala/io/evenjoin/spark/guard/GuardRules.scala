@@ -1,0 +1,16 @@
+package io.evenjoin.spark.guard
+
+import org.apache.spark.sql.SparkSessionExtensions
+
+/** The rules that guard readers. `EvenJoinRules` says when they run. */
+private[spark] object GuardRules {
+  def inject(extensions: SparkSessionExtensions): Unit = {
+    GlobExpansions.watch()
+    extensions.injectPostHocResolutionRule(new RestorePaths(_))
+    extensions.injectPostHocResolutionRule(new RelistFolders(_))
+    extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)
+    extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
+    extensions.injectPreCBORule(new RestoreTables(_))
+    extensions.injectPreCBORule(new ReadWholeCommits(_))
+  }
+}

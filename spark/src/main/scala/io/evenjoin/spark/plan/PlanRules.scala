@@ -1,0 +1,18 @@
+package io.evenjoin.spark.plan
+
+import org.apache.spark.sql.SparkSessionExtensions
+
+/** The rules that tell [[JoinPolicy]] what is above a join. `EvenJoinRules` says when they run. */
+private[spark] object PlanRules {
+  def inject(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectResolutionRule(_ => ResolveHints)
+    extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
+    extensions.injectPreCBORule(_ => CopySubquery)
+    extensions.injectPreCBORule(_ => UnlessOff(TagLimitedPlans))
+    extensions.injectPreCBORule(_ => UnlessOff(TagInputFileReads))
+    extensions.injectPreCBORule(_ => UnlessOff(TagMultipleWrites))
+    extensions.injectPreCBORule(_ => UnlessOff(TagNumberedRows))
+    extensions.injectPreCBORule(_ => UnlessOff(TagSharedSides))
+    extensions.injectPreCBORule(_ => UnlessOff(TagReusedPartitioning))
+  }
+}

@@ -1,0 +1,14 @@
+package io.evenjoin.spark.rerun
+
+import org.apache.spark.sql.SparkSessionExtensions
+
+/** The rules for caches. `EvenJoinRules` says when they run. */
+private[spark] object RerunRules {
+  def replanCaches(extensions: SparkSessionExtensions): Unit =
+    extensions.injectPreCBORule(new ReplanFailedCaches(_))
+
+  def fillCaches(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectQueryStageOptimizerRule(_ => FillCaches.BeforeStage)
+    extensions.injectColumnar(_ => FillCaches)
+  }
+}
