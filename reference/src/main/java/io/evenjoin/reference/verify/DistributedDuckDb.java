@@ -77,7 +77,7 @@ public final class DistributedDuckDb {
         return jobs.start(tasks(table, 0).map(files -> {
                     try (DuckDb duckDb = DuckDb.forTask()) {
                         duckDb.execute("CREATE VIEW " + TASK_FILES + " AS FROM "
-                                + location.scan(files, files, duckDb).stored());
+                                + location.scan(files, files, duckDb).stored(duckDb));
                         duckDb.confine(DuckDbScan.namesOf(files.stream()));
                         return duckDb.query(query);
                     }

@@ -46,25 +46,26 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
     }
 
     /** A table expression of the columns that the files store. */
-    String stored() {
-        return "read_parquet(" + pathList() + ", " + OPTIONS + ", hive_partitioning = false)";
+    String stored(DuckDb duckDb) throws SQLException {
+        return "(SELECT * %s FROM read_parquet(%s, %s, hive_partitioning = false))"
+                .formatted(instants(duckDb), pathList(), OPTIONS);
     }
 
     /** A table expression of the stored columns and the partition columns. */
     String partitioned(DuckDb duckDb) throws SQLException {
         List<PartitionColumn> columns = table.partitionColumns();
         if (columns.isEmpty()) {
-            return stored();
+            return stored(duckDb);
         }
-        Map<String, String> storedTypes = duckDb.describe("FROM " + stored());
+        Map<String, String> storedTypes = duckDb.describe("FROM " + stored(duckDb));
         String names = columns.stream()
                 .map(column -> identifier(column.escapedName()) + " AS " + identifier(column.name()))
                 .collect(Collectors.joining(", "));
         String types = columns.stream()
                 .map(column -> literal(column.escapedName()) + ": " + literal(typeOf(column, storedTypes)))
                 .collect(Collectors.joining(", "));
-        return "(SELECT * RENAME (%s) FROM read_parquet(%s, %s, hive_types = {%s}))"
-                .formatted(names, pathList(), OPTIONS, types);
+        return "(SELECT * %s FROM (SELECT * RENAME (%s) FROM read_parquet(%s, %s, hive_types = {%s})))"
+                .formatted(instants(duckDb), names, pathList(), OPTIONS, types);
     }
 
     void deleteCopies() throws IOException {
@@ -73,6 +74,10 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
                 Files.delete(copy);
             }
         }
+    }
+
+    private String instants(DuckDb duckDb) throws SQLException {
+        return Int96Columns.replacement(duckDb, pattern(paths.get(0)));
     }
 
     private String pathList() {

@@ -44,7 +44,7 @@ record ProductScan(DuckDb duckDb, Both<TableFiles> chunks) {
         for (Side side : Side.values()) {
             TableFiles table = chunks.on(side);
             DuckDbScan scan = DuckDbScan.of(table, table.files(), duckDb.scratch());
-            sums.put(side, duckDb.query(sums(hashes.get(side), scan.stored())));
+            sums.put(side, duckDb.query(sums(hashes.get(side), scan.stored(duckDb))));
         }
         return multiply(sums.get(Side.LEFT), sums.get(Side.RIGHT));
     }

@@ -25,7 +25,7 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
     static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan) throws SQLException {
         // DuckDB would also make columns of folder names above the table's own.
         List<String> names =
-                new ArrayList<>(duckDb.describe("FROM " + scan.stored()).keySet());
+                new ArrayList<>(duckDb.describe("FROM " + scan.stored(duckDb)).keySet());
         for (PartitionColumn column : scan.table().partitionColumns()) {
             if (ColumnNames.find(column.name(), names).isEmpty()) {
                 names.add(column.name());

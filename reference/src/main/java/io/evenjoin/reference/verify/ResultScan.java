@@ -28,7 +28,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
 
     static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
         DuckDbScan first = DuckDbScan.of(result, result.files().subList(0, 1), duckDb.scratch());
-        duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored());
+        duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored(duckDb));
         return new ResultScan(duckDb, result);
     }
 
@@ -43,7 +43,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
         for (int i = 0; i < batches.size(); i++) {
             progress.accept((double) i / batches.size());
             DuckDbScan scan = DuckDbScan.of(result, batches.get(i), duckDb.scratch());
-            total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(), hashes, pairs))));
+            total = total.plus(Fingerprint.of(duckDb.query(sums(scan.stored(duckDb), hashes, pairs))));
             scan.deleteCopies();
         }
         return total;
