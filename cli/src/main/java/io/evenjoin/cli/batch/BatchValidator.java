@@ -40,7 +40,7 @@ final class BatchValidator {
     private final Map<Integer, String> mistakes = new ConcurrentSkipListMap<>();
 
     /** A table is listed once, so that all jobs have the same version of it. */
-    private final Map<String, InputTable> tables = new HashMap<>();
+    private final Map<InputTable.Source, InputTable> tables = new HashMap<>();
 
     /**
      * @param isDurable whether the user has named the checkpoint's folder, so that a second run can read it
@@ -177,11 +177,11 @@ final class BatchValidator {
                                 && own.changesInputOf(earlier.work().footprint()));
     }
 
-    private synchronized InputTable table(String location) throws IOException {
-        if (!tables.containsKey(location)) {
-            tables.put(location, InputTable.open(session.hadoop(), location));
+    private synchronized InputTable table(InputTable.Source source) throws IOException {
+        if (!tables.containsKey(source)) {
+            tables.put(source, InputTable.open(session.hadoop(), source));
         }
-        return tables.get(location);
+        return tables.get(source);
     }
 
     private static <T> void inParallel(List<T> items, IOConsumer<T> check) throws IOException {

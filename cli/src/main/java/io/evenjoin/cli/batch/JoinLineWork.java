@@ -36,7 +36,7 @@ final class JoinLineWork implements Work {
             Line line,
             JobOptions options,
             Session session,
-            Concurrently.FileTask<String, InputTable> tables,
+            Concurrently.FileTask<InputTable.Source, InputTable> tables,
             Checkpoint checkpoint)
             throws IOException {
         out = options.destination(session);

@@ -74,7 +74,7 @@ public final class ExplainCommand implements Callable<Integer> {
     private Explanation explain(Session session, Console console) throws Exception {
         try (ProgressDisplay progress = console.progress()) {
             progress.update("profile", 0);
-            InputTables inputs = session.prepare(() -> InputTables.open(session.hadoop(), join.definition()));
+            InputTables inputs = session.prepare(() -> InputTables.open(session.hadoop(), join));
             JoinQuery query = session.prepare(() -> inputs.query(session.spark()));
             size.requireStorable(query);
             PlannedJoin planned = session.prepare(() -> PlannedJoin.of(query.joined()));

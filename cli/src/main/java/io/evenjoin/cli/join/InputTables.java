@@ -1,6 +1,7 @@
 package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
@@ -11,13 +12,14 @@ import org.apache.spark.sql.SparkSession;
 
 /** A join's definition and its two tables, listed and checked. */
 record InputTables(JoinDefinition definition, InputTable left, InputTable right) {
-    static InputTables open(Configuration hadoop, JoinDefinition definition) throws IOException {
-        return open(definition, location -> InputTable.open(hadoop, location));
+    static InputTables open(Configuration hadoop, JoinOptions join) throws IOException {
+        return open(join, source -> InputTable.open(hadoop, source));
     }
 
-    static InputTables open(JoinDefinition definition, Concurrently.FileTask<String, InputTable> opener)
+    static InputTables open(JoinOptions join, Concurrently.FileTask<InputTable.Source, InputTable> opener)
             throws IOException {
-        List<InputTable> tables = Concurrently.map(List.of(definition.left(), definition.right()), opener);
+        JoinDefinition definition = join.definition();
+        List<InputTable> tables = Concurrently.map(List.of(join.source(Side.LEFT), join.source(Side.RIGHT)), opener);
         return new InputTables(definition, tables.get(0), tables.get(1));
     }
 

@@ -5,6 +5,7 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.catalog.InferredPartitionValue;
@@ -124,10 +125,10 @@ public final class JobOptions {
 
     /** Opens the inputs and builds the job. It checks all that can be checked without reading a row. */
     public JoinJob prepare(Session session) throws IOException {
-        return prepare(session, location -> InputTable.open(session.hadoop(), location));
+        return prepare(session, table -> InputTable.open(session.hadoop(), table));
     }
 
-    JoinJob prepare(Session session, Concurrently.FileTask<String, InputTable> tables) throws IOException {
+    JoinJob prepare(Session session, Concurrently.FileTask<InputTable.Source, InputTable> tables) throws IOException {
         return prepare(session, tables, () -> {});
     }
 
@@ -135,11 +136,12 @@ public final class JobOptions {
      * @param tables opens the inputs, except when the job starts over
      * @param precondition see {@link CommittedJoin}
      */
-    public JoinJob prepare(Session session, Concurrently.FileTask<String, InputTable> tables, Runnable precondition)
+    public JoinJob prepare(
+            Session session, Concurrently.FileTask<InputTable.Source, InputTable> tables, Runnable precondition)
             throws IOException {
         Cardinality declared = new Cardinality(cardinality);
         String destination = destination(session);
-        InputTables inputs = InputTables.open(definition(), tables);
+        InputTables inputs = InputTables.open(join, tables);
         SparkSession spark = ResultSettings.forJoin(session.spark());
         requireNoEncryption(spark, inputs);
         Map<String, String> options = manifestOptions(spark);
@@ -149,6 +151,8 @@ public final class JobOptions {
                         ? IcebergCatalog.of(session.hadoop()).partitionColumns(destination)
                         : List.of());
         options.putAll(query.optionsAsRun());
+        options.putAll(inputs.left().optionsAsRead().forManifest(Side.LEFT));
+        options.putAll(inputs.right().optionsAsRead().forManifest(Side.RIGHT));
         size.requireStorable(query);
         requireNewColumns(query.selectedNames());
         requireOneSpelling(session.hadoop());
@@ -188,7 +192,7 @@ public final class JobOptions {
                 request,
                 baseline,
                 monitor,
-                () -> prepare(session, location -> InputTable.open(session.hadoop(), location), precondition));
+                () -> prepare(session, table -> InputTable.open(session.hadoop(), table), precondition));
     }
 
     private Baseline baseline(Output output, InputTables inputs) {

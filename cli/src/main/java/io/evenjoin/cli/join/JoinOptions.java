@@ -1,14 +1,19 @@
 package io.evenjoin.cli.join;
 
+import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.JoinKind;
+import io.evenjoin.storage.definition.ReadOptions;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,7 +23,7 @@ public final class JoinOptions {
     @Parameters(
             index = "0",
             paramLabel = "LEFT",
-            description = "A Parquet file, a folder of them, or iceberg:NAME[@SNAPSHOT].")
+            description = "A file of Parquet, CSV, JSON or ORC, a folder of them, or iceberg:NAME[@SNAPSHOT].")
     private String left;
 
     @Parameters(index = "1", paramLabel = "RIGHT", description = "Likewise. Either folder may be partitioned.")
@@ -83,6 +88,24 @@ public final class JoinOptions {
             paramLabel = "VALUE",
             description = "A placeholder in a key column, which like null matches nothing. May be repeated.")
     private List<String> neverMatch = new ArrayList<>();
+
+    @Option(
+            names = "--option",
+            paramLabel = "KEY=VALUE",
+            description =
+                    "How both tables' files are read, such as format=csv, sep=; or \"schema=id STRING\". May be repeated.")
+    private Map<String, String> options = new LinkedHashMap<>();
+
+    @Option(names = "--left-option", paramLabel = "KEY=VALUE", description = "Likewise, for the left table only.")
+    private Map<String, String> leftOptions = new LinkedHashMap<>();
+
+    @Option(names = "--right-option", paramLabel = "KEY=VALUE", description = "Likewise, for the right table only.")
+    private Map<String, String> rightOptions = new LinkedHashMap<>();
+
+    InputTable.Source source(Side side) {
+        return new InputTable.Source(
+                side.of(left, right), new ReadOptions(options).with(side.of(leftOptions, rightOptions)));
+    }
 
     public JoinDefinition definition() {
         if (!on.isEmpty() && !(leftOn + rightOn).isEmpty()) {

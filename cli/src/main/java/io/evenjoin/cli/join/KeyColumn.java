@@ -28,7 +28,7 @@ record KeyColumn(String name, Column column, DataType type) {
                     ErrorCode.INCOMPARABLE_KEYS,
                     "The left key '%s' (%s) cannot be compared with the right key '%s' (%s)."
                             .formatted(name, type.simpleString(), right.name, right.type.simpleString()),
-                    "Choose other keys, or convert one of them to the other's type.");
+                    "Choose other keys, or convert one of them to the other's type. For a CSV or JSON, give the type, as in --left-option 'schema=id STRING'.");
         }
     }
 

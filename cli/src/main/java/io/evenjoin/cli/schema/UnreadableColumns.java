@@ -5,10 +5,12 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StructField;
@@ -28,6 +30,14 @@ public final class UnreadableColumns {
                 new MetadataBuilder()
                         .putStringArray(ERROR, new String[] {problem, remedy})
                         .build());
+    }
+
+    public static StructField unknownToSpark(String name, Path file, String reason) {
+        return field(
+                name,
+                DataTypes.StringType,
+                "Spark cannot read the column '%s' of %s: %s".formatted(name, file, reason),
+                "Leave the column out, as with --select, or rewrite it as a type that Spark reads.");
     }
 
     public static boolean isOne(StructField field) {

@@ -8,6 +8,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.csv.CSVParser;
 
 /** The jars that a job sends to its executors, as Spark's settings list them. */
 final class ShippedJars {
@@ -18,9 +19,15 @@ final class ShippedJars {
         return classPath().map(jar -> jar.toUri().toString()).collect(Collectors.joining(","));
     }
 
-    /** For the executors of a stock Spark: our own, and those that the user has added. */
+    /** For the executors of a stock Spark: our own, the parser of CSV, and those that the user has added. */
     static String notInSpark() {
-        Stream<String> ours = Stream.of(EvenJoinException.class, Manifest.class, PlannedJoin.class, FaultSettings.class)
+        Stream<String> ours = Stream.of(
+                        EvenJoinException.class,
+                        Manifest.class,
+                        PlannedJoin.class,
+                        FaultSettings.class,
+                        ShippedJars.class,
+                        CSVParser.class)
                 .map(type ->
                         type.getProtectionDomain().getCodeSource().getLocation().toString());
         Stream<String> added = Stream.ofNullable(System.getenv("EVENJOIN_JARS"))

@@ -10,6 +10,7 @@ import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +51,12 @@ public final class SqlCommand implements Callable<Integer> {
             description = "A committed result, packed or not. May be repeated.")
     private Map<String, String> results = new LinkedHashMap<>();
 
+    @Option(
+            names = "--option",
+            paramLabel = "[NAME.]KEY=VALUE",
+            description = "How the files of all tables, or of the named one, are read, as for join. May be repeated.")
+    private Map<String, String> options = new LinkedHashMap<>();
+
     @Mixin
     private SparkOptions sparkOptions;
 
@@ -87,10 +94,27 @@ public final class SqlCommand implements Callable<Integer> {
         }
     }
 
+    /** A prefix that names no table stays in the key, which every format then refuses. */
+    private ReadOptions optionsOf(String table) {
+        Map<String, String> common = new LinkedHashMap<>();
+        Map<String, String> own = new LinkedHashMap<>();
+        options.forEach((key, value) -> {
+            if (key.startsWith(table + ".")) {
+                own.put(key.substring(table.length() + 1), value);
+            } else if (tables.keySet().stream().noneMatch(other -> key.startsWith(other + "."))) {
+                common.put(key, value);
+            }
+        });
+        return new ReadOptions(common).with(own);
+    }
+
     private SparkSession withTables(Session session) throws IOException {
         Map<String, InputTable> sources = new LinkedHashMap<>();
         for (Map.Entry<String, String> table : tables.entrySet()) {
-            sources.put(table.getKey(), InputTable.open(session.hadoop(), table.getValue()));
+            sources.put(
+                    table.getKey(),
+                    InputTable.open(
+                            session.hadoop(), new InputTable.Source(table.getValue(), optionsOf(table.getKey()))));
         }
         SparkSession spark = session.spark();
         sources.forEach((name, source) -> source.read(spark).createOrReplaceTempView(name));

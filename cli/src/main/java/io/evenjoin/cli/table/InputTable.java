@@ -1,18 +1,31 @@
 package io.evenjoin.cli.table;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** One input of a join, listed and checked: Parquet files, or a snapshot of an Iceberg table. */
+/** One input of a join, listed and checked: files, or a snapshot of an Iceberg table. */
 public interface InputTable {
+    /** A table as the user names it. */
+    record Source(String location, ReadOptions options) {}
+
     /** Opens a table. It needs no Spark, and so can run while Spark starts. */
-    static InputTable open(Configuration hadoop, String location) throws IOException {
-        return IcebergCatalog.holds(location)
-                ? IcebergCatalog.of(hadoop).open(location)
-                : ParquetTable.open(hadoop, location);
+    static InputTable open(Configuration hadoop, Source source) throws IOException {
+        if (!IcebergCatalog.holds(source.location())) {
+            return FileTable.open(hadoop, source.location(), source.options());
+        }
+        if (!source.options().equals(ReadOptions.NONE)) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    source.location() + " takes no options.",
+                    "For the other table only, use --left-option or --right-option, or in sql --option TABLE.KEY=VALUE.");
+        }
+        return IcebergCatalog.of(hadoop).open(source.location());
     }
 
     /** The fully qualified path or the pinned snapshot, which means the same on every machine. */
@@ -25,6 +38,11 @@ public interface InputTable {
     /** Whether a table format encrypts it, with keys of its own. */
     default boolean isEncryptedTable() {
         return false;
+    }
+
+    /** All that decided how its files became rows, for the manifest. Parquet and Iceberg need nothing. */
+    default ReadOptions optionsAsRead() {
+        return ReadOptions.NONE;
     }
 
     Dataset<Row> read(SparkSession spark);

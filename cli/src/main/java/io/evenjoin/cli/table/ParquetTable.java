@@ -7,9 +7,9 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.scan.VersionedParquet;
-import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.UnknownFeatures;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
@@ -28,17 +28,14 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.HadoopReadOptions;
 import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.Footer;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
-import org.apache.spark.sql.execution.datasources.PartitionSpec;
 import org.apache.spark.sql.types.StructType;
-import scala.Option;
-import scala.collection.immutable.Map.Map2;
 
 /**
  * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
@@ -46,12 +43,12 @@ import scala.collection.immutable.Map.Map2;
  *
  * @param groups one for each schema and writer that the files have
  */
-public record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Group> groups)
-        implements InputTable {
+record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Group> groups)
+        implements FileTable {
     /** Files of one schema and writer, with the footer of the first. */
     record Group(List<Path> files, Footer footer, boolean hasRows) {}
 
-    private record GroupKey(Object schema, boolean hasRows) {}
+    private record GroupKey(List<SchemaElement> schema, Object writer, boolean hasRows) {}
 
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
 
@@ -60,10 +57,7 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
 
     private static final int HEAP_PER_CACHED_BYTE = 64;
 
-    static ParquetTable open(Configuration hadoop, String location) throws IOException {
-        TableFiles files = TableFiles.list(hadoop, location);
-        requirePlain(files);
-        TableLogs.requireNone(files);
+    static ParquetTable open(Configuration hadoop, TableFiles files) throws IOException {
         ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
                 .withMetadataFilter(SKIP_ROW_GROUPS)
                 .build();
@@ -77,24 +71,9 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
                 List.copyOf(bySchema.entrySet()),
                 group -> new Group(
                         group.getValue().stream().map(FileStatus::getPath).toList(),
-                        footer(group.getValue().get(0), versions, hadoop, schemaOnly),
+                        footer(group.getValue().get(0), group.getKey().schema(), versions, hadoop, schemaOnly),
                         group.getKey().hasRows()));
         return new ParquetTable(files, versions, cache, groups);
-    }
-
-    @Override
-    public String location() {
-        return files.root().toString();
-    }
-
-    @Override
-    public int fileCount() {
-        return files.files().size();
-    }
-
-    @Override
-    public long bytes() {
-        return files.bytes();
     }
 
     @Override
@@ -111,45 +90,25 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
                 .anyMatch(NESTED_NANOSECONDS.asPredicate())) {
             spark.conf().set("spark.sql.parquet.enableNestedColumnVectorizedReader", false);
         }
-        PartitionSpec partitions = PartitionSpecs.of(files, stored);
-        return spark.baseRelationToDataFrame(new HadoopFsRelation(
-                ListedFileIndex.of(spark, files, partitions),
-                partitions.partitionColumns(),
-                stored,
-                Option.empty(),
-                new VersionedParquet(versions, cache, schema.byFile()),
-                new Map2<>("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"),
-                spark));
-    }
-
-    /** Refuses a location from which Spark would read other rows than the table has. */
-    private static void requirePlain(TableFiles table) {
-        Path root = table.root();
-        if (table.files().get(0).getPath().equals(root)) {
-            if (!TableFiles.isVisible(root.getName())) {
-                throw new EvenJoinException(
-                        ErrorCode.MISSING_INPUT,
-                        root + " has the name of a hidden file, which Spark would skip.",
-                        "Rename it, so that it starts with neither a dot nor an underscore.");
-            }
-            return;
-        }
-        if (table.files().stream()
-                .anyMatch(file -> FileKind.NOTICE.matches(file.getPath().getName()))) {
-            throw new EvenJoinException(
-                    ErrorCode.MISSING_INPUT,
-                    root + " is a packed result, and not a plain table.",
-                    "Query it with `evenjoin sql --result NAME=DIR`, or as docs/packed.md says.");
-        }
+        return scan(spark, stored, new VersionedParquet(versions, cache, schema.byFile()), Map.of());
     }
 
     private static Footer footer(
-            FileStatus file, FileVersions versions, Configuration hadoop, ParquetReadOptions options)
+            FileStatus file,
+            List<SchemaElement> schema,
+            FileVersions versions,
+            Configuration hadoop,
+            ParquetReadOptions options)
             throws IOException {
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
-            throw explain(file, versions, hadoop, failure);
+            EvenJoinException error = explain(file, versions, hadoop, failure);
+            if (error.code() == ErrorCode.CORRUPT_INPUT) {
+                Signatures.require("Parquet", List.of("PAR1", "PARE"), file.getPath(), hadoop);
+                UnknownFeatures.requireKnownTypes(schema, file.getPath());
+            }
+            throw error;
         }
     }
 
@@ -166,17 +125,18 @@ public record ParquetTable(TableFiles files, FileVersions versions, FooterCache 
                             input,
                             hadoop,
                             footer -> Optional.of(new GroupKey(
-                                    List.of(footer.schema(), footer.property(SPARK_SCHEMA), footer.createdBy()),
+                                    footer.schema(),
+                                    List.of(footer.property(SPARK_SCHEMA), footer.createdBy()),
                                     LongStream.of(footer.rowGroupRows()).sum() > 0)))
-                    .orElse(new GroupKey(path, true));
+                    .orElse(new GroupKey(List.of(), path, true));
         } catch (EvenJoinException refused) {
-            return new GroupKey(path, true);
+            return new GroupKey(List.of(), path, true);
         } catch (UncheckedIOException failure) {
             throw explain(file, versions, hadoop, failure.getCause());
         }
     }
 
-    private static RuntimeException explain(
+    private static EvenJoinException explain(
             FileStatus file, FileVersions versions, Configuration hadoop, Exception failure) {
         if (JobFailures.mayComeOfChangedInput(failure)) {
             versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);

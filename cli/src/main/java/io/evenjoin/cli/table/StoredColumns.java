@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.Path;
 import org.apache.parquet.hadoop.Footer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
@@ -21,7 +22,6 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.BinaryType;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DayTimeIntervalType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.LongType;
@@ -60,7 +60,7 @@ final class StoredColumns {
      * interval: Arrow keeps it unchanged when it adds, renames or casts a column.
      */
     StructType of(Footer footer, boolean isCurrent) {
-        requireDistinctNames(footer);
+        requireDistinct(schemaOf(footer).getFields().stream().map(Type::getName).toList(), footer.getFile());
         StructType declared = declaredIn(footer);
         return CatalystRules.asNullable(new StructType(schemaOf(footer).getFields().stream()
                 .map(field -> convert(field, footer))
@@ -114,18 +114,18 @@ final class StoredColumns {
                         && List.of(parts.names()).contains("metadata"));
     }
 
-    private static void requireDistinctNames(Footer footer) {
+    static void requireDistinct(List<String> names, Path file) {
         List<String> earlier = new ArrayList<>();
-        for (Type field : schemaOf(footer).getFields()) {
-            Optional<String> duplicate = ColumnNames.find(field.getName(), earlier);
+        for (String name : names) {
+            Optional<String> duplicate = ColumnNames.find(name, earlier);
             if (duplicate.isPresent()) {
                 throw new EvenJoinException(
                         ErrorCode.UNREADABLE_COLUMN,
                         "%s has the columns '%s' and '%s', which SQL cannot tell apart."
-                                .formatted(footer.getFile(), duplicate.get(), field.getName()),
+                                .formatted(file, duplicate.get(), name),
                         "Rename one of them.");
             }
-            earlier.add(field.getName());
+            earlier.add(name);
         }
     }
 
@@ -133,12 +133,7 @@ final class StoredColumns {
         try {
             return converter.convert(new MessageType("alone", field)).fields()[0];
         } catch (Exception failure) {
-            return UnreadableColumns.field(
-                    field.getName(),
-                    DataTypes.StringType,
-                    "Spark cannot read the column '%s' of %s: %s"
-                            .formatted(field.getName(), footer.getFile(), JobFailures.gist(failure)),
-                    "Leave the column out, as with --select, or rewrite it as a type that Spark reads.");
+            return UnreadableColumns.unknownToSpark(field.getName(), footer.getFile(), JobFailures.gist(failure));
         }
     }
 

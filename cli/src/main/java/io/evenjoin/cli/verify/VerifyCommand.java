@@ -106,8 +106,7 @@ public final class VerifyCommand implements Callable<Integer> {
      */
     @Option(
             names = "--on-workers",
-            description =
-                    "Runs a DuckDB on every worker instead of one here. Each table's files must have the same columns.")
+            description = "Runs a DuckDB on every worker instead of one here. The inputs must be Parquet.")
     private boolean onWorkers;
 
     /**

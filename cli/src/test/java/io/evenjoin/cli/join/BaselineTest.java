@@ -9,6 +9,7 @@ import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ class BaselineTest {
 
         JoinJob job = overwrite(table, "--how=semi " + out).prepare(session, location -> {
             InputTable opened = InputTable.open(session.hadoop(), location);
-            if (location.equals(table)) {
+            if (location.location().equals(table)) {
                 commit(left(), "--how=full " + out);
             }
             return opened;
@@ -97,7 +98,9 @@ class BaselineTest {
     }
 
     private long rowsOf(String table) throws IOException {
-        return InputTable.open(session.hadoop(), table).read(session.spark()).count();
+        return InputTable.open(session.hadoop(), new InputTable.Source(table, ReadOptions.NONE))
+                .read(session.spark())
+                .count();
     }
 
     private static void assertLoses(JoinJob job, JoinProgress progress) {

@@ -120,7 +120,12 @@ class ChangedInputTest {
 
     @Test
     void aFileThatCameAfterTheListingIsLeftOut() throws Exception {
-        InputTables inputs = InputTables.open(session.hadoop(), options().definition());
+        JoinOptions join = CommandLine.populateCommand(
+                new JoinOptions(),
+                work.path("left").toString(),
+                work.path("right").toString(),
+                "--on=k");
+        InputTables inputs = InputTables.open(session.hadoop(), join);
         Files.copy(file("new"), work.path("old/2.parquet"));
         assertThat(inputs.query(session.spark()).joined().count()).isEqualTo(100);
 

@@ -42,6 +42,7 @@ class DifferingFilesTest {
                         "1 0.10000000149011612 1.6777217E7 1.25 2027-01-04 00:00:00.0 -1 [{'a': 1, 'b': NULL}] 1 r",
                         "5000000000 0.1 0.5 9007199254740993.00 2027-01-04 01:02:03.0 18446744073709551615 [{'a': 5000000000, 'b': x}] 2 null");
         work.verify().succeeded();
+        work.verify("--on-workers", "--master=local[2]").succeeded();
     }
 
     @Test
@@ -50,10 +51,12 @@ class DifferingFilesTest {
         writeNullTypes(work.path("left/1.parquet"));
         work.write("left/2.parquet", "SELECT 2 k, 'two' note, ['t'] tags");
 
-        work.join("--on=k", "--how=left", "--select=left.*, r").succeeded();
+        work.join("--on=k", "--how=left", "--select=left.*, r", "--left-filter=k < 10")
+                .succeeded();
 
         assertThat(work.rows()).containsExactlyInAnyOrder("1 null [NULL] r", "2 two [t] null");
         work.verify().succeeded();
+        work.verify("--on-workers", "--master=local[2]").succeeded();
         assertThat(sql("SELECT k FROM t WHERE note IS NULL").out()).startsWith("k\n1\n{");
     }
 

@@ -85,13 +85,13 @@ public final class DistributedDuckDb {
                 .thenApply(answers -> answers.stream().flatMap(List::stream).toList());
     }
 
-    CompletableFuture<Fingerprint> join(Both<TableFiles> inputs, long inputRows, GroupShuffle shuffle)
+    CompletableFuture<Fingerprint> join(Both<ReferenceSide> inputs, long inputRows, GroupShuffle shuffle)
             throws IOException {
         int partitions = (int) Math.max(
                 Math.min(context.defaultParallelism(), FEW_CORES),
                 Math.min(inputRows / ROWS_PER_PARTITION, MAX_PARTITIONS));
-        return jobs.start(parts(Side.LEFT, inputs.left(), shuffle, partitions)
-                        .union(parts(Side.RIGHT, inputs.right(), shuffle, partitions))
+        return jobs.start(parts(inputs.left(), shuffle, partitions)
+                        .union(parts(inputs.right(), shuffle, partitions))
                         .partitionBy(new HashPartitioner(partitions))
                         .values()
                         .mapPartitions(parts -> {
@@ -104,15 +104,18 @@ public final class DistributedDuckDb {
                 .thenApply(each -> each.stream().reduce(Fingerprint.EMPTY, Fingerprint::plus));
     }
 
-    private JavaPairRDD<Integer, Part> parts(Side side, TableFiles table, GroupShuffle shuffle, int partitions)
+    private JavaPairRDD<Integer, Part> parts(ReferenceSide input, GroupShuffle shuffle, int partitions)
             throws IOException {
+        Side side = input.side();
+        TableFiles table = input.table();
+        Map<String, String> types = input.types();
         SerializableTable location = new SerializableTable(hadoop, table.root());
         // The folders of all the files decide the partition columns' types.
         Broadcast<List<FileStatus>> all = context.broadcast(new ArrayList<>(table.files()));
         return tasks(table, partitions * INPUT_BYTES_PER_BLOCK).flatMapToPair(files -> {
             try (DuckDb duckDb = DuckDb.forTask()) {
-                duckDb.execute("CREATE VIEW " + TASK_FILES + " AS FROM "
-                        + location.scan(files, all.value(), duckDb).partitioned(duckDb));
+                String rows = location.scan(files, all.value(), duckDb).partitioned(duckDb);
+                duckDb.execute("CREATE VIEW " + TASK_FILES + " AS " + ReferenceSide.withTypes(duckDb, rows, types));
                 duckDb.execute(shuffle.setUp());
                 duckDb.confine(DuckDbScan.namesOf(files.stream()));
                 return shuffle.map(duckDb, side, partitions).iterator();

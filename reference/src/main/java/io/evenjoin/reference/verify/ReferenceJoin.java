@@ -79,7 +79,7 @@ record ReferenceJoin(
                 Both.of(types::get),
                 setUp,
                 rangeBins.isPresent() ? groupJoin().withBins() : groupJoin());
-        return workers.join(Both.of(side -> sides.get(side).table()), inputRows, shuffle);
+        return workers.join(Both.of(sides::get), inputRows, shuffle);
     }
 
     /** The key for {@link FingerprintCache}: DuckDB's version, the queries, and the version of each input file. */

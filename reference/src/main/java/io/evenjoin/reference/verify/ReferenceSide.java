@@ -9,12 +9,14 @@ import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.Placeholder;
 import io.evenjoin.storage.table.PartitionColumn;
 import io.evenjoin.storage.table.TableFiles;
+import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One input of the join, as a view in DuckDB.
@@ -22,20 +24,39 @@ import java.util.stream.Collectors;
  * @param types the type of each column, in order
  */
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
-    static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan) throws SQLException {
+    /** @param shapes those of the scan's files. A file without rows gives a column's type only if no other has the column. */
+    static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan, List<FileShape> shapes) throws SQLException {
+        List<Path> withRows = IntStream.range(0, shapes.size())
+                .filter(i -> shapes.get(i).hasRows())
+                .mapToObj(scan.paths()::get)
+                .toList();
+        String rows = (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb);
+        Map<String, String> found = duckDb.describe("FROM " + rows);
         // DuckDB would also make columns of folder names above the table's own.
-        List<String> names =
-                new ArrayList<>(duckDb.describe("FROM " + scan.stored(duckDb)).keySet());
+        Map<String, String> types = duckDb.describe("FROM " + scan.stored(duckDb));
         for (PartitionColumn column : scan.table().partitionColumns()) {
-            if (ColumnNames.find(column.name(), names).isEmpty()) {
-                names.add(column.name());
+            if (ColumnNames.find(column.name(), types.keySet()).isEmpty()) {
+                types.put(column.name(), found.get(column.name()));
             }
         }
-        String columns = names.stream()
-                .map(name -> identifier(name) + " AS " + identifier(name))
-                .collect(Collectors.joining(", "));
-        duckDb.execute("CREATE VIEW " + viewOf(side) + " AS SELECT " + columns + " FROM " + scan.partitioned(duckDb));
-        return new ReferenceSide(side, scan.table(), duckDb.describe("FROM " + viewOf(side)));
+        types.replaceAll((name, type) ->
+                ColumnNames.find(name, found.keySet()).map(found::get).orElse(type));
+        duckDb.execute("CREATE VIEW " + viewOf(side) + " AS " + withTypes(duckDb, rows, types));
+        return new ReferenceSide(side, scan.table(), types);
+    }
+
+    /** A query that gives some of a table's files all the table's columns and types. */
+    static String withTypes(DuckDb duckDb, String files, Map<String, String> types) throws SQLException {
+        Set<String> present = duckDb.describe("FROM " + files).keySet();
+        return types.entrySet().stream()
+                .map(column -> "CAST(%s AS %s) AS %s"
+                        .formatted(
+                                ColumnNames.find(column.getKey(), present)
+                                        .map(DuckDb::identifier)
+                                        .orElse("NULL"),
+                                column.getValue(),
+                                identifier(column.getKey())))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM " + files));
     }
 
     String view() {

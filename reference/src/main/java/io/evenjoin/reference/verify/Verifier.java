@@ -7,21 +7,25 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.reference.convert.ParquetCopy;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.OutputColumn;
+import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
@@ -43,7 +47,7 @@ public final class Verifier {
     private final JoinProgress progress;
     private final List<String> changedInputs = new ArrayList<>();
 
-    /** @param workers if present, they read the tables, and this machine reads only one file of each for its columns */
+    /** @param workers if present, they read the tables, and this machine reads only one file of each schema */
     public Verifier(
             DuckDb duckDb,
             Configuration hadoop,
@@ -142,9 +146,22 @@ public final class Verifier {
                 .equals(recorded)) {
             changedInputs.add("The files of " + recorded.path() + " have changed since the commit.");
         }
-        List<FileStatus> readHere =
-                workers.isEmpty() ? table.files() : table.files().subList(0, 1);
-        return ReferenceSide.create(duckDb, side, DuckDbScan.of(table, readHere, duckDb.scratch()));
+        ReadOptions options = ReadOptions.inManifest(manifest.options(), side);
+        if (ParquetCopy.isNeededFor(options)) {
+            if (workers.isPresent()) {
+                throw new EvenJoinException(
+                        ErrorCode.BAD_OPTION,
+                        "--on-workers reads only Parquet, which " + recorded.path() + " is not.",
+                        "Leave it out.");
+            }
+            duckDb.execute(timeZoneSetting());
+            table = new ParquetCopy(duckDb, hadoop, options).of(table);
+        }
+        Map<FileStatus, FileShape> readHere = FileShape.ofAll(table, hadoop);
+        Set<FileShape> seen = new HashSet<>();
+        readHere.values().removeIf(shape -> workers.isPresent() && !seen.add(shape));
+        DuckDbScan scan = DuckDbScan.of(table, List.copyOf(readHere.keySet()), duckDb.scratch());
+        return ReferenceSide.create(duckDb, side, scan, List.copyOf(readHere.values()));
     }
 
     /**
@@ -160,10 +177,13 @@ public final class Verifier {
      * The statements that a DuckDB must run before it evaluates an expression: the time zone, and Spark's functions.
      */
     private String setUp() throws IOException {
-        String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
         try (InputStream functions = Verifier.class.getResourceAsStream("spark-functions.sql")) {
-            return "SET TimeZone = " + DuckDb.literal(zone) + ";\n" + new String(functions.readAllBytes(), UTF_8);
+            return timeZoneSetting() + ";\n" + new String(functions.readAllBytes(), UTF_8);
         }
+    }
+
+    private String timeZoneSetting() {
+        return "SET TimeZone = " + DuckDb.literal(manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC"));
     }
 
     private void requireColumns(List<OutputColumn> columns, List<String> found) {

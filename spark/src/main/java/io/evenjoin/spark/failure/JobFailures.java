@@ -6,6 +6,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.shim.SinceSpark40;
 import io.evenjoin.storage.commit.StorageFailure;
+import io.evenjoin.storage.scan.UnknownFeatures;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -48,6 +49,7 @@ public final class JobFailures {
     public static EvenJoinException ofReading(String file, Throwable failure) {
         return StorageFailure.deniedInput(file, failure)
                 .or(() -> withoutKeys(file, failure))
+                .or(() -> UnknownFeatures.behind(failure, file))
                 .or(() -> unsupported(file, failure))
                 .or(() -> otherType(file, failure))
                 .or(() -> SetupFailures.of(failure))
@@ -129,7 +131,7 @@ public final class JobFailures {
 
         return new EvenJoinException(
                 ErrorCode.CORRUPT_INPUT,
-                file + " is truncated, corrupt or not Parquet: " + reason.replace(file, "it"),
+                file + " is truncated, corrupt or not in its table's format: " + reason.replace(file, "it"),
                 "Restore the file, or move it out of the table's folder.",
                 failure);
     }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.write;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.scan.ScannedFiles;
-import io.evenjoin.spark.scan.VersionedParquet;
+import io.evenjoin.spark.scan.VersionedFormat;
 import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.version.FileVersions;
@@ -97,8 +97,7 @@ public record InputFiles(LogicalPlan query, Join join) {
     private static FileVersions versionsOf(LogicalPlan side) {
         return side.collectLeaves().head() instanceof LogicalRelation table
                         && table.relation() instanceof HadoopFsRelation files
-                        && files.fileFormat() instanceof VersionedParquet format
-                ? format.versions()
+                ? VersionedFormat.versionsOf(files.fileFormat()).getOrElse(() -> FileVersions.NONE)
                 : FileVersions.NONE;
     }
 

@@ -151,7 +151,7 @@ object ScannedFiles extends PredicateHelper {
   private def ofTable(table: LogicalRelation, condition: Option[Expression]): Option[ScannedFiles] = table.relation match {
     case source: HadoopFsRelation if mayChange(source.location) =>
       val filters = partitionFilters(table, source, condition)
-      val versions = Some(source.fileFormat).collect { case format: VersionedParquet => format.versions }
+      val versions = VersionedFormat.versionsOf(source.fileFormat)
       val leftToReaders = versions.nonEmpty && filters.exists(SubqueryExpression.hasSubquery)
       val pinned = PinnedScans.versions(source.options)
       Some(scanned(source.sparkSession, list(source.location, filters), versions.orElse(pinned), source.options, leftToReaders))

@@ -16,10 +16,12 @@ import org.apache.spark.sql.types.StructType
  * Adaptive execution may read the files before our write runs, and only the reader can then say that a file which it
  * failed to open has changed.
  */
-private[spark] sealed trait VersionedFormat extends FileFormat {
+sealed trait VersionedFormat extends FileFormat {
   def plain: FileFormat
 
-  protected def versions: FileVersions
+  def versions: FileVersions
+
+  protected def schemas: FileSchemas
 
   override def buildReaderWithPartitionValues(
       spark: SparkSession,
@@ -29,13 +31,15 @@ private[spark] sealed trait VersionedFormat extends FileFormat {
       filters: Seq[Filter],
       options: Map[String, String],
       hadoop: Configuration): VersionCheck.Reader = {
-    val open = plain.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, filters, options, hadoop)
+    val open = schemas.reader(requiredSchema, partitionSchema, filters) {
+      plain.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, _, _, options, new Configuration(hadoop))
+    }
     VersionCheck.around(open, versions, spark, options, hadoop)
   }
 
   override def isSplitable(spark: SparkSession, options: Map[String, String], path: Path): Boolean = plain.isSplitable(spark, options, path)
 
-  override def supportBatch(spark: SparkSession, schema: StructType): Boolean = plain.supportBatch(spark, schema)
+  override def supportBatch(spark: SparkSession, schema: StructType): Boolean = !schemas.needCasts(schema) && plain.supportBatch(spark, schema)
 
   override def vectorTypes(requiredSchema: StructType, partitionSchema: StructType, conf: SQLConf): Option[Seq[String]] =
     plain.vectorTypes(requiredSchema, partitionSchema, conf)
@@ -51,15 +55,22 @@ private[spark] sealed trait VersionedFormat extends FileFormat {
   override def toString: String = plain.toString
 }
 
-private[spark] object VersionedFormat {
-  private final case class OfAny(plain: FileFormat)(protected val versions: FileVersions) extends VersionedFormat
+object VersionedFormat {
+  private final case class OfAny(plain: FileFormat)(val versions: FileVersions, @transient protected val schemas: FileSchemas)
+      extends VersionedFormat
 
   /** Spark's scan converts the rows of a format that is of this class. */
-  private final class OfParquet(val plain: FileFormat, @transient protected val versions: FileVersions)
+  private final class OfParquet(val plain: FileFormat, @transient val versions: FileVersions, @transient protected val schemas: FileSchemas)
       extends ParquetFileFormat with VersionedFormat
 
-  def of(format: FileFormat, versions: FileVersions): FileFormat =
-    if (format.isInstanceOf[ParquetFileFormat]) new OfParquet(format, versions) else OfAny(format)(versions)
+  def of(format: FileFormat, versions: FileVersions, schemas: FileSchemas = FileSchemas.Uniform): FileFormat =
+    if (format.isInstanceOf[ParquetFileFormat]) new OfParquet(format, versions, schemas) else OfAny(format)(versions, schemas)
+
+  /** The versions to which a format is bound, if it is. */
+  def versionsOf(format: FileFormat): Option[FileVersions] = Some(format).collect {
+    case parquet: VersionedParquet => parquet.versions
+    case other: VersionedFormat => other.versions
+  }
 
   def plainOf(format: FileFormat): FileFormat = Some(format).collect { case versioned: VersionedFormat => versioned.plain }.getOrElse(format)
 }

@@ -138,11 +138,12 @@ public final class InputParquetFile implements AutoCloseable {
         requireUnchanged();
         String reason =
                 failure instanceof MalformedFileException ? failure.getMessage() : "its content cannot be decoded";
-        return new EvenJoinException(
-                ErrorCode.CORRUPT_INPUT,
-                path + " is truncated or corrupt: " + reason + ".",
-                "Write the file again, or move it out of the table.",
-                failure);
+        return UnknownFeatures.behind(failure, path)
+                .orElseGet(() -> new EvenJoinException(
+                        ErrorCode.CORRUPT_INPUT,
+                        path + " is truncated or corrupt: " + reason + ".",
+                        "Write the file again, or move it out of the table.",
+                        failure));
     }
 
     EvenJoinException changed(Throwable cause) {

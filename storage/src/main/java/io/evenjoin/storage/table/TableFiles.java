@@ -59,7 +59,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         if (files.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
-                    location + " holds no Parquet file.",
+                    location + " holds no Parquet file, nor any other that has bytes.",
                     "Check the path. Even an empty table needs one file, for its columns.");
         }
         files.sort(Comparator.comparing(FileStatus::getPath));
@@ -201,6 +201,6 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
                 .toList();
         return Suggestions.nearest(missing.getName(), siblings)
                 .map(name -> "Did you mean '" + name + "' for '" + missing.getName() + "'?")
-                .orElse("Give a Parquet file or a folder of them; " + parent + " has no '" + missing.getName() + "'.");
+                .orElse("Give a file or a folder of them; " + parent + " has no '" + missing.getName() + "'.");
     }
 }

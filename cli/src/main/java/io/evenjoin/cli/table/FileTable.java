@@ -1,0 +1,95 @@
+package io.evenjoin.cli.table;
+
+import static scala.jdk.javaapi.CollectionConverters.asScala;
+
+import io.evenjoin.cli.text.CsvSurvey;
+import io.evenjoin.cli.text.JsonSurvey;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.definition.ReadOptions;
+import io.evenjoin.storage.table.InputFormat;
+import io.evenjoin.storage.table.TableFiles;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.FileFormat;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.PartitionSpec;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+
+/** A table that is one file, or all files under a folder. */
+interface FileTable extends InputTable {
+    static FileTable open(Configuration hadoop, String location, ReadOptions given) throws IOException {
+        TableFiles files = TableFiles.list(hadoop, location);
+        requirePlain(files);
+        TableLogs.requireNone(files);
+        InputFormat format = InputFormat.of(files, given);
+        ReadOptions options = given.with(Map.of(ReadOptions.FORMAT, format.toString()));
+        return switch (format) {
+            case PARQUET -> ParquetTable.open(hadoop, files);
+            case ORC -> OrcTable.open(hadoop, files, options);
+            case CSV -> new TextTable(files, () -> CsvSurvey.of(files, options, hadoop));
+            case JSON -> new TextTable(files, () -> JsonSurvey.of(files, options, hadoop));
+        };
+    }
+
+    TableFiles files();
+
+    @Override
+    default String location() {
+        return files().root().toString();
+    }
+
+    @Override
+    default int fileCount() {
+        return files().files().size();
+    }
+
+    @Override
+    default long bytes() {
+        return files().bytes();
+    }
+
+    /** A scan of exactly the listed files, none of which it may skip. */
+    default Dataset<Row> scan(SparkSession spark, StructType stored, FileFormat format, Map<String, String> options) {
+        Map<String, String> strict = new HashMap<>(options);
+        strict.putAll(Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"));
+        PartitionSpec partitions = PartitionSpecs.of(files(), stored);
+        return spark.baseRelationToDataFrame(new HadoopFsRelation(
+                ListedFileIndex.of(spark, files(), partitions),
+                partitions.partitionColumns(),
+                stored,
+                Option.empty(),
+                format,
+                scala.collection.immutable.Map.from(asScala(strict)),
+                spark));
+    }
+
+    /** Refuses a location from which Spark would read other rows than the table has. */
+    private static void requirePlain(TableFiles table) {
+        Path root = table.root();
+        if (table.files().get(0).getPath().equals(root)) {
+            if (!TableFiles.isVisible(root.getName())) {
+                throw new EvenJoinException(
+                        ErrorCode.MISSING_INPUT,
+                        root + " has the name of a hidden file, which Spark would skip.",
+                        "Rename it, so that it starts with neither a dot nor an underscore.");
+            }
+            return;
+        }
+        if (table.files().stream()
+                .anyMatch(file -> FileKind.NOTICE.matches(file.getPath().getName()))) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    root + " is a packed result, and not a plain table.",
+                    "Query it with `evenjoin sql --result NAME=DIR`, or as docs/packed.md says.");
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.evenjoin.cli.text;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.StringType;
+
+/** Infers the type of a CSV's column. It is text unless another type keeps every value, so 007 and 1,5 are text. */
+final class CsvColumn {
+    /** An exponent needs a fraction or a sign, since 12E3 is more likely a code. */
+    private static final Pattern NUMBER =
+            Pattern.compile("-?(0|[1-9]\\d{0,99})(\\.\\d{1,99}([eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})?");
+
+    private static final Pattern TIME = Pattern.compile(
+            "(?<day>(?!0000)\\d{4}-\\d\\d-\\d\\d)"
+                    + "(?<time>[T ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,6}0{0,3})?(?<zone>Z|[-+](0\\d|1[0-4])(:[0-5]\\d)?)?)?");
+
+    private final NumberRange numbers = new NumberRange();
+
+    /** DOUBLE stands for any number. */
+    private DataType kind = DataTypes.NullType;
+
+    /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
+    static DataType timeType(String value) {
+        Matcher parts = TIME.matcher(value);
+        if (!parts.matches() || day(parts.group("day")).isEmpty()) {
+            return DataTypes.StringType;
+        }
+        if (parts.group("time") == null) {
+            return DataTypes.DateType;
+        }
+        return parts.group("zone") == null ? DataTypes.TimestampNTZType : DataTypes.TimestampType;
+    }
+
+    void add(String value) {
+        if (kind instanceof StringType) {
+            return;
+        }
+        if (NUMBER.matcher(value).matches()) {
+            numbers.add(value);
+            include(DataTypes.DoubleType);
+        } else {
+            include(timeType(value));
+        }
+    }
+
+    void add(CsvColumn other) {
+        numbers.add(other.numbers);
+        include(other.kind);
+    }
+
+    DataType type() {
+        if (kind.equals(DataTypes.DoubleType)) {
+            return numbers.type().filter(any -> !numbers.mayNeedItsZeros()).orElse(DataTypes.StringType);
+        }
+        return kind instanceof NullType ? DataTypes.StringType : kind;
+    }
+
+    private void include(DataType other) {
+        if (!kind.equals(other) && !(other instanceof NullType)) {
+            kind = kind instanceof NullType ? other : DataTypes.StringType;
+        }
+    }
+
+    private static Optional<LocalDate> day(String text) {
+        try {
+            return Optional.of(LocalDate.parse(text));
+        } catch (DateTimeException noSuchDay) {
+            return Optional.empty();
+        }
+    }
+}

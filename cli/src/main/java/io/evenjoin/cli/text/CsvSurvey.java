@@ -1,0 +1,167 @@
+package io.evenjoin.cli.text;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.definition.ColumnNames;
+import io.evenjoin.storage.definition.ReadOptions;
+import io.evenjoin.storage.table.TableFiles;
+import io.evenjoin.storage.text.TextFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
+
+/** Checks every record of a CSV file, and notes what its columns hold. */
+public final class CsvSurvey {
+    static final String IF_TITLED = "If a title comes before the header, skip its lines with --option skipRows=N.";
+
+    private final Path file;
+    private final ReadOptions options;
+    private final DeclaredTypes declared;
+    private final List<String> names = new ArrayList<>();
+    private final List<CsvColumn> columns = new ArrayList<>();
+    private final List<Optional<Predicate<String>>> checks = new ArrayList<>();
+    private final String nullValue;
+    private boolean isPlain;
+
+    private CsvSurvey(Path file, ReadOptions options, DeclaredTypes declared) {
+        this.file = file;
+        this.options = options;
+        this.declared = declared;
+        nullValue = options.find("nullValue").orElse("");
+        isPlain = CsvFormat.isPlain(options);
+    }
+
+    public static TextLayout of(TableFiles table, ReadOptions given, Configuration hadoop) throws IOException {
+        ReadOptions options = TextErrors.read(
+                table.files().get(0).getPath(), given.encoding(), file -> CsvDialect.complete(given, file, hadoop));
+        DeclaredTypes declared = new DeclaredTypes(options);
+        List<CsvSurvey> files = TextErrors.readAll(
+                table, options.encoding(), file -> new CsvSurvey(file, options, declared).read(hadoop));
+        CsvSurvey all = files.stream()
+                .filter(each -> !each.names.isEmpty())
+                .reduce(CsvSurvey::add)
+                .orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.MALFORMED_INPUT,
+                        table.root() + " has no header.",
+                        "Even an empty table needs one, for its columns."));
+        Set<Path> notPlain = files.stream()
+                .filter(each -> !each.isPlain)
+                .map(each -> each.file)
+                .collect(Collectors.toSet());
+        return new TextLayout(
+                all.schema(),
+                options,
+                new CsvFormat(options, notPlain),
+                options.with(TextLayout.STRICT)
+                        .with(Map.of("header", String.valueOf(options.flag("header", true)), "multiLine", "false"))
+                        .values());
+    }
+
+    private CsvSurvey read(Configuration hadoop) throws IOException {
+        boolean hasHeader = options.flag("header", true);
+        try (CsvRecords records = new CsvRecords(file, options, hadoop)) {
+            String[] first = records.next();
+            long firstLine = records.line();
+            isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first);
+            if (first == null) {
+                return this;
+            }
+            nameColumns(first, hasHeader, firstLine);
+            for (String[] fields = hasHeader ? records.next() : first; fields != null; fields = records.next()) {
+                if (fields.length != first.length) {
+                    throw TextErrors.atLine(
+                            file,
+                            records.line(),
+                            "has %d fields, but line %d has %d.".formatted(fields.length, firstLine, first.length),
+                            "Give each row all its fields, and quote those that hold the separator. " + IF_TITLED);
+                }
+                if (hasHeader && first.length > 1 && Arrays.equals(fields, first)) {
+                    throw TextErrors.atLine(
+                            file,
+                            records.line(),
+                            "repeats the header.",
+                            "Delete it. To read several files as one table, give their folder.");
+                }
+                addRecord(fields, records.line());
+            }
+        }
+        return this;
+    }
+
+    private void nameColumns(String[] first, boolean isHeader, long line) {
+        // UTF-16 without a mark is valid UTF-8, in which every other character is NUL.
+        if (Stream.of(first).anyMatch(field -> field != null && field.indexOf(0) >= 0)) {
+            throw TextErrors.otherEncoding(file, options.encoding());
+        }
+        if (isHeader && first.length > 1 && Stream.of(first).skip(1).allMatch(StringUtils::isBlank)) {
+            throw TextErrors.atLine(
+                    file, line, "should name the columns, but has no name after its first field.", IF_TITLED);
+        }
+        boolean isNamedBySchema = !isHeader && declared.names().size() == first.length;
+        for (int i = 0; i < first.length; i++) {
+            String given = isHeader ? TextFile.strip(Objects.toString(first[i], "")) : "";
+            String name = isNamedBySchema ? declared.names().get(i) : StringUtils.defaultIfEmpty(given, "_c" + i);
+            if (ColumnNames.find(name, names).isPresent()) {
+                throw TextErrors.atLine(
+                        file,
+                        line,
+                        "names two columns '" + name + "'.",
+                        "Rename one. If the file has no header, give --option header=false.");
+            }
+            names.add(name);
+            columns.add(new CsvColumn());
+            checks.add(declared.of(name).map(declared::fits));
+        }
+    }
+
+    private void addRecord(String[] fields, long line) {
+        isPlain = isPlain && CsvFormat.isPlain(fields);
+        for (int i = 0; i < fields.length; i++) {
+            String value = fields[i];
+            if (StringUtils.isEmpty(value) || value.equals(nullValue)) {
+                continue;
+            }
+            if (checks.get(i).isEmpty()) {
+                columns.get(i).add(value);
+            } else if (!checks.get(i).get().test(value)) {
+                throw declared.misfit(file, line, names.get(i), value);
+            }
+        }
+    }
+
+    private CsvSurvey add(CsvSurvey other) {
+        if (!names.equals(other.names)) {
+            throw new EvenJoinException(
+                    ErrorCode.MALFORMED_INPUT,
+                    "%s has the columns %s, but %s has %s.".formatted(other.file, other.names, file, names),
+                    "Give all the table's files the same header and separator.");
+        }
+        IntStream.range(0, names.size()).forEach(i -> columns.get(i).add(other.columns.get(i)));
+        return this;
+    }
+
+    private StructType schema() {
+        declared.requireAmong(names, file);
+        boolean infers = options.flag("inferSchema", true);
+        return DataTypes.createStructType(IntStream.range(0, names.size())
+                .mapToObj(i -> DataTypes.createStructField(
+                        names.get(i),
+                        declared.of(names.get(i)).orElse(infers ? columns.get(i).type() : DataTypes.StringType),
+                        true))
+                .toList());
+    }
+}

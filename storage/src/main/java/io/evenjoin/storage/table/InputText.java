@@ -1,0 +1,38 @@
+package io.evenjoin.storage.table;
+
+import io.evenjoin.storage.definition.ReadOptions;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.compress.CompressionCodec;
+import org.apache.hadoop.io.compress.CompressionCodecFactory;
+
+/** The text of a table's CSV or JSON file. */
+public final class InputText {
+    private InputText() {}
+
+    /** Starts after the byte-order mark and the skipped lines. Reading fails on bytes that the encoding lacks. */
+    public static BufferedReader open(Path file, ReadOptions options, Configuration hadoop) throws IOException {
+        CompressionCodec codec = new CompressionCodecFactory(hadoop).getCodec(file);
+        InputStream stored = file.getFileSystem(hadoop).open(file);
+        try {
+            BufferedReader text = new BufferedReader(new InputStreamReader(
+                    codec == null ? stored : codec.createInputStream(stored),
+                    options.encoding().newDecoder()));
+            text.mark(1);
+            if (text.read() != '\uFEFF') {
+                text.reset();
+            }
+            for (int left = options.skippedLines(); left > 0; left--) {
+                text.readLine();
+            }
+            return text;
+        } catch (IOException | RuntimeException failure) {
+            stored.close();
+            throw failure;
+        }
+    }
+}
