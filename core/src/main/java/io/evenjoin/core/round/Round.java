@@ -61,13 +61,11 @@ final class Round {
     private final DeferredWork deferredWork;
     private final List<Task> unshuffled = new ArrayList<>();
     private final List<OverBudget> overBudget = new ArrayList<>();
+    /** All that must know of the units that have joined or padded. Dry runs are not among those. */
+    private final List<UnitListener> listeners;
 
     /** A tile that emitted nothing because its estimated output was over its budget. */
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
-
-    private interface Outcomes {
-        void accept(String worker, WorkUnit unit, TileOutcome outcome);
-    }
 
     Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
         this.planner = planner;
@@ -90,6 +88,10 @@ final class Round {
         deferredWork = new DeferredWork(planner, jobSize, counts, accounting);
         paddingWithoutPartners = new PaddingPlanner(planner.spec(), counts, limits, accounting);
         paddingAfterTiles = new PaddingPlanner(planner.spec(), counts, limits, accounting);
+        listeners = List.of(
+                accounting::joined,
+                (worker, unit, outcome) -> paddingAfterTiles.addMatches(unit, outcome),
+                this::planRemainder);
     }
 
     DeferredWork run(Stages stages) {
@@ -237,12 +239,12 @@ final class Round {
                 stages,
                 placed,
                 tasks -> stages.join(stage + " " + counts.routes().round(), tasks),
-                this::accept);
+                (worker, unit, outcome) -> listeners.forEach(each -> each.finished(worker, unit, outcome)));
     }
 
     /** Runs a stage, and runs it again for the units that its tasks did not come to. */
     private void runAll(
-            Stages stages, List<Task> units, Function<List<Task>, List<Finished>> stage, Outcomes outcomes) {
+            Stages stages, List<Task> units, Function<List<Task>, List<Finished>> stage, UnitListener listener) {
         for (List<Task> remaining = units; !remaining.isEmpty(); ) {
             List<Task> tasks = stages.hasBareMajority()
                     ? TaskPacker.packSmall(remaining, limits, planner.spec())
@@ -253,7 +255,7 @@ final class Round {
                 Finished result = results.get(task);
                 for (int index = 0; index < result.outcomes().size(); index++) {
                     WorkUnit unit = tasks.get(task).units().get(index);
-                    outcomes.accept(result.worker(), unit, result.outcomes().get(index));
+                    listener.finished(result.worker(), unit, result.outcomes().get(index));
                     joined.add(unit);
                 }
             }
@@ -263,9 +265,7 @@ final class Round {
         }
     }
 
-    private void accept(String worker, WorkUnit unit, TileOutcome outcome) {
-        accounting.joined(worker, unit, outcome);
-        paddingAfterTiles.addMatches(unit, outcome);
+    private void planRemainder(String worker, WorkUnit unit, TileOutcome outcome) {
         // A write of fixed order must have the plan of a lazy join, which does not know its output yet.
         if (!planner.spec().isLazy()) {
             jobSize.addEmitted(outcome);

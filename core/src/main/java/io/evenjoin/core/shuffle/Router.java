@@ -31,7 +31,7 @@ final class Router {
     private final HotKeyValue[] hotKeyValues;
     private final Map<Integer, BandStats.Builder> bandStats = new HashMap<>();
     private final DominantKeys dominantKeys;
-    private long nullKeysSeen;
+    private final StayingRows staying;
     private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] partitions = new int[0];
@@ -46,6 +46,7 @@ final class Router {
                 routes.hotRoutes().stream().mapToLong(Routes.HotRoute::hash).toArray());
         hotRowsSeen = new long[routes.hotRoutes().size()];
         hotKeyValues = new HotKeyValue[routes.hotRoutes().size()];
+        staying = new StayingRows(spec, routes, side);
         dominantKeys = new DominantKeys(routes.round() <= 1 ? 0 : routes.buckets());
     }
 
@@ -55,12 +56,11 @@ final class Router {
             partitions = new int[batch.rows()];
             candidates = new int[batch.rows()];
         }
-        Key key = spec.keys().on(side);
         spec.hashKeys(side, batch, hashes);
         bandValues = spec.band().bounds().stream()
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
-        assignPartitions(batch, routes.round() == 0 ? null : key.unmatchable(batch));
+        assignPartitions(batch, staying.find(batch));
         if (spec.dropsRepeats(side)) {
             dropRepeatsOfHotKeys(batch);
         }
@@ -91,25 +91,17 @@ final class Router {
         return built;
     }
 
-    private void assignPartitions(Batch batch, boolean[] unmatchable) {
+    private void assignPartitions(Batch batch, boolean[] stays) {
         int rows = batch.rows();
         routes.coldPartitions(hashes, rows, partitions);
         for (int i = 0, count = listCandidates(rows); i < count; i++) {
             int row = candidates[i];
             int hot = hotKeys.indexOf(hashes[row]);
-            if (hot != KeyIndex.ABSENT && (unmatchable == null || !unmatchable[row])) {
+            if (hot != KeyIndex.ABSENT && (stays == null || !stays[row])) {
                 partitions[row] = nextSubPartition(hot, batch, row);
             }
         }
-        Routes.ByPosition nullKeys = routes.nullKeys().on(side);
-        boolean padsNullKeys = spec.type().keepsUnmatched(side);
-        for (int row = 0; unmatchable != null && row < rows; row++) {
-            if (unmatchable[row]) {
-                partitions[row] = padsNullKeys
-                        ? nullKeys.firstPartition() + nullKeys.subPartitionOf(nullKeysSeen++, 0)
-                        : PartitionBuffer.DROP;
-            }
-        }
+        staying.assign(stays, rows, partitions);
     }
 
     private int listCandidates(int rows) {
