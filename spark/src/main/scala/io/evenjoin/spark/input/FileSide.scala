@@ -7,6 +7,7 @@ import scala.jdk.OptionConverters._
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
 import io.evenjoin.spark.rows.{Expressions, Infallible, NullOnError}
 import io.evenjoin.spark.scan.ParquetScan
+import io.evenjoin.spark.shim.FileScans
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
 
@@ -27,6 +28,9 @@ private[spark] final class FileSide(
 
   /** Whether its columns are the scan's too. */
   def isPlain: Boolean = keepsRows && values.values.forall(_.isInstanceOf[Attribute])
+
+  /** The size of its files, if that is the side's size, and otherwise zero. */
+  def storedBytes: Long = if (isPlain) FileScans.listedBytes(scan) else 0L
 
   /** Reads the footers. Empty if the files need Spark's reader. */
   def open(): Option[ParquetScan] = {

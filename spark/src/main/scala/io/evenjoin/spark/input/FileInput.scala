@@ -1,0 +1,53 @@
+package io.evenjoin.spark.input
+
+import scala.jdk.CollectionConverters._
+
+import io.evenjoin.core.batch.{Batch, Dictionary, Volume}
+import io.evenjoin.core.key.Key
+import io.evenjoin.core.spec.Tuning
+import io.evenjoin.spark.execution.JoinInput
+import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.scan.ParquetScan
+import io.evenjoin.spark.stage.StageRunner
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions.Attribute
+
+/** A side that our Parquet reader reads, with the side's filters and projections applied to its batches. */
+private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinInput {
+
+  /** Before any filter. */
+  def storedRows: Long = reader.rows
+
+  override def scan(
+      columns: java.util.List[Attribute],
+      dictionaries: java.util.Map[Integer, Dictionary],
+      tuning: Tuning,
+      coverage: JoinInput.Coverage): RDD[Batch] =
+    if (side.isPlain) reader.batches(stored(columns), dictionaries, tuning, coverage)
+    else {
+      val projection = side.projection(columns.asScala.toSeq)
+      // A sample is scaled to the rows in the footers, which a filter would reduce.
+      val read = if (isFiltered) JoinInput.Coverage.ALL else coverage
+      reader.batches(projection.stored, projection.byStoredColumn(dictionaries), tuning, read)
+        .mapPartitions(batches => projection(batches.asJava).asScala)
+    }
+
+  override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =
+    reader.dictionaries(stored(columns), key, tuning)
+
+  override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
+    java.util.Optional.of(reader.sizesByTask(tuning))
+
+  override def measure(tuning: Tuning, runner: StageRunner): Unit = reader.measure(tuning, runner)
+
+  override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = if (isFiltered) reader.divide(tuning, rows)
+
+  override def isFiltered: Boolean = !side.keepsRows
+
+  override def isComputed: Boolean = false
+
+  override def storedBytes: Long = side.storedBytes
+
+  private def stored(columns: java.util.List[Attribute]): java.util.List[Attribute] =
+    Expressions.list(columns.asScala.toSeq.map(side.origin))
+}
