@@ -2,66 +2,38 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
-import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.placement.WorkerHistory;
-import io.evenjoin.core.plan.Forecaster;
 import io.evenjoin.core.plan.Planner;
-import io.evenjoin.core.profile.ExactKeyCounts;
-import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
-import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
-import io.evenjoin.core.size.ResultSizeEstimator;
-import io.evenjoin.core.size.RowSample;
-import io.evenjoin.core.size.RowSampler;
-import io.evenjoin.core.size.SampleRequest;
-import io.evenjoin.core.size.SampleStages;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.core.task.TaskCost;
-import io.evenjoin.spark.execution.JoinInput.Coverage;
-import io.evenjoin.spark.execution.TaskWork.Rows;
-import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.rows.Operands;
-import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.shim.TaskKill;
-import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.LiveWorkers;
-import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.Timeline;
-import io.evenjoin.storage.store.DaemonThreads;
 import java.io.Serializable;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkContext;
-import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -74,16 +46,11 @@ import org.slf4j.LoggerFactory;
  * aggregate ({@link #aggregated}).
  */
 public final class JoinRun implements AutoCloseable {
-    /** Rows take about this many times more space in memory than in Parquet. */
-    private static final double MEMORY_PER_STORED_BYTE = 2.5;
-
     /**
      * Spark evaluates a query as often as its rows are used, and each time they must come in the same order. This seed
      * is never shown. A run that need not be repeatable draws one of its own, and names it in its report.
      */
     private static final KeyHash APPLICATION_HASH = KeyHash.random();
-
-    static final SinkFactory<Boolean> DISCARD = (attempt, memoryBytes) -> new Discard();
 
     private final SparkContext spark;
     private final Operands operands;
@@ -96,15 +63,8 @@ public final class JoinRun implements AutoCloseable {
     private final StageRunner runner;
     private final Runnable check;
     private final long reportedMatchBytes;
-    private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
-    private Both<JoinInput> inputs;
-    private Optional<ProfileShuffle> profileShuffle = Optional.empty();
-    private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
+    private final ProfiledInputs inputs;
     private DoubleConsumer pairsListener = pairs -> {};
-
-    private interface ScanPass<T> extends Serializable {
-        T over(Rows rows, SideLayout layout);
-    }
 
     /**
      * @param narrowerJoins see {@link JoinSpec}
@@ -126,7 +86,6 @@ public final class JoinRun implements AutoCloseable {
         this.check = check;
         this.spark = spark;
         this.operands = operands;
-        this.inputs = inputs;
         workers = new LiveWorkers(spark, conf);
         plannedWorkers = cluster.workers();
         metrics = ApplicationMetrics.of(spark);
@@ -139,64 +98,18 @@ public final class JoinRun implements AutoCloseable {
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
         runner = new StageRunner(spark, conf, workers, plannedWorkers, accounting.loads(), timeline);
+        this.inputs = new ProfiledInputs(spark, runner, spec, operands, inputs);
     }
 
     /** Samples the keys of both sides. A side that Spark computes is not computed again after this. */
     public Profile profile() {
-        inputs.left().measure(spec.tuning(), runner);
-        inputs.right().measure(spec.tuning(), runner);
-        boolean needsShuffle =
-                spec.isLazy() || inputs.left().isComputed() || inputs.right().isComputed();
-        Profile profile = needsShuffle ? profileInShuffle() : profileOfFiles();
-        for (Side side : Side.values()) {
-            inputs.on(side).profiled(spec.tuning(), rowsByScanTask.on(side));
-        }
-        return profile;
-    }
-
-    private Profile profileInShuffle() {
-        ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, operands.layouts(), inputs);
-        profileShuffle = Optional.of(shuffle);
-        inputs = shuffle.inputs();
-        rowsByScanTask = shuffle.rowsByTask();
-        shuffle.copies().forEach(copy -> accounting.loads().addScan(copy.worker(), copy.volume()));
-        return shuffle.profile();
-    }
-
-    private Profile profileOfFiles() {
-        int stride = spec.tuning().sampleStride();
-        int cores = spec.tuning().cores();
-        KeyHash hash = spec.hash();
-        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
-        InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
-        int scanTasks = scan.partitions().getNumPartitions();
-        DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
-        RDD<Profile> tasks = tasksOf(scan, keys, (rows, layout) -> {
-            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride)
-                    .withBand(layout.key().required(), cores, scanTasks);
-            rows.batches().forEachRemaining(sampler::add);
-            return sampler.profile();
-        });
-        FileProfile sum = FileProfile.of(runner, scan, tasks);
-        rowsByScanTask = scan.bySide(sum.rowsByTask());
-        return sum.profile();
+        return inputs.profile(accounting.loads());
     }
 
     /** Runs stages that count the keys exactly and join some sample rows, to predict the size of the result. */
     public SizeForecast predict(Profile profile, TileSizeEstimator tileSizes) {
-        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysOnly);
-        InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.ALL);
-        ExactKeyCounts.Request request = new Forecaster(planner(profile), profile).request();
-        RDD<ExactKeyCounts> byTask = tasksOf(
-                scan,
-                keys,
-                (rows, layout) ->
-                        ExactKeyCounts.take(request, rows.side(), layout.key(), layout.labels(), rows.batches()));
-        ExactKeyCounts keyCounts = MergeShuffle.sum(runner, byTask, scan.costs(rowsByScanTask));
-        Forecast forecast = new Forecaster(planner(profile), profile)
-                .forecast(keyCounts, workers.now().size());
-        return new ResultSizeEstimator(planner(profile), tileSizes, new SparkSampleStages(), forecast, keyCounts)
-                .estimate(byTask.getNumPartitions());
+        return new SizePrediction(spark, runner, operands, inputs)
+                .forecast(profile, tileSizes, () -> workers.now().size());
     }
 
     /**
@@ -209,8 +122,8 @@ public final class JoinRun implements AutoCloseable {
     /** Runs the join through a projection into sinks, one for each attempt of a task. */
     public <R extends Serializable> JoinOutcome<R> join(
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
-        JoinSpec withIds = withDictionaries();
-        SparkScans scans = new SparkScans(spark, runner, withIds, inputs, operands);
+        JoinSpec withIds = inputs.withDictionaries();
+        SparkScans scans = inputs.scans(withIds);
         Optional<BroadcastPlan> broadcast = spec.isLazy()
                 ? Optional.empty()
                 : BroadcastPlanner.plan(
@@ -219,10 +132,10 @@ public final class JoinRun implements AutoCloseable {
                         scans,
                         Math.max(plannedWorkers, workers.now().size()));
         SparkStages<Projected<R>> stages = stages(
-                broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> bothSides(withIds)),
+                broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> inputs.bothSides(withIds)),
                 new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads()),
                 spec.narrowerJoins() == 0
-                        ? DISCARD
+                        ? DiscardSink.FACTORY
                         : ProjectedOutput.before(
                                 sinks, projection, 0, spec.tuning().batchRows()));
         accounting.countOutputAtOnce();
@@ -255,7 +168,7 @@ public final class JoinRun implements AutoCloseable {
             boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
         try (timeline) {
             Profile profile = profile();
-            SparkStages<Boolean> stages = stages(new SinkOutput<>(DISCARD));
+            SparkStages<Boolean> stages = stages(new SinkOutput<>(DiscardSink.FACTORY));
             LazyStages lazy = new LazyStages(spec, stages, accounting, triesCondition);
             Rounds.run(planner(profile), profile, lazy, accounting);
             check.run();
@@ -298,45 +211,11 @@ public final class JoinRun implements AutoCloseable {
     @Override
     public void close() {
         timeline.close();
-        profileShuffle.ifPresent(ProfileShuffle::remove);
-    }
-
-    private <T> List<T> passOver(String stage, Both<SideLayout> layouts, ScanPass<T> pass) {
-        InputScan scan = InputScan.of(spark, inputs, layouts, spec, Coverage.ALL);
-        return runner.collect(stage, tasksOf(scan, layouts, pass), scan.costs(rowsByScanTask));
-    }
-
-    private static <T> RDD<T> tasksOf(InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
-        return new MappedRdd<>(scan.partitions(), (partition, context) -> {
-            Rows rows = partition.next();
-            return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
-        });
-    }
-
-    /** Chooses the dictionaries now, unless that has begun beside the profile. */
-    private JoinSpec withDictionaries() {
-        withDictionaries.run();
-        try {
-            return withDictionaries.get();
-        } catch (ExecutionException failure) {
-            return ExceptionUtils.rethrow(failure.getCause());
-        } catch (InterruptedException interrupt) {
-            throw JobFailures.interrupted(interrupt);
-        }
-    }
-
-    private JoinSpec chooseDictionaries() {
-        return spec.with(Both.of(side -> inputs.on(side)
-                .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
-    }
-
-    private RoutedTables bothSides(JoinSpec withIds) {
-        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), withIds, Coverage.ALL);
-        return new RoutedTables(spark, runner, withIds, operands, scan, scan.costs(rowsByScanTask), null);
+        inputs.close();
     }
 
     private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
-        return stages(bothSides(withDictionaries()), taskOutput, DISCARD);
+        return stages(inputs.bothSides(inputs.withDictionaries()), taskOutput, DiscardSink.FACTORY);
     }
 
     private <R extends Serializable> SparkStages<R> stages(
@@ -353,16 +232,7 @@ public final class JoinRun implements AutoCloseable {
     }
 
     public Planner planner(Profile profile) {
-        return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
-    }
-
-    private double rowBytes(Side side, long rows) {
-        double byTypes = operands.layouts().on(side).columns().stream()
-                .mapToInt(column -> Math.max(Long.BYTES, column.dataType().defaultSize()))
-                .sum();
-        return Math.max(
-                byTypes,
-                rows == 0 ? 0 : MEMORY_PER_STORED_BYTE * inputs.on(side).storedBytes() / rows);
+        return inputs.planner(profile);
     }
 
     private JoinReport report(SparkStages<?> stages) {
@@ -384,47 +254,5 @@ public final class JoinRun implements AutoCloseable {
                 accounting.sentRatio(stages.tables().refetchedBytes()),
                 spec.hash().equals(APPLICATION_HASH) ? 0 : spec.hash().seed(),
                 accounting.loads().largestScan());
-    }
-
-    private final class SparkSampleStages implements SampleStages {
-        @Override
-        public List<Map<SampleRequest, RowSample>> scan(String stage, RowSampler sampler) {
-            return passOver(
-                    stage,
-                    operands.layouts(),
-                    (rows, layout) -> sampler.take(TaskContext.getPartitionId(), rows.side(), rows.batches()));
-        }
-
-        @Override
-        public <T> List<T> run(String stage, List<? extends Trial<T>> trials) {
-            Operands shipped = operands;
-            MappedRdd<Trial<T>, T> tasks = new MappedRdd<>(
-                    new ListRdd<>(
-                            spark,
-                            List.of(),
-                            trials.stream().map(List::<Trial<T>>of).toList()),
-                    (trial, context) -> {
-                        PairFilter condition = shipped.filter();
-                        return List.of(trial.next().run(pairs -> {
-                                    TaskKill.throwIfKilled(context);
-                                    return condition.retain(pairs);
-                                }))
-                                .iterator();
-                    });
-            return runner.collect(stage, tasks, Collections.nCopies(trials.size(), new TaskCost(1, 0, List.of())));
-        }
-    }
-
-    private static final class Discard implements OutputSink<Boolean> {
-        @Override
-        public void accept(OutputBatch output) {}
-
-        @Override
-        public Boolean finish() {
-            return true;
-        }
-
-        @Override
-        public void close() {}
     }
 }

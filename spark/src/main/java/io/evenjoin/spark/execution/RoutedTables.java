@@ -12,26 +12,18 @@ import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
-import io.evenjoin.spark.shuffle.Shuffles;
-import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.ShuffleHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import scala.Product2;
 
 /**
- * Both inputs of a join as they lie in Spark's shuffle: one shuffle for each round. It runs the map stages and owns
+ * Both inputs of a join as they lie in its {@link Exchange}, round by round. It runs the map stages and owns
  * what they leave on the executors, until it is closed. {@link SparkStages} joins the rows.
  */
 final class RoutedTables implements AutoCloseable {
@@ -44,8 +36,7 @@ final class RoutedTables implements AutoCloseable {
     private final InputScan scan;
     private final List<TaskCost> scanCosts;
     private final RDD<Rows> unrouted;
-    private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
-    private final NavigableMap<Integer, ShuffleHandle> handleByRound = new TreeMap<>();
+    private final Exchange exchange;
     private final BucketCache bucketCache;
     private final MatchStore matchStore;
 
@@ -65,6 +56,7 @@ final class RoutedTables implements AutoCloseable {
         this.operands = operands;
         this.scan = scan;
         this.scanCosts = scanCosts;
+        exchange = new Exchange(spark, runner);
         bucketCache = BucketCache.of(spark);
         matchStore = MatchStore.of(spark);
     }
@@ -77,7 +69,7 @@ final class RoutedTables implements AutoCloseable {
         ShuffleCounts counts = routeScan(routes);
         for (int attempt = 1; counts.rerunDiffered() && attempt < RetryPolicy.ROUTING_ATTEMPTS; attempt++) {
             LOG.info("Routing again, since a map task that ran twice had other rows");
-            runner.removeShuffles(List.of(shuffles.remove(0).shuffleId()));
+            exchange.clear();
             counts = routeScan(routes);
         }
         counts.scanned(scan.scanned());
@@ -109,8 +101,7 @@ final class RoutedTables implements AutoCloseable {
 
     /** Runs the map stage of this round's {@link MatchShuffle}, and returns the round that a fetch from it must name. */
     int shuffleMatches(String stage, RDD<Product2<Integer, Frame>> mappers, List<TaskCost> costs, int partitions) {
-        shuffles.add(runner.shuffle(stage, mappers, costs, placed -> Shuffles.of(placed, partitions)));
-        handleByRound.put(-rounds(), shuffles.get(shuffles.size() - 1).shuffleHandle());
+        exchange.write(-rounds(), stage, mappers, costs, partitions);
         return -rounds();
     }
 
@@ -127,13 +118,13 @@ final class RoutedTables implements AutoCloseable {
         return spec;
     }
 
-    /** Returns an RDD with one partition for each list of work. Spark makes the shuffles' lost blocks again for it. */
+    /** See {@link Exchange#tasks}. */
     <T> RDD<T> tasks(List<List<T>> work) {
-        return new ListRdd<>(spark, shuffles, work);
+        return exchange.tasks(work);
     }
 
     int rounds() {
-        return handleByRound.lastKey();
+        return exchange.lastRound();
     }
 
     /** The bytes that later rounds fetched a second time. */
@@ -145,7 +136,7 @@ final class RoutedTables implements AutoCloseable {
         return new TaskWork(
                 spec,
                 operands,
-                new Shuffles(Map.copyOf(handleByRound)),
+                exchange.readers(),
                 bucketCache,
                 matchStore,
                 spark.longAccumulator(StageProgress.PAIRS_TRIED),
@@ -158,8 +149,7 @@ final class RoutedTables implements AutoCloseable {
     public void close() {
         bucketCache.removeAll();
         removeKeptMatches();
-        runner.removeShuffles(
-                shuffles.stream().map(ShuffleDependency::shuffleId).toList());
+        exchange.close();
     }
 
     private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {
@@ -176,9 +166,7 @@ final class RoutedTables implements AutoCloseable {
         TaskWork work = work();
         MappedRdd<List<Rows>, Product2<Integer, Frame>> mappers =
                 new MappedRdd<>(inputs, (rows, context) -> work.route(routes, rows.next(), reports, context));
-        shuffles.add(runner.shuffle(
-                "route " + routes.round(), mappers, costs, placed -> Shuffles.of(placed, routes.partitions())));
-        handleByRound.put(routes.round(), shuffles.get(shuffles.size() - 1).shuffleHandle());
+        exchange.write(routes.round(), "route " + routes.round(), mappers, costs, routes.partitions());
         return counts;
     }
 }

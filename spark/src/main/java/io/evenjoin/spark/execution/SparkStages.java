@@ -87,7 +87,7 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public List<Finished> estimate(List<Task> tasks) {
-        return run("estimate", tasks, new SinkOutput<>(JoinRun.DISCARD), discarded -> {});
+        return run("estimate", tasks, new SinkOutput<>(DiscardSink.FACTORY), discarded -> {});
     }
 
     private <T> List<Finished> run(String stage, List<Task> tasks, TaskOutput<T> output, Consumer<T> results) {

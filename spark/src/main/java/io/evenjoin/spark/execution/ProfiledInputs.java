@@ -1,0 +1,158 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.plan.Planner;
+import io.evenjoin.core.profile.KeySampler;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.rows.Operands;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.storage.store.DaemonThreads;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
+
+/**
+ * The two inputs of a {@link JoinRun}, and what its profile has learnt of them: the sizes of their scan tasks, their
+ * dictionaries, and the copy of a side that Spark computes.
+ */
+final class ProfiledInputs implements AutoCloseable {
+    /** Rows take about this many times more space in memory than in Parquet. */
+    private static final double MEMORY_PER_STORED_BYTE = 2.5;
+
+    private final SparkContext spark;
+    private final StageRunner runner;
+    private final JoinSpec spec;
+    private final Operands operands;
+    private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
+    private Both<JoinInput> inputs;
+    private Optional<ProfileShuffle> profileShuffle = Optional.empty();
+    private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
+
+    interface ScanPass<T> extends Serializable {
+        T over(Rows rows, SideLayout layout);
+    }
+
+    ProfiledInputs(SparkContext spark, StageRunner runner, JoinSpec spec, Operands operands, Both<JoinInput> inputs) {
+        this.spark = spark;
+        this.runner = runner;
+        this.spec = spec;
+        this.operands = operands;
+        this.inputs = inputs;
+    }
+
+    /** @param loads are charged for the copy of a computed side */
+    Profile profile(WorkerLoads loads) {
+        inputs.left().measure(spec.tuning(), runner);
+        inputs.right().measure(spec.tuning(), runner);
+        boolean needsShuffle =
+                spec.isLazy() || inputs.left().isComputed() || inputs.right().isComputed();
+        Profile profile = needsShuffle ? profileInShuffle(loads) : profileOfFiles();
+        for (Side side : Side.values()) {
+            inputs.on(side).profiled(spec.tuning(), rowsByScanTask.on(side));
+        }
+        return profile;
+    }
+
+    private Profile profileInShuffle(WorkerLoads loads) {
+        ProfileShuffle shuffle = new ProfileShuffle(spark, runner, spec, operands.layouts(), inputs);
+        profileShuffle = Optional.of(shuffle);
+        inputs = shuffle.inputs();
+        rowsByScanTask = shuffle.rowsByTask();
+        shuffle.copies().forEach(copy -> loads.addScan(copy.worker(), copy.volume()));
+        return shuffle.profile();
+    }
+
+    private Profile profileOfFiles() {
+        int stride = spec.tuning().sampleStride();
+        int cores = spec.tuning().cores();
+        KeyHash hash = spec.hash();
+        Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
+        InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
+        int scanTasks = scan.partitions().getNumPartitions();
+        DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
+        RDD<Profile> tasks = tasksOf(scan, keys, (rows, layout) -> {
+            KeySampler sampler = new KeySampler(rows.side(), layout.key(), hash, stride)
+                    .withBand(layout.key().required(), cores, scanTasks);
+            rows.batches().forEachRemaining(sampler::add);
+            return sampler.profile();
+        });
+        FileProfile sum = FileProfile.of(runner, scan, tasks);
+        rowsByScanTask = scan.bySide(sum.rowsByTask());
+        return sum.profile();
+    }
+
+    /** Scans these columns of every row. */
+    InputScan scan(Both<SideLayout> layouts) {
+        return InputScan.of(spark, inputs, layouts, spec, Coverage.ALL);
+    }
+
+    List<TaskCost> costs(InputScan scan) {
+        return scan.costs(rowsByScanTask);
+    }
+
+    static <T> RDD<T> tasksOf(InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {
+        return new MappedRdd<>(scan.partitions(), (partition, context) -> {
+            Rows rows = partition.next();
+            return List.of(pass.over(rows, layouts.on(rows.side()))).iterator();
+        });
+    }
+
+    /** Chooses the dictionaries now, unless that has begun beside the profile. */
+    JoinSpec withDictionaries() {
+        withDictionaries.run();
+        try {
+            return withDictionaries.get();
+        } catch (ExecutionException failure) {
+            return ExceptionUtils.rethrow(failure.getCause());
+        } catch (InterruptedException interrupt) {
+            throw JobFailures.interrupted(interrupt);
+        }
+    }
+
+    private JoinSpec chooseDictionaries() {
+        return spec.with(Both.of(side -> inputs.on(side)
+                .dictionaries(operands.layouts().on(side).scanned(), spec.keys().on(side), spec.tuning())));
+    }
+
+    RoutedTables bothSides(JoinSpec withIds) {
+        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), withIds, Coverage.ALL);
+        return new RoutedTables(spark, runner, withIds, operands, scan, costs(scan), null);
+    }
+
+    SparkScans scans(JoinSpec withIds) {
+        return new SparkScans(spark, runner, withIds, inputs, operands);
+    }
+
+    Planner planner(Profile profile) {
+        return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
+    }
+
+    private double rowBytes(Side side, long rows) {
+        double byTypes = operands.layouts().on(side).columns().stream()
+                .mapToInt(column -> Math.max(Long.BYTES, column.dataType().defaultSize()))
+                .sum();
+        return Math.max(
+                byTypes,
+                rows == 0 ? 0 : MEMORY_PER_STORED_BYTE * inputs.on(side).storedBytes() / rows);
+    }
+
+    @Override
+    public void close() {
+        profileShuffle.ifPresent(ProfileShuffle::remove);
+    }
+}
