@@ -8,31 +8,29 @@ import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.execution.BatchProducer;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
+import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.execution.SinkFactory;
-import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.SessionScope;
 import io.evenjoin.storage.parquet.ParquetSizeEstimator;
-import io.evenjoin.storage.parquet.ResultLayout;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.DataTypes;
-import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /**
  * A DataFrame's join on our operator, for a caller that consumes output batches rather than rows.
  */
-public final class PlannedJoin {
+public final class PlannedJoin implements BatchProducer {
     private final StructType schema;
     private final ProjectedJoin join;
     private final ProjectionPlan projection;
@@ -91,6 +89,11 @@ public final class PlannedJoin {
         return projection.columns();
     }
 
+    @Override
+    public ResultShape shape() {
+        return new ResultShape(schema, columns(), projection.attributes(), isPacked());
+    }
+
     public ProjectionPlan projection() {
         return projection;
     }
@@ -119,26 +122,17 @@ public final class PlannedJoin {
     /** The same for some of the fields. Computed ones count for nothing: a sample is joined, but not projected. */
     public TileSizeEstimator sizeEstimator(IntPredicate isStored) {
         Both<SideLayout> layouts = join.operator().operands().layouts();
-        return new ParquetSizeEstimator(layout(isStored.and(field -> {
+        return new ParquetSizeEstimator(shape().layout(isStored.and(field -> {
             ResultColumn column = columns().get(field);
             return column.index() < layouts.on(column.side()).scanned().size();
         })));
-    }
-
-    /** The Parquet layout of some of the fields. */
-    public ResultLayout layout(IntPredicate isStored) {
-        List<Integer> stored =
-                IntStream.range(0, schema.size()).filter(isStored).boxed().toList();
-        return ParquetLayouts.of(
-                new StructType(
-                        stored.stream().map(field -> schema.fields()[field]).toArray(StructField[]::new)),
-                stored.stream().map(columns()::get).toList());
     }
 
     public JoinRun newRun(JoinProgress progress) {
         return join.operator().newRun(packing, progress, join.dependsOnPositions());
     }
 
+    @Override
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
             return run.join(run.profile(), projection, sinks);

@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowView;
 import io.evenjoin.storage.partitioned.FolderIndex;
@@ -62,10 +62,10 @@ final class HivePartitionIndex implements FolderIndex {
             List<Expression> texts,
             String timeZone)
             implements Serializable {
-        static Spec of(PlannedJoin join, Partitioning partitioning) {
-            Both<List<Attribute>> sides = join.projection().attributes();
+        static Spec of(ResultShape shape, Partitioning partitioning) {
+            Both<List<Attribute>> sides = shape.sides();
             List<Attribute> columns = partitioning.fields().stream()
-                    .map(field -> join.columns().get(field.ordinal()))
+                    .map(field -> shape.columns().get(field.ordinal()))
                     .map(column -> sides.on(column.side()).get(column.index()))
                     .toList();
             return new Spec(

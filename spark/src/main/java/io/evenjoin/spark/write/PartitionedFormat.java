@@ -2,7 +2,7 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
-import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.shim.ExecutorDisk;
 import io.evenjoin.spark.shim.TaskKill;
@@ -31,12 +31,12 @@ import org.apache.spark.TaskContext;
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, List<ResultColumn> columns)
         implements ResultFormat {
-    static PartitionedFormat of(PlannedJoin join, Partitioning partitioning, UnaryOperator<ResultLayout> adopt) {
+    static PartitionedFormat of(ResultShape shape, Partitioning partitioning, UnaryOperator<ResultLayout> adopt) {
         return new PartitionedFormat(
-                adopt.apply(join.layout(field -> !partitioning.takes(field))),
-                HivePartitionIndex.Spec.of(join, partitioning),
+                adopt.apply(shape.layout(field -> !partitioning.takes(field))),
+                HivePartitionIndex.Spec.of(shape, partitioning),
                 partitioning.fields().stream()
-                        .map(field -> join.columns().get(field.ordinal()))
+                        .map(field -> shape.columns().get(field.ordinal()))
                         .toList());
     }
 

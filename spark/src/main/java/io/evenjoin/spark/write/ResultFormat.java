@@ -1,7 +1,7 @@
 package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputSink;
-import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.packed.PackedLayout;
@@ -23,13 +23,13 @@ import org.apache.spark.TaskContext;
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 public interface ResultFormat extends Serializable {
     /** Chooses the format. {@code adopt} lets the output adjust a plain result's layout. */
-    static ResultFormat of(PlannedJoin join, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
+    static ResultFormat of(ResultShape shape, WriteRequest request, UnaryOperator<ResultLayout> adopt) {
         if (request.partitioning().exists()) {
-            return PartitionedFormat.of(join, request.partitioning(), adopt);
+            return PartitionedFormat.of(shape, request.partitioning(), adopt);
         }
-        return join.isPacked()
-                ? new Packed(ParquetLayouts.packed(join.schema(), join.columns()))
-                : new Plain(adopt.apply(ParquetLayouts.of(join.schema(), join.columns())));
+        return shape.isPacked()
+                ? new Packed(ParquetLayouts.packed(shape.schema(), shape.columns()))
+                : new Plain(adopt.apply(ParquetLayouts.of(shape.schema(), shape.columns())));
     }
 
     long writerMemoryBytes();

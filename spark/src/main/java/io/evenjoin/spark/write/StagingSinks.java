@@ -2,9 +2,11 @@ package io.evenjoin.spark.write;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.FileKind;
+import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.FileSource;
@@ -18,6 +20,12 @@ import org.apache.spark.TaskContext;
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 public record StagingSinks(StagingArea staging, ResultFormat format) implements SinkFactory<ArrayList<DataFile>> {
+    static StagingSinks of(PendingCommit commit, ResultShape shape, WriteRequest request) {
+        return new StagingSinks(
+                commit.staging(),
+                ResultFormat.of(shape, request, layout -> commit.adaptLayout(layout.with(request.files()))));
+    }
+
     @Override
     public OutputSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         OutputSink<ArrayList<DataFile>> writer =

@@ -1,0 +1,80 @@
+package io.evenjoin.spark.write;
+
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.spark.execution.BatchProducer;
+import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.rerun.RddLeaves;
+import io.evenjoin.spark.scan.ScannedFiles;
+import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+
+/** Writes the batches of any {@link BatchProducer} with our Parquet writer, and checks that no input has changed meanwhile. */
+final class BatchFiles implements FileProducer {
+    private final LogicalPlan query;
+    private final List<ScannedFiles> scans;
+    private final WriteRequest request;
+    private final Function<PendingCommit, BatchProducer> planner;
+
+    /** @param planner is called for each attempt that has work to do */
+    BatchFiles(
+            SparkSession spark,
+            LogicalPlan query,
+            WriteRequest request,
+            Function<PendingCommit, BatchProducer> planner) {
+        this.query = query;
+        this.request = request;
+        this.planner = planner;
+        scans = ScannedFiles.of(spark, query);
+    }
+
+    @Override
+    public Written write(PendingCommit commit, Runnable awaitWorkers, JoinProgress progress) {
+        BatchProducer producer = planner.apply(commit);
+        StagingSinks sinks = StagingSinks.of(commit, producer.shape(), request);
+        awaitWorkers.run();
+        JoinOutcome<? extends List<DataFile>> outcome = withUnchangedInputs(() -> producer.run(sinks, progress));
+        // The commit may replace the files that they are computed from.
+        RddLeaves.completeCheckpoints(query);
+        return complete(sinks, outcome);
+    }
+
+    /** Takes files that are already written. */
+    Written adopt(StagedJoin staged) {
+        return complete(staged.begun().sinks(), withUnchangedInputs(staged::outcome));
+    }
+
+    @Override
+    public void checkBeforeReuse() {
+        scans.forEach(ScannedFiles::requireUnchanged);
+    }
+
+    private Written complete(StagingSinks sinks, JoinOutcome<? extends List<DataFile>> outcome) {
+        List<DataFile> written =
+                outcome.taskResults().stream().flatMap(List::stream).toList();
+        return new Written(request.partitioning().place(sinks.complete(written)), outcome.report());
+    }
+
+    /**
+     * Runs the work and checks that no input has changed. A change can cause any failure, so
+     * failures are checked too.
+     */
+    private <T> T withUnchangedInputs(Supplier<T> work) {
+        T outcome;
+        try {
+            outcome = work.get();
+        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+            if (JobFailures.mayComeOfChangedInput(failure)) {
+                scans.forEach(ScannedFiles::requireUnchanged);
+            }
+            throw failure;
+        }
+        scans.forEach(ScannedFiles::requireUnchanged);
+        return outcome;
+    }
+}
