@@ -48,11 +48,12 @@ final class CsvLines {
         QueryExecution query = rows.queryExecution();
         InternalRow[] values = SQLExecution.withNewExecutionId(
                 query, Option.apply("collect"), () -> query.executedPlan().executeCollect());
-        SparkSession printing = query.sparkSession().cloneSession();
+        SparkSession printing = query.sparkSession().newSession();
         printing.conf().set("spark.sql.legacy.timeParserPolicy", "CORRECTED");
-        return org.apache.spark.sql.classic.Dataset.ofRows(
+        return new org.apache.spark.sql.classic.Dataset<>(
                 printing,
-                new LocalRelation(query.analyzed().output(), ArraySeq.unsafeWrapArray(values), false, Option.empty()));
+                new LocalRelation(query.analyzed().output(), ArraySeq.unsafeWrapArray(values), false, Option.empty()),
+                rows.encoder());
     }
 
     /** Spark's own formats end at milliseconds. */
