@@ -23,8 +23,40 @@ See `idsThatAreUsedOnceSurviveALossBesideASharedPart`, `soDoesASharedSumOfDouble
 **Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. With checksums, a shared RDD fails if its sums of doubles differ in their last digits, as a tester saw: a checksum cannot tell that from other ids.
 Planning a query with a join hashes its operators that may differ once more.
 
-**Still open.** (2) without Spark's checksums: `theTwoUsesAgreeIfTheFunctionIsWronglyMarkedDeterministic` is an expected failure. Spark's own join then had 697 pairs. No check can tell such a function from a true one,
-since the old rows are lost with their executor, and the driver has only the rounded sizes of their blocks. To suspect every UDF would fail the sound queries of `aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats`.
-We do not compare the checksums of a shuffle with no function, RDD or random value, nor for a function in a stage that aggregates shuffled rows, because a sum of doubles may differ harmlessly. So two uses of a window over ties can disagree after a loss, by our reading, as in Spark without checksums.
-
 **Found by** a developer, by reading (1, 2, 4), and a tester (3, 5).
+
+## The second fix: checksums of our own
+
+The fix above judged by the plan wherever Spark had no checksums, and ignored those of several kinds of stage. Each form that it had left gave wrong rows once it had a test. There should be 600 pairs:
+
+| the side's values come from | without Spark's checksums | with them |
+| --- | ---: | ---: |
+| a UDF that is wrongly marked deterministic | 745 | the error |
+| such a UDF in a stage that aggregates shuffled rows | 895 | 896 |
+| a sum of doubles over it, or an aggregate of an RDD | not run | 896 |
+| `row_number` over ties | 714 | 713 |
+| a JDBC source | 745 | 745 |
+
+With the JDBC source, our write committed 300 rows of 600 with two different values. Reading showed three more gaps. Nothing looked once the join had released its rows, though the other use may come later.
+A rerun before the join's start did not count, though the other use may have come earlier. And two uses of one aggregate did not count as shared if the optimizer had merged a different projection into each, though Spark reuses the shuffle of their partial results.
+
+**Options.**
+
+- *Leave such a join to Spark.* Without checksums Spark's own join is wrong too, with 697 pairs, and every join of a shared deduplication would lose our speed.
+- *Fail after any rerun of a shared shuffle whose plan is not known to repeat.* That is ten lines. But on Spark 3.5 every shared Python UDF would fail after a lost executor, against `aSideThatIsUsedTwiceSurvivesALossIfItsFunctionRepeats`. And it cannot see a loss after the join.
+- *Record the rows ourselves.* We had written that no check can tell a lying function from a true one, since the old rows are lost with their executor. That was wrong: their checksum can be taken while they are written. This was chosen, and it deletes the rules about seeds, positions and kinds of stage.
+
+**Fix.** `ChecksumSharedShuffles` puts `ChecksumRows` under each shuffle over an operator that the query has twice, and that is not on `TagSharedSides`' list of what repeats. Each map task reports a sum of its rows' hashes to `MapChecksums`.
+Once the shuffle has been complete, another checksum after a loss is `NOT_REPEATABLE`. The join looks at its start and before it releases a row. From its start, such a map task also fails by itself, which covers later readers.
+Our write then starts over. A query whose joins all stay Spark's never fails for this. Spark's checksums are no longer read, so every Spark version behaves alike.
+
+A sum, average or moment of doubles in the shuffle's own stage counts only as a float, since its last digits depend on the order of its rows. So two uses of one can still differ beyond the seventh digit.
+
+**What failed.** The first version took a shuffle for readable once every map task had reported. But an executor may take finished outputs with it while other tasks still run, and nobody has read those. It now asks Spark's tracker whether all are in place.
+It also froze a shuffle that had lost nothing, which `aShuffleThatWasHalfDoneAtFirstHasNotRunAgain` caught.
+We expected any loss during the first writing of a shared shuffle to be harmless. It is not if a shuffle under it is lost too: `StaleShuffles` discards the finished mixture, which the other use may have read, so a side that differs then fails.
+
+**Test.** In `LostShuffleTest`: `theTwoUsesNeverDisagreeIfTheFunctionIsWronglyMarkedDeterministic` and the four after it.
+`norIfSparksOwnIdsAreGivenToShuffledRows` had demanded the error of ids that came out the same. Those now survive, and it demands the error of ids whose rows really come in another order.
+
+**Cost.** A shuffle whose rows differ only in form, such as the order within a `collect_set`, counts as changed.

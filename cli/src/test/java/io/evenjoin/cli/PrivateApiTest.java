@@ -58,6 +58,7 @@ class PrivateApiTest {
                         "partitionToIndex",
                         "rootPool",
                         "shuffleStatuses",
+                        "stageIdToStage",
                         "successful",
                         "runningTasks",
                         "runningTasksSet",

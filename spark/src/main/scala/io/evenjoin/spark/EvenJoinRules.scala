@@ -55,6 +55,8 @@ import org.apache.spark.sql.SparkSessionExtensions
  *                  FillCaches, FillLateCaches            execution. The rules go from the leaves to the root: scans,
  *                  OrderPartialResults, ColumnarOutput   caches, the join's sides and output, and the write above it.
  *                  JoinBeforeOverwrite                   Spark runs their postColumnarTransitions in reverse order.
+ *                  CheckCachedBlocks,                    So these two, which are injected before FillCaches, run last,
+ *                  ChecksumSharedShuffles                and no other rule meets their operators.
  * }}}
  */
 private object EvenJoinRules {
@@ -80,6 +82,7 @@ private object EvenJoinRules {
     AsOfRules.plan(extensions)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
+    RerunRules.checkRows(extensions)
     RerunRules.fillCaches(extensions)
     SqlRules.fillLateCaches(extensions)
     OperatorRules.inject(extensions)

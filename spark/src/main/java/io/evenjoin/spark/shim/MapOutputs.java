@@ -13,15 +13,10 @@ import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** The driver's record of which attempt wrote each map output of a shuffle. */
 public final class MapOutputs {
-    /**
-     * @param identity equal only to itself
-     * @param checksum of its rows in any order, or 0 if Spark keeps none
-     */
-    public record Output(Object identity, long checksum) {}
-
     private MapOutputs() {}
 
     /**
@@ -40,6 +35,16 @@ public final class MapOutputs {
         return status.isEmpty() ? List.of() : status.get().withMapStatuses(MapOutputs::idsOf);
     }
 
+    /** The map tasks that have no output in place. */
+    public static List<Integer> missing(ShuffleDependency<?, ?, ?> shuffle) {
+        Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffle.shuffleId());
+        return status.isEmpty()
+                ? List.of()
+                : CollectionConverters.asJava(status.get().findMissingPartitions()).stream()
+                        .map(Integer.class::cast)
+                        .toList();
+    }
+
     /** The last output that each map task has lost, if any. Each is equal only to itself. */
     public static List<Object> lost(ShuffleDependency<?, ?, ?> shuffle) {
         Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffle.shuffleId());
@@ -53,7 +58,7 @@ public final class MapOutputs {
     }
 
     /** For each map task, its output of {@link #lost} and then the one that is in place, as far as it has them. */
-    public static List<List<Output>> byMapper(ShuffleDependency<?, ?, ?> shuffle) {
+    public static List<List<Object>> byMapper(ShuffleDependency<?, ?, ?> shuffle) {
         Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffle.shuffleId());
         return status.isEmpty()
                 ? List.of()
@@ -72,11 +77,10 @@ public final class MapOutputs {
         tracker().unregisterAllMapAndMergeOutput(shuffle.shuffleId());
     }
 
-    private static List<List<Output>> outputsOf(MapStatus[] lost, MapStatus[] inPlace) {
+    private static List<List<Object>> outputsOf(MapStatus[] lost, MapStatus[] inPlace) {
         return IntStream.range(0, inPlace.length)
-                .mapToObj(mapper -> Stream.of(lost[mapper], inPlace[mapper])
+                .mapToObj(mapper -> Stream.<Object>of(lost[mapper], inPlace[mapper])
                         .filter(Objects::nonNull)
-                        .map(output -> new Output(output, RowChecksums.of(output)))
                         .toList())
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.input
 
+import io.evenjoin.spark.rerun.ChecksumRowsExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
@@ -27,6 +28,7 @@ final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
     val plain = shuffle.child.transformUp {
       case generated: WholeStageCodegenExec => generated.child
       case input: InputAdapter => input.child
+      case checksum: ChecksumRowsExec => checksum.child
     }
     if (plain.output == output) plain
     else ProjectExec(plain.output.zip(output).map { case (own, wanted) => Alias(own, wanted.name)(wanted.exprId) }, plain)

@@ -90,7 +90,7 @@ case class EvenJoinExec(
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))
     val joinInputs = inputs.map[JoinInput](input => input)
     val check: Runnable = () => {
-      reruns.checkBeforeRelease()
+      reruns.check()
       errorCheck.run()
     }
     new JoinRun(sparkContext, conf, cluster, operands, joinInputs, packing, narrowerJoins, repeatable, progress, check)

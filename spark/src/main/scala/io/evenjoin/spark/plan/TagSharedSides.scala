@@ -5,8 +5,8 @@ import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{CachedPlans, SinceSpark40}
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.expressions.Expression
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, Count, Max, Min, Sum}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction, Count, Max, Min, Sum}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -18,6 +18,7 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
 import org.apache.spark.sql.types.{DoubleType, FloatType}
+import scala.collection.compat._
 
 /**
  * Finds the sides that a query uses twice, and that may come out differently each time: with generated ids, a sample or
@@ -83,15 +84,27 @@ object TagSharedSides extends Rule[LogicalPlan] {
   private[spark] def isKnownToShareRows(join: LogicalPlan): Boolean = join.getTagValue(SharesNothing).contains(false) ||
     differingParts(ScannedFiles.withoutStages(join)).values.exists(own => own.flatMap(_.getTagValue(Uses)).exists(_ > own.size))
 
+  /** Whether a shuffle of this plan's rows may have several readers, and may come out differently. */
+  private[spark] def mayDifferBetweenUses(plan: LogicalPlan): Boolean =
+    plan.exists(_.getTagValue(Uses).exists(_ > 1)) && !plan.exists(drawsForOneUse)
+
   /** Whether the operator draws values, and the query has it only once. No shuffle over it can then have a second reader. */
-  private[spark] def drawsForOneUse(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1) && (node match {
+  private def drawsForOneUse(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1) && (node match {
     case _: Project | _: Filter => node.expressions.exists(!_.deterministic)
     case _ => node.isInstanceOf[Sample]
   })
 
   /** The plan's operators that may come out differently, by their hash. */
   private def differingParts(plan: LogicalPlan): Map[Int, Seq[LogicalPlan]] =
-    plan.collectWithSubqueries { case node if differsItself(node) => node }.groupBy(comparable(_).semanticHash())
+    plan.collectWithSubqueries { case node if differsItself(node) => node }.groupBy(node => comparable(reusable(node)).semanticHash())
+
+  /** Two aggregates share the shuffle of their partial results, whatever each computes from their functions. */
+  private def reusable(node: LogicalPlan): LogicalPlan = node match {
+    case aggregate: Aggregate =>
+      val functions = aggregate.aggregateExpressions.flatMap(_.collect { case function: AggregateExpression => function })
+      aggregate.copy(aggregateExpressions = functions.distinctBy(_.canonicalized).map(Alias(_, "function")()))
+    case _ => node
+  }
 
   /** For each shared side the keys by which Spark would shuffle it, and none for any other side. */
   def keysOf(join: Join): Both[Seq[Expression]] = join match {

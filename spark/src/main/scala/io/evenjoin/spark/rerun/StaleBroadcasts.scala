@@ -69,9 +69,6 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     requireNoLossUnder(result)
   }
 
-  private[rerun] def shufflesRun(plan: SparkPlan): Seq[ShuffleExchangeExec] =
-    nodes(plan).collect { case shuffle: ShuffleExchangeExec if hasRun(shuffle) => shuffle }
-
   /** Any loss under the join counts then, also one inside a cache or an RDD. */
   private[rerun] def requireNoLossWithoutAges(join: SparkPlan): Unit = {
     val mended = nodes(join).count(AgelessLineage.mendsLoss)

@@ -21,10 +21,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.ArrayUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -41,6 +43,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.api.java.UDF2;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +80,10 @@ class LostShuffleTest {
             SELECT i, d FROM (
               SELECT i, d, row_number() OVER (PARTITION BY i, d ORDER BY r.t DESC) place
               FROM side LEFT JOIN (SELECT id, -id t FROM range(120)) r ON %s r.t <= i) WHERE place = 1""";
+    /** One core fetches in a fixed order. A map task over these ids writes them in another each time. */
+    private static final String IN_ANY_ORDER =
+            " (SELECT explode(hundred_in_any_order(id)) id FROM range(0, 600, 100, 6))";
+
     private static final String OLD_PROTOCOL = "spark.shuffle.useOldFetchProtocol";
     private static final List<String> CHECKSUMS = List.of(
             "spark.sql.shuffle.orderIndependentChecksum.enabled",
@@ -110,6 +117,12 @@ class LostShuffleTest {
         spark.udf().register("draw", udf(salt, LongType).asNondeterministic());
         spark.udf().register("same", udf((UDF1<Long, Long>) value -> value, LongType));
         spark.udf().register("at", udf(at, LongType));
+        UDF1<Long, long[]> hundred = first -> {
+            long[] ids = LongStream.range(first, first + 100).toArray();
+            ArrayUtils.shuffle(ids, ThreadLocalRandom.current());
+            return ids;
+        };
+        spark.udf().register("hundred_in_any_order", udf(hundred, DataTypes.createArrayType(LongType, false)));
     }
 
     @AfterAll
@@ -391,11 +404,77 @@ class LostShuffleTest {
         assertThat(LOSS).hasNullValue();
     }
 
-    /** Without checksums, nothing tells this from the test above. Spark's own join gives two sets of values too. */
+    /** Only the rows tell this from the test above. Without checksums, Spark's own join gives two sets of values. */
     @Test
-    @KnownBug("R13")
-    void theTwoUsesAgreeIfTheFunctionIsWronglyMarkedDeterministic() {
-        assertThat(rowsOfASideThatIsUsedTwice("salt", PLAIN_JOIN)).isEqualTo(600);
+    void theTwoUsesNeverDisagreeIfTheFunctionIsWronglyMarkedDeterministic() {
+        assertThatThrownBy(() -> assertThat(rowsOfASideThatIsUsedTwice("salt", PLAIN_JOIN))
+                        .isEqualTo(600))
+                .hasStackTraceContaining("[NOT_REPEATABLE]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "aggregate, false",
+        "aggregate, true",
+        "doubles, true",
+        "rdd, true",
+        "ties, false",
+        "ties, true",
+        "jdbc, false",
+        "jdbc, true"
+    })
+    void norWhateverMakesTheSideDiffer(String cause, boolean checksums) {
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, checksums));
+        try {
+            String ids = differingIds(cause);
+
+            assertThatThrownBy(() -> assertThat(rowsOfBothUses(ids, PLAIN_JOIN)).isEqualTo(600))
+                    .hasStackTraceContaining("[NOT_REPEATABLE] A shuffle of a side that the query uses twice");
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
+    /** The join has released its rows, and the other use reads the shuffle in the query's last stage. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfTheLossComesAfterTheJoinHasReadTheSide(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            assertThatThrownBy(() ->
+                            assertThat(rowsAfterALossInTheLaterUse("draw")).isEqualTo(600))
+                    .hasStackTraceContaining("[NOT_REPEATABLE] A shuffle of a side that the query uses twice");
+            assertThat(rowsAfterALossInTheLaterUse("same")).isEqualTo(600);
+            assertThat(LOSS).hasNullValue();
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"aggregate", "jdbc"})
+    void ourWriteStartsOverWhateverMakesTheSideDiffer(String cause) {
+        spark.sql(differingIds(cause)).createOrReplaceTempView("ids");
+
+        Dataset<Row> rows = written("read", """
+                SELECT /*+ BROADCAST(o) */ s.d first, o.d second FROM (SELECT at('read', id) i, d FROM ids) s
+                LEFT JOIN range(120) r ON i % 120 = r.id LEFT JOIN ids o ON i <=> o.id""");
+
+        assertThat(LOSS).hasNullValue();
+        assertThat(rows.where("first = second").count()).isEqualTo(600);
+    }
+
+    /** No use has read the shuffle by then. */
+    @Test
+    void aSharedSideMayComeOutDifferentlyUntilItsShuffleIsComplete() {
+        spark.sql("""
+                SELECT /*+ REPARTITION(6, d) */ at('shuffle', id) i, salt(id) d FROM range(0, 600, 1, 6)""").createOrReplaceTempView("side");
+        LOSS.set("shuffle");
+
+        List<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT * FROM side").collectAsList();
+
+        assertThat(both.stream().distinct()).hasSize(600);
+        assertThat(LOSS).hasNullValue();
     }
 
     /** Their seeds do not help, since a rerun may fetch its rows in another order. */
@@ -405,7 +484,12 @@ class LostShuffleTest {
         String ids = "SELECT /*+ REPARTITION(6, id) */ id, " + id + " d FROM (SELECT %s id FROM range(0, 600, 1, 6))";
 
         assertThat(rowsOfBothUses(ids.formatted(""), PLAIN_JOIN)).isEqualTo(600);
-        assertThatThrownBy(() -> rowsOfBothUses(ids.formatted("/*+ REPARTITION(5, id) */"), PLAIN_JOIN))
+        assertThat(rowsOfBothUses(ids.formatted("/*+ REPARTITION(5, id) */"), PLAIN_JOIN))
+                .isEqualTo(600);
+        assertThat(LOSS).hasNullValue();
+        String inAnyOrder =
+                "SELECT /*+ REPARTITION(6, id) */ id, %s d FROM (SELECT /*+ REPARTITION(5, id) */ id FROM %s)";
+        assertThatThrownBy(() -> rowsOfBothUses(inAnyOrder.formatted(id, IN_ANY_ORDER), PLAIN_JOIN))
                 .hasStackTraceContaining("[NOT_REPEATABLE]");
     }
 
@@ -473,18 +557,7 @@ class LostShuffleTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void alsoIfTheUsesAreInTwoJoinsOfAChain(boolean adaptive) {
-        int first = spark.sparkContext().newShuffleId() + 1;
-        UDF1<Long, Long> lose = value -> {
-            if (LOSS.getAndSet(null) != null) {
-                MapOutputTrackerMaster tracker =
-                        (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
-                ShuffleStatus shuffle = tracker.shuffleStatuses().apply(first);
-                shuffle.removeMapOutput(1, shuffle.mapStatuses()[1].location());
-                tracker.incrementEpoch();
-            }
-            return value;
-        };
-        spark.udf().register("lose", udf(lose, LongType));
+        declareLossOfTheNextShuffle();
         spark.sql("SELECT /*+ REPARTITION(6, id) */ id, draw(id) d FROM range(0, 600, 1, 6)")
                 .createOrReplaceTempView("ids");
         spark.conf().set("spark.sql.adaptive.enabled", adaptive);
@@ -866,6 +939,63 @@ class LostShuffleTest {
     private static long rowsOfASideThatIsUsedTwice(String function, String join) {
         return rowsOfBothUses(
                 "SELECT /*+ REPARTITION(6, id) */ id, %s(id) d FROM range(0, 600, 1, 6)".formatted(function), join);
+    }
+
+    private static long rowsAfterALossInTheLaterUse(String function) {
+        spark.sql("SELECT /*+ REPARTITION(6, i) */ id i, %s(id) d FROM range(0, 600, 1, 6)".formatted(function))
+                .createOrReplaceTempView("side");
+        declareLossOfTheNextShuffle();
+        LOSS.set("late");
+        return spark.sql(PLAIN_JOIN + " UNION ALL SELECT lose(i), d FROM side").collectAsList().stream()
+                .distinct()
+                .count();
+    }
+
+    /** The function lose then takes one output of that shuffle, and of no other. */
+    private static void declareLossOfTheNextShuffle() {
+        int first = spark.sparkContext().newShuffleId() + 1;
+        UDF1<Long, Long> lose = value -> {
+            if (LOSS.getAndSet(null) != null) {
+                MapOutputTrackerMaster tracker =
+                        (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+                ShuffleStatus shuffle = tracker.shuffleStatuses().apply(first);
+                shuffle.removeMapOutput(1, shuffle.mapStatuses()[1].location());
+                tracker.incrementEpoch();
+            }
+            return value;
+        };
+        spark.udf().register("lose", udf(lose, LongType));
+    }
+
+    /** A query for 600 ids, each with a value d that may be another after the loss. */
+    private static String differingIds(String cause) {
+        String shuffled = "(SELECT /*+ REPARTITION(5) */ id FROM range(0, 600, 1, 6))";
+        return switch (cause) {
+            case "aggregate" -> "SELECT id, max(salt(id)) d FROM " + shuffled + " GROUP BY id";
+            case "doubles" ->
+                "SELECT /*+ REPARTITION(6, id) */ id, sum(salt(id) / 7D) d FROM " + shuffled + " GROUP BY id";
+            case "rdd" -> {
+                declareCached("plain", spark.sql("SELECT id, draw(id) d FROM " + shuffled));
+                yield "SELECT /*+ REPARTITION(6, id) */ id, max(d) d FROM cached GROUP BY id";
+            }
+            case "ties" -> """
+                        SELECT /*+ REPARTITION(6, id) */ id, row_number() OVER (PARTITION BY id % 20 ORDER BY id % 2) d
+                        FROM""" + IN_ANY_ORDER;
+            case "jdbc" -> {
+                spark.read()
+                        .jdbc(
+                                "jdbc:duckdb:",
+                                "(SELECT range AS id, random() AS d FROM range(600))",
+                                "id",
+                                0,
+                                600,
+                                6,
+                                new Properties())
+                        .createOrReplaceTempView("source");
+                yield "SELECT /*+ REPARTITION(6, id) */ * FROM source";
+            }
+            default -> throw new IllegalArgumentException(cause);
+        };
     }
 
     private static long rowsOfBothUses(String ids, String join) {

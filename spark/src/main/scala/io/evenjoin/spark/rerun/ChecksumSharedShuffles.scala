@@ -1,0 +1,66 @@
+package io.evenjoin.spark.rerun
+
+import io.evenjoin.spark.plan.TagSharedSides
+import io.evenjoin.spark.scan.ScannedFiles
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeSet, Cast, UnsafeProjection, UnsafeRow, XXH64}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, Average, CentralMomentAgg, Covariance, PearsonCorrelation, Sum}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.types.{DoubleType, FloatType}
+
+/** Records the rows of each shuffle that may have several readers, and may come out differently; see [[SideReruns]]. */
+object ChecksumSharedShuffles extends ColumnarRule {
+  override def postColumnarTransitions: Rule[SparkPlan] = _.transformUp {
+    case shuffle: ShuffleExchangeExec if !shuffle.child.isInstanceOf[ChecksumRowsExec] && mayBeShared(shuffle) =>
+      shuffle.withNewChildren(Seq(ChecksumRowsExec(shuffle.child)))
+  }
+
+  private def mayBeShared(shuffle: ShuffleExchangeExec): Boolean =
+    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).exists(TagSharedSides.mayDifferBetweenUses)
+}
+
+/** Reports a checksum of each partition's rows, in any order. Only newer versions of Spark keep one, and only if asked. */
+final case class ChecksumRowsExec(child: SparkPlan) extends RowCheckExec {
+  @transient private[rerun] lazy val checksums = new MapChecksums(sparkContext)
+
+  override protected def doExecute(): RDD[InternalRow] = {
+    val (columns, reporter, inexact) = (output, checksums.reporter, sumsOfDoubles)
+    val rounded = Some(columns.map(column => if (inexact.contains(column)) Cast(column, FloatType) else column)).filter(_ != columns)
+    child.execute().mapPartitionsWithIndex { (mapper, rows) =>
+      val rounding = rounded.map(UnsafeProjection.create(_, columns))
+      var sum = 0L
+      rows.map { row =>
+        // A shuffle takes only unsafe rows.
+        val bytes = if (rounding.isEmpty) row.asInstanceOf[UnsafeRow] else rounding.get(row)
+        sum += XXH64.hashUnsafeBytes(bytes.getBaseObject, bytes.getBaseOffset, bytes.getSizeInBytes, 0)
+        row
+      } ++ {
+        reporter.report(mapper, sum)
+        Iterator.empty
+      }
+    }
+  }
+
+  /** The columns whose last digits depend on the order in which this stage gets its rows. They count only as floats. */
+  private def sumsOfDoubles: AttributeSet = {
+    var found = AttributeSet.empty
+    child.foreachUp { node =>
+      val sums = Seq(node).collect { case aggregate: BaseAggregateExec => aggregate.aggregateExpressions }.flatten
+        .filter(each => adds(each.aggregateFunction))
+      found ++= AttributeSet(sums.flatMap(sum => sum.resultAttribute +: sum.aggregateFunction.inputAggBufferAttributes))
+      found ++= AttributeSet(node.expressions.collect { case alias: Alias if alias.references.exists(found.contains) => alias.toAttribute })
+    }
+    found.filter(_.dataType == DoubleType)
+  }
+
+  private def adds(function: AggregateFunction): Boolean = function match {
+    case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => function.dataType == DoubleType
+    case _ => false
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): ChecksumRowsExec = copy(child = newChild)
+}
