@@ -1,12 +1,23 @@
-# A truncated block of the user's cache on disk loses rows (open)
+# A truncated block of the user's cache on disk lost rows
 
-**How it shows.** A join was cached with `DISK_ONLY`, one `rdd_*` file was halved, and Spark's write succeeded with 219,617 rows of 300,000. With a cached side, our commit succeeded with 240,000.
+**How it showed.** A join was cached with `DISK_ONLY`, one `rdd_*` file was halved, and Spark's write succeeded with 219,617 rows of 300,000. With a cached side, our commit succeeded with 240,000.
 Spark without the jar loses exactly as many rows in both forms.
 
 **Cause.** Spark takes the end of a truncated block for the end of the partition. `DiskCache` [guards only our own caches](bug-new-damaged-groups.md).
 
-**What was tried.** Nothing, for lack of time. Spark writes and reads these blocks, and keeps no checksum of them. A fix would have to check each partition that is read against what was cached.
+**Fix.** Spark records each block's size when it writes it. `CheckCachedBlocks` stands over each scan of a cache, a persisted RDD or a local checkpoint that may use the disk. Before its first row and after its last,
+a task compares that size with the length of the file that it reads: its executor's, or that of another executor on its host. A shorter file is `CORRUPT_INPUT`, and the error names the block.
+By Spark's source, a transfer from another host asks for the recorded size, and fails by itself. Queries without a join are checked too, since one cache may be filled from another.
 
-**Test.** `DamagedUserCacheTest` is an expected failure. It empties a block of a cached side.
+**Options that were dropped.**
+
+- *The cache's row count.* Spark 3.5 has only a sum, which counts a partition again each time that it is computed. An RDD has none, and a filter skips whole batches.
+- *A job that audits the files before the commit.* Spark may run a task away from its block, and the executor that was read may be gone by then.
+- *Discard the block, and let Spark compute it again.* A cache that does not repeat would become a mixture that `WatchedCaches` cannot see, since the block's holder stays the same. A checkpoint cannot be computed again.
+  And another task that is still reading the short file would find no damage at its end.
+
+**Test.** `DamagedUserCacheTest`, and `DamagedBlockOfAnotherExecutorTest` for encrypted blocks of two executors. An encrypted file is 16 bytes longer than its recorded size.
+
+**Not covered.** Changed bytes in a file of the right length, since Spark records no checksum of a cache. Nor a block that the user's own RDD code reads, ahead of an RDD's shuffle or in a job of its own: no plan has that stage.
 
 **Found by** a tester, who truncated one worker's files under load.

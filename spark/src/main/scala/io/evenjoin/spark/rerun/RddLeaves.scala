@@ -118,5 +118,6 @@ object RddLeaves extends Rule[LogicalPlan] {
   }
 
   /** None under an RDD of ours, whose rows are checked where they are read. Asking a packed result would run its join. */
-  private def inputsOf(rdd: RDD[_]): Seq[Dependency[_]] = if (rdd.getClass.getName.startsWith("io.evenjoin.")) Nil else rdd.dependencies
+  private[rerun] def inputsOf(rdd: RDD[_]): Seq[Dependency[_]] =
+    if (rdd.getClass.getName.startsWith("io.evenjoin.")) Nil else rdd.dependencies
 }

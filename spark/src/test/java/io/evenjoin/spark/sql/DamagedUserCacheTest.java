@@ -1,54 +1,157 @@
 package io.evenjoin.spark.sql;
 
+import static org.apache.spark.sql.functions.broadcast;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The user has cached a side on disk, and one of its blocks is cut to nothing. */
+/** The user has cached a side on disk, and one of its blocks is cut short. */
 class DamagedUserCacheTest {
     @AutoClose
     private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+
+    @TempDir
+    private Path folder;
 
     @BeforeAll
     static void start(@TempDir Path tables) {
         sessions = new TestSessions(tables);
     }
 
-    @Test
-    @KnownBug("truncated-cache-of-the-user")
-    void aWrittenJoinFailsOrHasEveryRow(@TempDir Path folder) throws IOException {
-        SparkSession spark = sessions.newSession();
+    @BeforeEach
+    void chooseOurJoin() {
         spark.conf().set(Setting.MODE.key(), "always");
-        Dataset<Long> side = spark.range(0, 2000, 1, 2).persist(StorageLevel.DISK_ONLY());
-        side.count();
-        Path block = asJava(SparkEnv.get().blockManager().diskBlockManager().getAllFiles()).stream()
-                .filter(file -> file.getName().startsWith("rdd_"))
-                .map(File::toPath)
-                .findAny()
-                .orElseThrow();
-        Files.write(block, new byte[0]);
-        String out = folder.resolve("out").toString();
+    }
 
-        Throwable failure =
-                catchThrowable(() -> side.join(spark.range(2000), "id").write().parquet(out));
+    @AfterEach
+    void unpersist() {
+        spark.catalog().clearCache();
+        persisted().values().forEach(rdd -> rdd.unpersist(true));
+    }
+
+    @Test
+    void aWrittenJoinFailsOrHasEveryRow() throws IOException {
+        Dataset<Row> side = stored("cache");
+        truncate(size -> 0);
+
+        Throwable failure = catchThrowable(() -> write(side));
 
         if (failure == null) {
-            assertThat(spark.read().parquet(out).count()).isEqualTo(2000);
+            assertThat(spark.read().parquet(out().toString()).count()).isEqualTo(2000);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cache, side, true",
+        "cache, aggregate, true",
+        "cache, aggregate, false",
+        "cache, broadcast, true",
+        "cache, cache, true",
+        "checkpoint, side, true",
+        "checkpoint, aggregate, false",
+        "rdd, side, true",
+        "objects, side, true"
+    })
+    void theErrorNamesTheBlockHoweverItIsRead(String kind, String use, boolean adaptive) throws IOException {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        Dataset<Row> stored = stored(kind);
+        String block = truncate(size -> 0);
+
+        assertThatThrownBy(() -> write(used(stored, use)))
+                .hasStackTraceContaining("[CORRUPT_INPUT] The cached block " + block);
+        assertThat(out()).doesNotExist();
+
+        unpersist();
+        write(used(stored(kind), use));
+        assertThat(out().resolve("_manifest.json")).exists();
+        assertThat(spark.read().parquet(out().toString()).count()).isEqualTo(2000);
+    }
+
+    @Test
+    void aQueryWithoutAJoinNoticesOneMissingByte() throws IOException {
+        Dataset<Row> stored = stored("cache");
+        truncate(size -> size - 1);
+
+        assertThatThrownBy(stored::count).hasStackTraceContaining("[CORRUPT_INPUT]");
+    }
+
+    private Dataset<Row> stored(String kind) {
+        Dataset<Long> ids = spark.range(0, 2000, 1, 2);
+        Dataset<Row> rows = switch (kind) {
+            case "cache" -> ids.toDF().persist(StorageLevel.DISK_ONLY());
+            case "checkpoint" ->
+                spark.createDataFrame(
+                        ids.toDF().rdd().persist(StorageLevel.DISK_ONLY()).localCheckpoint(), ids.schema());
+            case "rdd" ->
+                spark.createDataFrame(
+                        ids.toDF().javaRDD().persist(StorageLevel.DISK_ONLY()).coalesce(1), ids.schema());
+            case "objects" ->
+                spark.createDataset(ids.rdd().persist(StorageLevel.DISK_ONLY()), Encoders.LONG())
+                        .toDF("id");
+            default -> throw new IllegalArgumentException(kind);
+        };
+        rows.count();
+        return rows;
+    }
+
+    private Dataset<Row> used(Dataset<Row> stored, String use) {
+        return switch (use) {
+            case "side" -> stored;
+            case "aggregate" ->
+                stored.selectExpr("1999 - id AS id").groupBy("id").count();
+            case "broadcast" -> spark.range(2000).join(broadcast(stored), "id");
+            case "cache" -> stored.selectExpr("id", "-id AS other").cache();
+            default -> throw new IllegalArgumentException(use);
+        };
+    }
+
+    /** Cuts the second block of the only persisted RDD, and returns its name. */
+    private String truncate(LongUnaryOperator size) throws IOException {
+        String block = new RDDBlockId(persisted().keySet().iterator().next(), 1).name();
+        try (RandomAccessFile file = new RandomAccessFile(
+                SparkEnv.get().blockManager().diskBlockManager().getFile(block), "rw")) {
+            assertThat(file.length()).isPositive();
+            file.setLength(size.applyAsLong(file.length()));
+        }
+        return block;
+    }
+
+    private Map<Integer, JavaRDD<?>> persisted() {
+        return new JavaSparkContext(spark.sparkContext()).getPersistentRDDs();
+    }
+
+    private void write(Dataset<Row> side) {
+        side.join(spark.range(2000), "id").write().parquet(out().toString());
+    }
+
+    private Path out() {
+        return folder.resolve("out");
     }
 }

@@ -1,0 +1,69 @@
+package io.evenjoin.spark.shim;
+
+import java.io.File;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.network.shuffle.ExecutorDiskUtils;
+import org.apache.spark.security.CryptoStreamUtils;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManager;
+import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** The files of cached blocks. Spark records each one's size when it writes it, but reads to wherever the file ends. */
+public final class BlockFiles {
+    private BlockFiles() {}
+
+    public static boolean mayHold(InMemoryRelation cache) {
+        return cache.cacheBuilder().storageLevel().useDisk();
+    }
+
+    /**
+     * Whether the file from which this executor would read the block is shorter than it was written. That is its own, or
+     * else that of another executor on its host. A transfer from another host checks the size by itself.
+     */
+    public static boolean isTruncated(BlockId block) {
+        BlockManager store = SparkEnv.get().blockManager();
+        // The lock keeps the block from being written or removed meanwhile.
+        if (store.blockInfoManager()
+                .lockForReading(block, /* blocking= */ false)
+                .isEmpty()) {
+            return isTruncatedNextDoor(store, block);
+        }
+        try {
+            return isShorter(
+                    store.diskBlockManager().getFile(block), store.diskStore().getSize(block));
+        } finally {
+            store.releaseLock(block, Option.empty());
+        }
+    }
+
+    private static boolean isTruncatedNextDoor(BlockManager store, BlockId block) {
+        String host = store.blockManagerId().host();
+        var found = store.master().getLocationsAndStatus(block, host);
+        if (found.isEmpty() || found.get().localDirs().isEmpty()) {
+            return false;
+        }
+        File file = new File(
+                ExecutorDiskUtils.getFilePath(found.get().localDirs().get(), store.subDirsPerLocalDir(), block.name()));
+        if (found.get().locations().size() == 1) {
+            return isShorter(file, found.get().status().diskSize());
+        }
+        // Copies that were computed apart may have different sizes, and the driver does not say whose file this is.
+        return isShorter(
+                file,
+                CollectionConverters.asJava(store.master().getBlockStatus(block, false)).entrySet().stream()
+                        .filter(copy -> copy.getKey().host().equals(host))
+                        .mapToLong(copy -> copy.getValue().diskSize())
+                        .filter(size -> size > 0)
+                        .min()
+                        .orElse(0));
+    }
+
+    /** Spark notices a missing file by itself. */
+    private static boolean isShorter(File file, long recorded) {
+        int header =
+                SparkEnv.get().serializerManager().encryptionEnabled() ? CryptoStreamUtils.IV_LENGTH_IN_BYTES() : 0;
+        return recorded > 0 && file.length() < header + recorded && file.exists();
+    }
+}
