@@ -51,6 +51,9 @@ final class FailureDetector {
 
     private static final int BAD_DISK_TICKS = 600;
 
+    /** A broken disk is reported every few seconds. One that has not been for this long may have been freed. */
+    private static final int MAYBE_FREED_AFTER_TICKS = 20;
+
     private final Map<String, State> executors = new HashMap<>();
 
     private static final class State {
@@ -60,6 +63,7 @@ final class FailureDetector {
         int suspectTicks;
         int unreachableTicks;
         int badDiskTicks;
+        int onTrialTicks;
         int graceTicks = FIRST_GRACE_TICKS;
 
         boolean isSilent() {
@@ -87,6 +91,30 @@ final class FailureDetector {
 
     void recordBadDisk(String executor) {
         executors.get(executor).badDiskTicks = BAD_DISK_TICKS;
+        retryDisksThatMayBeFreed();
+    }
+
+    /**
+     * Only a task can tell whether a full disk has been freed. So the disks that were reported longest ago are tried again,
+     * if that leaves a minority of bad ones. Each gets one such trial, or disks that are all too small would take turns for ever.
+     */
+    private void retryDisksThatMayBeFreed() {
+        List<State> bad = executors.values().stream()
+                .filter(state -> state.badDiskTicks > 0)
+                .sorted(Comparator.comparingInt(state -> state.badDiskTicks))
+                .toList();
+        int tooMany = Math.max(0, bad.size() - (executors.size() - 1) / 2);
+        List<State> tried = bad.stream()
+                .filter(state ->
+                        state.onTrialTicks == 0 && state.badDiskTicks <= BAD_DISK_TICKS - MAYBE_FREED_AFTER_TICKS)
+                .limit(tooMany)
+                .toList();
+        if (tried.size() == tooMany) {
+            for (State state : tried) {
+                state.badDiskTicks = 0;
+                state.onTrialTicks = BAD_DISK_TICKS;
+            }
+        }
     }
 
     /** @param registered the executors that Spark still has */
@@ -97,6 +125,7 @@ final class FailureDetector {
 
         executors.forEach((executor, state) -> {
             state.badDiskTicks = Math.max(0, state.badDiskTicks - 1);
+            state.onTrialTicks = Math.max(0, state.onTrialTicks - 1);
             if (state.isSilent() || blamed.contains(executor)) {
                 state.suspectTicks++;
             } else {

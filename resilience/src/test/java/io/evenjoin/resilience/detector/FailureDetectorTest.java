@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
@@ -73,7 +73,6 @@ class FailureDetectorTest {
     }
 
     @Test
-    @KnownBug("freed disk")
     void aDiskThatWasFullMinutesAgoMakesNoMajority() {
         pass(1, Set.of());
         detector.recordBadDisk("A");
@@ -83,6 +82,22 @@ class FailureDetectorTest {
         detector.recordBadDisk("C");
 
         assertThat(detector.excluded()).contains("C");
+    }
+
+    @Test
+    void disksThatAreAllTooSmallDoNotTakeTurnsForEver() {
+        pass(1, Set.of());
+        int reports = 0;
+        do {
+            pass(30, Set.of());
+            detector.recordBadDisk(Stream.of("A", "B", "C", "D", "E")
+                    .filter(executor -> !detector.excluded().contains(executor))
+                    .findFirst()
+                    .orElseThrow());
+            assertThat(++reports).isLessThanOrEqualTo(10);
+        } while (!detector.excluded().isEmpty());
+
+        assertThat(reports).as("after some had a second try").isGreaterThan(3);
     }
 
     @Test
