@@ -11,10 +11,12 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.failure.Quorum;
+import io.evenjoin.spark.report.ReportPage;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Manifest;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -25,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskKilled;
@@ -223,7 +226,7 @@ class AwaitedWorkersTest {
     /** Two of four are no majority, and a wait for the others would last an hour. It runs last, as the cluster does not recover. */
     @Test
     @Order(9)
-    void byDefaultAJoinGoesOnWithoutThoseThatLeaveWithNotice() {
+    void byDefaultAJoinGoesOnWithoutThoseThatLeaveWithNotice() throws Exception {
         spark.conf().unset(Setting.ACCEPT_UNEVEN_LOAD.key());
         spark.conf().set(Setting.MIN_WORKERS.key(), Quorum.MAJORITY);
         var scheduler = (ExecutorAllocationClient) spark.sparkContext().schedulerBackend();
@@ -241,6 +244,11 @@ class AwaitedWorkersTest {
                 .hasSize(WORKERS)
                 .filteredOn(WorkerLoad::upThroughout)
                 .hasSize(WORKERS / 2);
+        Manifest stored = Manifest.read(
+                new Configuration(),
+                new org.apache.hadoop.fs.Path(folder.resolve("out").toString()));
+        assertThat(new ReportPage("out", stored, false).html())
+                .contains(report.loadByTime().orElseThrow());
     }
 
     private static void shrinkToOne() throws InterruptedException {

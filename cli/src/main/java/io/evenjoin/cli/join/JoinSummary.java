@@ -25,8 +25,14 @@ public record JoinSummary(Committed committed, String out) {
             return "Nothing to do: %s already holds this join's %s rows.".formatted(out, Units.count(manifest.rows()));
         }
         String load = " The busiest of %d workers had %s times the average load in rows, and %s in bytes."
-                .formatted(
-                        report.workers().size(), Units.ratio(report.loadRatio()), Units.ratio(report.byteLoadRatio()));
+                        .formatted(
+                                report.workers().size(),
+                                Units.ratio(report.loadRatio()),
+                                Units.ratio(report.byteLoadRatio()))
+                + report.loadByTime()
+                        .filter(any -> report.loadWarning().isEmpty())
+                        .map(" "::concat)
+                        .orElse("");
         return "Committed %s rows (%s) to %s.%s%s"
                 .formatted(
                         Units.count(manifest.rows()),
@@ -58,12 +64,15 @@ public record JoinSummary(Committed committed, String out) {
     }
 
     public JsonSummary brief() {
-        return JsonSummary.withStatus("committed")
+        JoinReport report = committed.manifest().report();
+        JsonSummary summary = JsonSummary.withStatus("committed")
                 .with("rows", committed.manifest().rows())
                 .with("stored_rows", committed.manifest().storedRows())
-                .withRounded("load_ratio", committed.manifest().report().loadRatio())
-                .withRounded("byte_load_ratio", committed.manifest().report().byteLoadRatio())
-                .with("warnings", warnings())
+                .withRounded("load_ratio", report.loadRatio())
+                .withRounded("byte_load_ratio", report.byteLoadRatio());
+        report.loadRatioByTime().ifPresent(ratio -> summary.withRounded("load_ratio_by_time", ratio));
+        report.byteLoadRatioByTime().ifPresent(ratio -> summary.withRounded("byte_load_ratio_by_time", ratio));
+        return summary.with("warnings", warnings())
                 .with("out", out)
                 .with("job_id", committed.manifest().jobId())
                 .with("already_committed", committed.alreadyThere());
@@ -90,6 +99,8 @@ public record JoinSummary(Committed committed, String out) {
                 .with("rows_out", worker.rowsOut())
                 .with("bytes_in", worker.bytesIn())
                 .with("bytes_out", worker.bytesOut())
-                .with("up_throughout", worker.upThroughout());
+                .with("up_throughout", worker.upThroughout())
+                .withRounded("available_seconds", worker.availableMillis() / 1000.0)
+                .with("replacements", worker.replacements());
     }
 }

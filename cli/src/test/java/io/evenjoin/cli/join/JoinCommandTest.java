@@ -128,6 +128,9 @@ class JoinCommandTest {
         assertThat(summary.fieldNames())
                 .toIterable()
                 .contains("status", "rows", "seconds", "load_ratio", "byte_load_ratio", "warnings", "workers", "keys");
+        assertThat(summary.get("load_ratio_by_time").asDouble()).isEqualTo(1);
+        assertThat(summary.at("/workers/0/available_seconds").asDouble())
+                .isStrictlyBetween(0.0, summary.get("seconds").asDouble());
         assertThat(summary.get("core_seconds").fieldNames())
                 .toIterable()
                 .containsExactly("computing", "fetching", "writing", "idle");

@@ -36,16 +36,22 @@ final class Places {
                 onHostOf(executor).ifPresent(place -> inherit(executor, place));
             }
         }
-        for (Worker executor : free) {
-            if (!byExecutor.containsKey(executor)) {
-                placeFor(executor).ifPresentOrElse(place -> inherit(executor, place), () -> {
-                    open(executor);
-                    added.add(executor);
-                });
-            }
-        }
+        free.forEach(this::seat);
         List.copyOf(vacant).forEach(this::mergeWithEarlySuccessor);
         separate(up);
+    }
+
+    void seat(Worker executor) {
+        if (!byExecutor.containsKey(executor)) {
+            placeFor(executor).ifPresentOrElse(place -> inherit(executor, place), () -> {
+                open(executor);
+                added.add(executor);
+            });
+        }
+    }
+
+    List<Worker> executors() {
+        return List.copyOf(byExecutor.keySet());
     }
 
     List<Worker> all() {

@@ -3,11 +3,15 @@ package io.evenjoin.core.placement;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
@@ -82,6 +86,23 @@ public final class WorkerHistory {
      */
     public synchronized Worker workerOf(String executor) {
         return places.of(Worker.named(executor));
+    }
+
+    /**
+     * Returns the names of each worker's executors.
+     *
+     * @param loaded the executors that have run tasks. Those that no census has seen get their places now.
+     */
+    public synchronized Map<Worker, List<String>> executorsByWorker(Collection<String> loaded) {
+        Map<Worker, String> names = new HashMap<>();
+        for (String name : new TreeSet<>(loaded)) {
+            names.put(Worker.named(name), name);
+            places.seat(Worker.named(name));
+        }
+        Map<Worker, List<String>> byWorker = new LinkedHashMap<>();
+        places.all().forEach(worker -> byWorker.put(worker, new ArrayList<>()));
+        places.executors().forEach(each -> byWorker.get(places.of(each)).add(names.getOrDefault(each, each.name())));
+        return byWorker;
     }
 
     /** Whether its first executor has been there for the job from the start until now. */

@@ -32,6 +32,8 @@ public final class WorkerPool {
     private Set<Worker> live = Set.of();
     private int expected;
     private int cores;
+    private boolean lacksQuorum;
+    private boolean hasLackedQuorum;
 
     /** @param awaitsMissing see {@link Patience#awaitsMissing} */
     public WorkerPool(WorkerHistory history, boolean awaitsMissing) {
@@ -45,6 +47,12 @@ public final class WorkerPool {
         live = history.there();
         offered.retainAll(live);
         expected = Math.max(expected, live.size() + history.heldForLong());
+    }
+
+    /** While a job has fewer workers than its user demands, it awaits the missing ones, so that a few do not take it all. */
+    public synchronized void noteQuorum(boolean isMet) {
+        lacksQuorum = !isMet;
+        hasLackedQuorum |= !isMet;
     }
 
     /** Takes those of these workers for busy that have been offered no task since the last call. */
@@ -85,7 +93,7 @@ public final class WorkerPool {
 
     /** Whether fewer executors are up than should be, and the rest are awaited. */
     public synchronized boolean isShort() {
-        return awaitsMissing && live.size() < expected;
+        return (awaitsMissing || lacksQuorum) && live.size() < expected;
     }
 
     public synchronized boolean hasLiveMajority() {
@@ -125,7 +133,8 @@ public final class WorkerPool {
     synchronized Shares.Attendance attendance() {
         long throughout =
                 history.workers().stream().filter(history::wasUpThroughout).count();
-        return new Shares.Attendance(size(), live, history.availableTimes(), awaitsMissing || 2 * throughout > size());
+        return new Shares.Attendance(
+                size(), live, history.availableTimes(), awaitsMissing || hasLackedQuorum || 2 * throughout > size());
     }
 
     synchronized List<Worker> available() {

@@ -2,17 +2,17 @@ package io.evenjoin.core.report;
 
 import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
  * What a join did, from measured counts in the attempts that won.
  *
- * @param workers every worker that the job had at some time
+ * @param workers every place in the cluster that was free for the job at some time
  * @param hotKeys heaviest first
  * @param sentRatio the bytes sent, over those that a plain hash shuffle would send
  * @param seed that of the job's hash function, with which a run can be repeated
@@ -61,6 +61,30 @@ public record JoinReport(
         return ratio(WorkerLoad::loadBytes);
     }
 
+    /**
+     * Returns the most that any worker had, in rows, of its share by the time that it was available. It is empty if those
+     * times were not measured.
+     */
+    public OptionalDouble loadRatioByTime() {
+        return ratioByTime(WorkerLoad::load);
+    }
+
+    /** Like {@link #loadRatioByTime}, in bytes. */
+    public OptionalDouble byteLoadRatioByTime() {
+        return ratioByTime(WorkerLoad::loadBytes);
+    }
+
+    /** Returns both ratios by time as a sentence, if some worker was there for only a part of the job. */
+    public Optional<String> loadByTime() {
+        return workers.stream().allMatch(WorkerLoad::upThroughout)
+                        || loadRatioByTime().isEmpty()
+                ? Optional.empty()
+                : Optional.of("By available time, the busiest worker had %s times its share in rows, and %s in bytes."
+                        .formatted(
+                                Units.ratio(loadRatioByTime().getAsDouble()),
+                                Units.ratio(byteLoadRatioByTime().getAsDouble())));
+    }
+
     /** Returns a warning for the user, if the job was large enough for the load bound and missed it. */
     public Optional<String> loadWarning() {
         boolean missed = Math.max(loadRatio(), byteLoadRatio()) > PROMISED_RATIO;
@@ -69,7 +93,8 @@ public record JoinReport(
                         "The load was uneven: the busiest worker had %s times the average in rows and %s in bytes, where the bound is 2. This affects the time only, not the result."
                                         .formatted(Units.ratio(loadRatio()), Units.ratio(byteLoadRatio()))
                                 + undividedScan()
-                                + absentWorkers())
+                                + absentWorkers()
+                                + loadByTime().map(" "::concat).orElse(""))
                 : Optional.empty();
     }
 
@@ -88,18 +113,11 @@ public record JoinReport(
                 largestScan);
     }
 
-    /**
-     * Returns this report with more output for some workers, by their names. One that has been replaced counts for its
-     * host.
-     */
+    /** Returns this report with more output for some executors, by their names. */
     public JoinReport withOutput(Map<String, Volume> byWorker) {
         List<WorkerLoad> loads = new ArrayList<>(workers);
-        byWorker.forEach((name, output) -> IntStream.range(0, loads.size())
-                .boxed()
-                .filter(index -> name.endsWith("@" + loads.get(index).host()))
-                .max(Comparator.comparing(
-                        index -> name.startsWith(loads.get(index).id() + "@")))
-                .ifPresent(index -> loads.set(index, loads.get(index).plusOutput(output))));
+        byWorker.forEach((name, output) ->
+                loads.replaceAll(worker -> worker.includes(name) ? worker.plusOutput(output) : worker));
         return new JoinReport(
                 counts, loads, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, largestScan);
     }
@@ -134,6 +152,19 @@ public record JoinReport(
     private double ratio(ToDoubleFunction<WorkerLoad> load) {
         double average = average(load);
         return average == 0 ? 1 : workers.stream().mapToDouble(load).max().orElseThrow() / average;
+    }
+
+    private OptionalDouble ratioByTime(ToDoubleFunction<WorkerLoad> load) {
+        double millis = average(WorkerLoad::availableMillis);
+        if (millis == 0 || workers.stream().anyMatch(worker -> worker.load() > 0 && worker.availableMillis() == 0)) {
+            return OptionalDouble.empty();
+        }
+        double rate = average(load) / millis;
+        double highest = workers.stream()
+                .mapToDouble(worker -> load.applyAsDouble(worker) / (double) Math.max(1, worker.availableMillis()))
+                .max()
+                .orElseThrow();
+        return OptionalDouble.of(rate == 0 ? 1 : highest / rate);
     }
 
     private double average(ToDoubleFunction<WorkerLoad> load) {

@@ -7,9 +7,9 @@ import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.WorkUnit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -32,8 +32,17 @@ public final class WorkerLoads {
             return new Volume((double) (rowsIn + rowsOut), (double) bytesIn + bytesOut);
         }
 
-        WorkerLoad of(Worker worker, boolean upThroughout) {
-            return new WorkerLoad(worker.id(), worker.host(), upThroughout, rowsIn, rowsOut, bytesIn, (long) bytesOut);
+        WorkerLoad of(Worker worker, boolean upThroughout, Duration available, List<String> replacements) {
+            return new WorkerLoad(
+                    worker.id(),
+                    worker.host(),
+                    upThroughout,
+                    rowsIn,
+                    rowsOut,
+                    bytesIn,
+                    (long) bytesOut,
+                    available.toMillis(),
+                    replacements);
         }
     }
 
@@ -93,11 +102,20 @@ public final class WorkerLoads {
 
     /** Returns the load of every worker that the job has had, idle ones included. */
     public List<WorkerLoad> report(WorkerHistory history) {
-        Map<Worker, Load> loads = new LinkedHashMap<>();
-        history.workers().forEach(worker -> loads.put(worker, Load.NONE));
-        all().forEach((executor, load) -> loads.merge(history.workerOf(executor), load, Load::plus));
+        Map<String, Load> byExecutor = all();
+        Map<Worker, List<String>> executors = history.executorsByWorker(byExecutor.keySet());
+        Map<Worker, Duration> times = history.availableTimes();
         List<WorkerLoad> report = new ArrayList<>();
-        loads.forEach((worker, load) -> report.add(load.of(worker, history.wasUpThroughout(worker))));
+        executors.forEach((worker, names) -> report.add(names.stream()
+                .map(name -> byExecutor.getOrDefault(name, Load.NONE))
+                .reduce(Load.NONE, Load::plus)
+                .of(
+                        worker,
+                        history.wasUpThroughout(worker),
+                        times.getOrDefault(worker, Duration.ZERO),
+                        names.stream()
+                                .filter(name -> !name.equals(worker.name()))
+                                .toList())));
         return report;
     }
 

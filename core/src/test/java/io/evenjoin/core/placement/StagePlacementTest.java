@@ -24,6 +24,7 @@ class StagePlacementTest {
     private static final String[] FOUR = {"0@a", "1@b", "2@c", "3@d"};
 
     private final List<Attempt> admitted = new ArrayList<>();
+    private boolean awaitsMissing = true;
     private int tasksInAll;
     private WorkerHistory history;
     private WorkerPool pool;
@@ -168,6 +169,20 @@ class StagePlacementTest {
         assertThat(runInTurns("0@a")).containsExactly(80 - 34);
     }
 
+    @Test
+    void byDefaultOnlyAJobWithoutItsQuorumWaitsForTheMissing() {
+        awaitsMissing = false;
+        start(Map.of(), FOUR);
+        pool.noteQuorum(false);
+        update("0@a");
+        assertThat(runInTurns("0@a")).containsExactly(34);
+
+        pool.noteQuorum(true);
+        update("0@a");
+
+        assertThat(runInTurns("0@a")).containsExactly(80 - 34);
+    }
+
     /** No rule can pass this, short of waiting in every join for workers of which nothing is known. */
     @Test
     @KnownBug("R11")
@@ -270,7 +285,7 @@ class StagePlacementTest {
         history = new WorkerHistory(
                 Census.of(Stream.of(executors).map(Worker::named).toList()), false, () -> 0);
         tasksInAll = tasks.size();
-        pool = new WorkerPool(history, true);
+        pool = new WorkerPool(history, awaitsMissing);
         placement = new StagePlacement(tasks, pool);
         placement.follow(earlier);
         update(executors);

@@ -8,13 +8,17 @@ import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.WorkerLoad;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class WorkerLoadsTest {
     private final WorkerLoads loads = new WorkerLoads();
-    private WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"), false, () -> 0);
+    private long nanos;
+    private WorkerHistory history = new WorkerHistory(executors("0@a", "1@b", "2@c"), false, () -> nanos);
 
     @Test
     void aReplacedExecutorAddsToItsPredecessorsLoad() {
@@ -27,6 +31,61 @@ class WorkerLoadsTest {
 
         assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 300L);
         assertThat(report().loadRatio()).isEqualTo(1.8);
+    }
+
+    @Test
+    void soDoesOneAtAnotherAddress() {
+        history.note(executors("0@a", "1@b", "3@d"));
+        history.note(executors("0@a", "1@b", "4@e"));
+        List.of("0@a", "1@b", "2@c", "3@d", "4@e").forEach(executor -> read(executor, 100));
+
+        JoinReport report = report().withOutput(Map.of("4@e", new Volume(7, 0)));
+
+        assertThat(report.workers()).extracting(WorkerLoad::load).containsExactly(100L, 100L, 307L);
+        assertThat(report.workers().get(2).replacements()).containsExactly("3@d", "4@e");
+    }
+
+    @Test
+    void anHeirIsAWorkerOfItsOwnOnceItsPredecessorIsBack() {
+        history.note(executors("0@a", "1@b", "3@d"));
+        history.note(executors("0@a", "1@b", "2@c", "3@d"));
+        read("2@c", 100);
+        read("3@d", 200);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L, 200L);
+    }
+
+    @Test
+    void onlyOneOfTwoUnnoticedNewcomersInheritsAVacantPlace() {
+        history.note(executors("0@a", "1@b"));
+        read("3@d", 100);
+        read("4@e", 200);
+
+        assertThat(report().workers()).extracting(WorkerLoad::load).containsExactly(0L, 0L, 100L, 200L);
+    }
+
+    /** One worker is there for 100 s, one for 10, and one finishes a task for 10 s more after its notice. */
+    @Test
+    void theSecondFigureIsByTheTimeThatEachWasAvailable() {
+        lasts(10, executors("0@a", "1@b", "2@c"));
+        lasts(10, new Census(executors("0@a", "1@b").up(), Set.of(new Worker("1", "b")), Set.of(new Worker("2", "c"))));
+        lasts(80, executors("0@a"));
+        read("0@a", 950_000);
+        read("1@b", 150_000);
+        read("2@c", 200_000);
+
+        assertThat(report().workers())
+                .extracting(WorkerLoad::availableMillis)
+                .containsExactly(100_000L, 10_000L, 20_000L);
+        assertThat(report().loadWarning().orElseThrow())
+                .contains("2.19 times the average in rows", "1.50 times its share in rows");
+    }
+
+    @Test
+    void itIsUnknownWithoutTimes() {
+        read("0@a", 100);
+
+        assertThat(report().loadRatioByTime()).isEmpty();
     }
 
     @Test
@@ -118,6 +177,12 @@ class WorkerLoadsTest {
 
         loads.addScan("0@a", new Volume(2_400_000, 0));
         assertThat(report().loadWarning().orElseThrow()).contains("One task read 2.40 times the average by itself");
+    }
+
+    private void lasts(int seconds, Census census) {
+        history.note(census);
+        nanos += Duration.ofSeconds(seconds).toNanos();
+        history.note(census);
     }
 
     private void read(String executor, long rows) {

@@ -109,7 +109,7 @@ public final class Quorum {
         return check(executors.getAsInt());
     }
 
-    synchronized boolean isMetBy(SparkContext spark, IntSupplier executors) {
+    public synchronized boolean isMetBy(SparkContext spark, IntSupplier executors) {
         noteDepartures(Departures.withNotice(spark));
         return isMetBy(executors.getAsInt());
     }

@@ -50,6 +50,7 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
                 "loadWarning",
                 report().loadWarning()
                         .map(warning -> Html.of("<p><b>%s</b></p>", warning))
+                        .or(() -> report().loadByTime().map(sentence -> Html.of("<p>%s</p>", sentence)))
                         .orElse(Html.of("")));
         parts.put("measured", measured.svg());
         parts.put("plainRatio", Html.of("%.1f", plain.worstRatio()));

@@ -4,15 +4,16 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.placement.Patience;
 import io.evenjoin.core.placement.StallPolicy;
-import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerPool;
 import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.RunningAttempts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -22,15 +23,23 @@ final class JoinPlacement {
     private final LiveWorkers workers;
     private final WorkerLoads loads;
     private final WorkerPool pool;
+    private final Optional<Quorum> quorum;
     private final int plannedWorkers;
     private final Patience patience;
     private final StallPolicy stalls;
     private final List<PlacedRdd<?>> stages = new ArrayList<>();
 
-    JoinPlacement(SparkContext spark, SQLConf conf, LiveWorkers workers, int plannedWorkers, WorkerLoads loads) {
+    JoinPlacement(
+            SparkContext spark,
+            SQLConf conf,
+            LiveWorkers workers,
+            int plannedWorkers,
+            WorkerLoads loads,
+            Optional<Quorum> quorum) {
         this.spark = spark;
         this.workers = workers;
         this.loads = loads;
+        this.quorum = quorum;
         this.plannedWorkers = plannedWorkers;
         patience = PatienceSettings.of(spark, conf);
         pool = new WorkerPool(workers.history(), patience.awaitsMissing());
@@ -61,9 +70,15 @@ final class JoinPlacement {
         stalls.begin(stage.placement());
     }
 
-    /** Takes note of the workers that are up, and returns their number. */
-    int update() {
-        List<Worker> live = workers.now();
+    /** Takes note of the workers that are up. Throws if they have been too few for the timeout. */
+    void update() {
+        workers.now();
+        quorum.ifPresent(needed -> {
+            needed.check(spark, () -> LiveWorkers.count(spark)).ifPresent(tooFew -> {
+                throw tooFew;
+            });
+            pool.noteQuorum(needed.isMetBy(spark, () -> LiveWorkers.count(spark)));
+        });
         pool.update(ExecutorState.cores(spark));
         for (PlacedRdd<?> stage : stages) {
             if (stage == stages.get(stages.size() - 1)) {
@@ -72,7 +87,6 @@ final class JoinPlacement {
                 stage.placement().update();
             }
         }
-        return live.size();
     }
 
     /**

@@ -66,7 +66,7 @@ public final class StageRunner {
         this.timeline = timeline;
         settings = new TaskSettings(conf);
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
-        placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads);
+        placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
     }
 
@@ -209,7 +209,7 @@ public final class StageRunner {
          */
         private SimpleFutureAction<?> submit() {
             awaitQuorum();
-            updateWorkers();
+            placement.update();
             stall.noteSubmission();
             String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
             spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
@@ -241,7 +241,7 @@ public final class StageRunner {
                 RunningAttempts watched = new RunningAttempts(spark, placement.jobProperty());
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
-                    updateWorkers();
+                    placement.update();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
                     }
@@ -287,13 +287,5 @@ public final class StageRunner {
      */
     private void awaitQuorum() {
         quorum.ifPresent(needed -> needed.await(spark, () -> workers.now().size()));
-    }
-
-    private void updateWorkers() {
-        quorum.ifPresentOrElse(
-                needed -> needed.check(spark, placement::update).ifPresent(tooFew -> {
-                    throw tooFew;
-                }),
-                placement::update);
     }
 }

@@ -109,8 +109,17 @@ record StoredReport(
         }
     }
 
+    /** @param replacements null in an older manifest, whose {@code availableMillis} is zero */
     record Worker(
-            String id, String host, boolean upThroughout, long rowsIn, long rowsOut, long bytesIn, long bytesOut) {
+            String id,
+            String host,
+            boolean upThroughout,
+            long rowsIn,
+            long rowsOut,
+            long bytesIn,
+            long bytesOut,
+            long availableMillis,
+            List<String> replacements) {
         static Worker of(WorkerLoad worker) {
             return new Worker(
                     worker.id(),
@@ -119,11 +128,22 @@ record StoredReport(
                     worker.rowsIn(),
                     worker.rowsOut(),
                     worker.bytesIn(),
-                    worker.bytesOut());
+                    worker.bytesOut(),
+                    worker.availableMillis(),
+                    worker.replacements());
         }
 
         WorkerLoad live() {
-            return new WorkerLoad(id, host, upThroughout, rowsIn, rowsOut, bytesIn, bytesOut);
+            return new WorkerLoad(
+                    id,
+                    host,
+                    upThroughout,
+                    rowsIn,
+                    rowsOut,
+                    bytesIn,
+                    bytesOut,
+                    availableMillis,
+                    replacements == null ? List.of() : replacements);
         }
     }
 

@@ -39,7 +39,8 @@ class StoredFormatTest {
                "counts": {"left": 6, "right": 11, "hotInBoth": 7, "hotInOne": 8, "cold": 9, "padding": 10,
                           "packed": {"stored": 0, "pairs": 0}, "projected": 13},
                "workers": [{"id": "w", "host": "h", "upThroughout": true,
-                            "rowsIn": 14, "rowsOut": 15, "bytesIn": 16, "bytesOut": 17}],
+                            "rowsIn": 14, "rowsOut": 15, "bytesIn": 16, "bytesOut": 17,
+                            "availableMillis": 40, "replacements": ["x@i"]}],
                "hotKeys": [{"value": "v", "hash": 18, "leftRows": 19, "rightRows": 20, "path": "HOT_IN_ONE",
                             "broadcast": true, "leftChunks": 21, "rightChunks": 22, "round": 23}],
                "stages": [{"name": "s", "startMillis": 24, "endMillis": 25, "tasks": 26, "retries": 27,
@@ -61,7 +62,7 @@ class StoredFormatTest {
                 List.of(new DataFile("part-1.parquet", 47, 5)),
                 new JoinReport(
                         new RowCounts(6, 11, 7, 8, 9, 10, PackedRowCounts.NONE, 13),
-                        List.of(new WorkerLoad("w", "h", true, 14, 15, 16, 17)),
+                        List.of(new WorkerLoad("w", "h", true, 14, 15, 16, 17, 40, List.of("x@i"))),
                         List.of(new HotKey("v", 18, 19, 20, KeyPath.HOT_IN_ONE, true, 21, 22, 23)),
                         List.of(new StageSpan("s", 24, 25, 26, 27, new CoreTime(28, 29, 30, 31))),
                         32,
