@@ -2,6 +2,8 @@ package io.evenjoin.harness.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.harness.faults.history.Execution;
+import io.evenjoin.harness.faults.history.Fault;
+import io.evenjoin.harness.faults.history.FaultKind;
 import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.LoggedLoads;
@@ -9,6 +11,7 @@ import java.util.Comparator;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,6 +23,12 @@ import java.util.stream.Stream;
 final class LoadChecks {
     private static final double MAX_RATIO = 2.0;
     private static final long MIN_AVERAGE_ROWS = 100_000;
+
+    /** The promised 3 s, Spark's own wait of 3 s for a preferred host, and slack for a busy machine. */
+    private static final long MAX_STANDSTILL_MILLIS = 10_000;
+
+    /** Spark knows of these at once. After other faults, an executor may look free although it takes no task. */
+    private static final Set<FaultKind> DEPARTURES = Set.of(FaultKind.KILL, FaultKind.DECOMMISSION);
 
     private LoadChecks() {}
 
@@ -41,6 +50,14 @@ final class LoadChecks {
                                 tested.execution().loggedLoads()));
     }
 
+    static Stream<String> idleStatements(History history) {
+        return StatementUnderFaults.ours(history)
+                .filter(tested -> tested.faults().stream().map(Fault::kind).allMatch(DEPARTURES::contains))
+                .filter(tested -> tested.execution().loggedLoads().standstillMillis() > MAX_STANDSTILL_MILLIS)
+                .map(tested -> "%s only declined tasks for %d ms"
+                        .formatted(tested, tested.execution().loggedLoads().standstillMillis()));
+    }
+
     /** The bound is promised for our write. Under dynamic allocation, no worker is sure to be up throughout. */
     static double ratio(StatementUnderFaults tested, int workers) {
         Execution execution = tested.execution();
@@ -49,7 +66,7 @@ final class LoadChecks {
                 .distinct()
                 .count();
         return execution.writtenByUs() && !execution.request().allocatesDynamically()
-                ? ratio(workers - struck, execution.loggedLoads())
+                ? ratio(workers - struck - execution.request().heldExecutors(), execution.loggedLoads())
                 : 0;
     }
 

@@ -27,6 +27,7 @@ public enum Promise {
             OutcomeChecks::unclear,
             StatementChecks::hung),
     EVEN_LOAD("no worker has more than twice the average load", LoadChecks::uneven, LoadChecks::unevenStatements),
+    GOES_ON("a statement does not wait for executors that are absent or held", LoadChecks::idleStatements),
     REJOINS("a machine that comes back serves again", found(Inspection.Subject.MACHINES_STILL_DOWN)),
     TIDY("abandoned staging files are removed", found(Inspection.Subject.ABANDONED_FILES)),
     DISCREET("the secret shows in no process list, log or manifest", found(Inspection.Subject.EXPOSED_SECRETS)),

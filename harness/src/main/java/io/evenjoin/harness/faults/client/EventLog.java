@@ -62,6 +62,7 @@ public record EventLog(Path folder) {
     public static LoggedLoads loads(Path log) throws IOException {
         Map<Integer, Integer> rddByStage = new HashMap<>();
         Map<Task, Attempt> attempts = new HashMap<>();
+        Standstills standstills = new Standstills();
         String run = "";
         try (BufferedReader lines = Files.newBufferedReader(log)) {
             // A program that halts may leave half a line.
@@ -77,6 +78,9 @@ public record EventLog(Path folder) {
                     rddByStage.put(event.at("/Stage Info/Stage ID").asInt(), lastRdd(event));
                 }
                 Integer rdd = rddByStage.get(event.path("Stage ID").asInt(-1));
+                if (rdd != null && event.has("Task End Reason")) {
+                    standstills.add(event);
+                }
                 if (rdd != null && event.at("/Task End Reason/Reason").asText().equals("Success")) {
                     attempts.put(
                             new Task(rdd, event.at("/Task Info/Partition ID").asInt()), attempt(event));
@@ -87,7 +91,8 @@ public record EventLog(Path folder) {
         return new LoggedLoads(
                 byHost(all, Attempt::rows),
                 byHost(all, Attempt::bytes),
-                all.stream().anyMatch(Attempt::scannedAndWrote));
+                all.stream().anyMatch(Attempt::scannedAndWrote),
+                standstills.longestMillis());
     }
 
     private static int lastRdd(JsonNode stageSubmitted) {

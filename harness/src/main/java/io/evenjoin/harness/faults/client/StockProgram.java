@@ -6,10 +6,14 @@ import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.spark.SparkExecutorInfo;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -35,6 +39,7 @@ public final class StockProgram {
         while (spark.sparkContext().statusTracker().getExecutorInfos().length <= Integer.parseInt(arguments[1])) {
             Thread.sleep(100);
         }
+        holdExecutors(spark, request.heldExecutors());
         try {
             if (request.sink().hasOldRows()) {
                 declareTarget(spark, request);
@@ -51,6 +56,22 @@ public final class StockProgram {
             SqlProgram.exit(
                     Reply.UNKNOWN,
                     Map.of("error", failure.toString().lines().findFirst().orElseThrow()));
+        }
+    }
+
+    /** Returns once a job that never ends has so many executors of one core. */
+    private static void holdExecutors(SparkSession spark, int executors) throws InterruptedException {
+        if (executors == 0) {
+            return;
+        }
+        var unused = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(Collections.nCopies(executors, Long.MAX_VALUE), executors)
+                .foreachAsync(millis -> Thread.sleep(millis));
+        while (Stream.of(spark.sparkContext().statusTracker().getExecutorInfos())
+                        .mapToInt(SparkExecutorInfo::numRunningTasks)
+                        .sum()
+                < executors) {
+            Thread.sleep(100);
         }
     }
 

@@ -134,7 +134,7 @@ public record StockSpark(
         addExtensions(request, command, settings);
         settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
         command.addAll(List.of("--class", StockProgram.NAME, "spark-internal"));
-        int executors = request.allocatesDynamically() ? 0 : workers.size();
+        int executors = request.executorsAtStart(workers.size());
         command.addAll(List.of(new ObjectMapper().writeValueAsString(request), "" + executors));
         return command;
     }

@@ -27,6 +27,20 @@ public record SqlRequest(
     /** The setting for a statement with several joins: so many are over before a fault is aimed. */
     public static final String JOINS_BEFORE_FAULT = "spark.harness.joinsBeforeFault";
 
+    /** The setting for how many executors another job holds while the statement runs. */
+    public static final String HELD_EXECUTORS = "spark.harness.heldExecutors";
+
+    public static final String MOST_CORES = "spark.cores.max";
+
+    public int heldExecutors() {
+        return Integer.parseInt(settings.getOrDefault(HELD_EXECUTORS, "0"));
+    }
+
+    /** How many executors the statement waits for, on so many machines of one core. */
+    public int executorsAtStart(int machines) {
+        return allocatesDynamically() ? 0 : Integer.parseInt(settings.getOrDefault(MOST_CORES, "" + machines));
+    }
+
     public boolean auto() {
         return "auto".equals(settings.get(MODE));
     }

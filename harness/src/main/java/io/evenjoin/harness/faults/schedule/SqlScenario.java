@@ -27,7 +27,15 @@ public enum SqlScenario {
     /** No machine fails. An input is replaced under {@code evenjoin join}, or under our write in a stock Spark. */
     CHANGING_INPUT,
     /** The driver is killed between two renames of its commit. The statement is then run again, or another follows. */
-    KILLED_DRIVER;
+    KILLED_DRIVER,
+    /** No machine fails. Dynamic allocation may have four times the executors that exist. */
+    FEWER_THAN_ASKED,
+    /** No machine fails. Another job of the application holds most executors throughout. */
+    BESIDE_A_LONG_JOB,
+    /** Most machines give notice during the routing. The statement needs a majority, as one of the command line does. */
+    MOST_LEAVE,
+    /** The application has one executor fewer than there are machines. Each is killed in turn, and the spare one takes over. */
+    CHURN;
 
     /** Those that a run has unless it names others. */
     public static List<SqlScenario> usual() {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 /** The episodes of {@code faults sql}: a pure function of the seed, the machines and the choices. */
 public final class SqlSchedule {
     private static final List<Sink> WITH_OLD_ROWS = List.copyOf(EnumSet.range(Sink.APPEND, Sink.UPDATE));
+    private static final Duration CHURN_INTERVAL = Duration.ofSeconds(12);
 
     /**
      * What an episode is drawn from. A scenario ignores those that it cannot use.
@@ -153,6 +154,15 @@ public final class SqlSchedule {
                         "spark.dynamicAllocation.shuffleTracking.timeout",
                         "3s");
             case EXCLUSION -> Map.of("spark.excludeOnFailure.enabled", "true");
+            case FEWER_THAN_ASKED ->
+                Map.of(
+                        "spark.dynamicAllocation.enabled",
+                        "true",
+                        "spark.dynamicAllocation.maxExecutors",
+                        "" + 4 * workers.size());
+            case BESIDE_A_LONG_JOB -> Map.of(SqlRequest.HELD_EXECUTORS, "" + majority());
+            case MOST_LEAVE -> Map.of("spark.decommission.enabled", "true", "spark.evenjoin.minWorkers", "majority");
+            case CHURN -> Map.of(SqlRequest.MOST_CORES, "" + (workers.size() - 1), "spark.executor.cores", "1");
             default -> Map.of();
         };
     }
@@ -166,16 +176,25 @@ public final class SqlSchedule {
                 yield List.of(
                         new Run(Frontend.SQL_COMMAND, List.of()),
                         new Run(Frontend.SQL_COMMAND, List.of(outage)),
-                        onStock(Frontend.CONTROL, outage));
+                        onStock(Frontend.CONTROL, List.of(outage)));
             }
             case LOST_EXECUTORS -> withControl(outage(random.between(1, minority), point));
             case ALL_EXECUTORS ->
                 withControl(plan(KILL, workers.size(), point, Duration.ofSeconds(random.between(1, 10))));
-            case DYNAMIC_ALLOCATION ->
-                List.of(new Run(Frontend.SPARK_WITH_JAR, List.of()), new Run(Frontend.CONTROL, List.of()));
             case SHRINKING -> withControl(plan(KILL, workers.size() - 1, point, LASTING));
             case DECOMMISSIONING ->
                 withControl(plan(FaultKind.DECOMMISSION, random.between(1, workers.size() - 1), point, LASTING));
+            case DYNAMIC_ALLOCATION, FEWER_THAN_ASKED, BESIDE_A_LONG_JOB -> withControl(List.of());
+            case MOST_LEAVE -> withControl(plan(FaultKind.DECOMMISSION, majority(), InjectionPoint.ROUTE, LASTING));
+            case CHURN ->
+                withControl(workers.stream()
+                        .map(worker -> new PlannedFault(
+                                KILL,
+                                List.of(worker),
+                                InjectionPoint.ROUTE,
+                                CHURN_INTERVAL.multipliedBy(workers.indexOf(worker)),
+                                Duration.ofSeconds(1)))
+                        .toList());
             case EXCLUSION ->
                 withControl(new PlannedFault(
                         FaultKind.FILL_DISK,
@@ -216,6 +235,10 @@ public final class SqlSchedule {
         return new PlannedFault(kind, random.some(machines, workers), point, delay, hold);
     }
 
+    private int majority() {
+        return workers.size() / 2 + 1;
+    }
+
     private PlannedFault changeOfInput() {
         return new PlannedFault(
                 random.oneIn(3) ? FaultKind.SHORTEN_INPUT : FaultKind.REPLACE_INPUT,
@@ -228,15 +251,20 @@ public final class SqlSchedule {
     }
 
     private static List<Run> withControl(PlannedFault planned) {
+        return withControl(List.of(planned));
+    }
+
+    private static List<Run> withControl(List<PlannedFault> planned) {
         return List.of(onStock(Frontend.SPARK_WITH_JAR, planned), onStock(Frontend.CONTROL, planned));
     }
 
-    private static Run onStock(Frontend frontend, PlannedFault planned) {
+    private static Run onStock(Frontend frontend, List<PlannedFault> faults) {
+        return new Run(frontend, faults.stream().map(SqlSchedule::onStock).toList());
+    }
+
+    private static PlannedFault onStock(PlannedFault planned) {
         List<String> stockMachines =
                 planned.machines().stream().map(SqlSchedule::stockMachine).toList();
-        return new Run(
-                frontend,
-                List.of(new PlannedFault(
-                        planned.kind(), stockMachines, planned.point(), planned.delay(), planned.hold())));
+        return new PlannedFault(planned.kind(), stockMachines, planned.point(), planned.delay(), planned.hold());
     }
 }

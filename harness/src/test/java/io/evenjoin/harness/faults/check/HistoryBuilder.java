@@ -32,7 +32,7 @@ final class HistoryBuilder {
     static final Reply REFUSED = failure(Reply.REFUSED, "RESULT_TOO_LARGE");
     static final Reply KILLED = new Reply(128 + 9, "", "");
 
-    final LoggedLoads loggedLoads = new LoggedLoads(new HashMap<>(), new HashMap<>(), false);
+    LoggedLoads loggedLoads = new LoggedLoads(new HashMap<>(), new HashMap<>(), false, 0);
     private final List<Event> events = new ArrayList<>();
 
     HistoryBuilder() {

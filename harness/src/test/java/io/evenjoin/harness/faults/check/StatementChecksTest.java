@@ -24,6 +24,7 @@ import io.evenjoin.harness.faults.history.Execution;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Frontend;
 import io.evenjoin.harness.faults.history.History;
+import io.evenjoin.harness.faults.history.LoggedLoads;
 import io.evenjoin.harness.faults.history.Read.Observation;
 import io.evenjoin.harness.faults.history.Recorder;
 import io.evenjoin.harness.faults.history.Reply;
@@ -278,6 +279,25 @@ class StatementChecksTest {
         settings = Map.of(SqlRequest.MODE, "auto");
         execute(SPARK_WITH_JAR, WRITE, 0, 10, JOINED, INNER).audit(11, INNER, "a");
         assertBroken(Promise.TAKEN_OVER);
+    }
+
+    @Test
+    void catchesAWaitForExecutorsThatHaveLeft() {
+        builder.loggedLoads = new LoggedLoads(Map.of(), Map.of(), false, 30_000);
+        execute(SPARK_WITH_JAR, WRITE, 0, 50, WRITTEN, INNER)
+                .fault(5, 51, KILL, "stock-w1")
+                .audit(51, INNER, "a");
+        assertBroken(Promise.GOES_ON);
+    }
+
+    @Test
+    void doesNotAverageOverExecutorsThatAnotherJobHolds() {
+        settings = Map.of(SqlRequest.HELD_EXECUTORS, "2");
+        execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER).audit(11, INNER, "a");
+        builder.loggedLoads.rows().putAll(Map.of("w1", 600_000L, "w2", 200_000L, "w3", 200_000L));
+        assertBroken();
+        builder.loggedLoads.rows().put("w1", 900_000L);
+        assertBroken(Promise.EVEN_LOAD);
     }
 
     @Test
