@@ -58,3 +58,4 @@ count with and without pushdown for 30 filters on each of two results with those
 - A DataFrame that is filtered and then cached or checkpointed, without a join, is a query of Spark's, and has Spark's rows.
 - `0 IN (SELECT x ...)` becomes a filter only after the last rule that we can add, and may miss a -0.0.
 - Statistics that are simply false are believed.
+- Delta was tested only on files of its own Spark writer, and that test passes without the fix. Tables of delta-rs go through the same rule.

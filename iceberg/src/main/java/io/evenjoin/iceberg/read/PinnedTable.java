@@ -5,6 +5,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.iceberg.MetadataFolder;
+import io.evenjoin.spark.iceberg.UnboundedDeletes;
 import io.evenjoin.storage.commit.InputDescription;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.BatchScan;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.ScanTask;
@@ -57,6 +59,25 @@ final class IcebergInternals {
                 call(scan, "SparkScan", "table"),
                 call(scan, "SparkScan", "projection", "expectedSchema"),
                 call(scan, "SparkPartitioningAwareScan", "tasks"));
+    }
+
+    /** Replaces the tasks of a scan of one snapshot's data, if it has {@link UnboundedDeletes}. */
+    static void addUnboundedDeletes(Scan scan) {
+        String owner = SOURCE + "SparkPartitioningAwareScan";
+        PlannedScan planned = planned(scan);
+        if (DynFields.builder().hiddenImpl(owner, "scan").build(scan).get() instanceof BatchScan batch
+                && batch.snapshot() != null
+                && planned.tasks().stream().allMatch(task -> task.isFileScanTask() && !task.isDataTask())) {
+            List<FileScanTask> tasks =
+                    planned.tasks().stream().map(ScanTask::asFileScanTask).toList();
+            List<FileScanTask> complete = new UnboundedDeletes(planned.table()).addTo(tasks, batch.snapshot());
+            if (!complete.equals(tasks)) {
+                DynMethods.builder("resetTasks")
+                        .hiddenImpl(owner, List.class)
+                        .build(scan)
+                        .invoke(complete);
+            }
+        }
     }
 
     /** The settings with which a table of a Hadoop catalog writes its version hint. Its FileIO has only a copy of them. */

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.plan.LateJoins
+import io.evenjoin.spark.plan.{LateJoins, UnlessOff}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
 import io.evenjoin.spark.tableformat.{StockPlan, WriteDataFiles}
@@ -24,6 +24,9 @@ import scala.util.control.NonFatal
  */
 final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case ReturnAnswer(query) =>
+      UnlessOff(RestoreDeletes)(query): Unit
+      Nil
     case append: AppendData => planned(append, append.write, append.writeOptions)
     case overwrite: OverwriteByExpression => planned(overwrite, overwrite.write, overwrite.writeOptions)
     case overwrite: OverwritePartitionsDynamic => planned(overwrite, overwrite.write, overwrite.writeOptions)

@@ -20,10 +20,17 @@ import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.encryption.EncryptedFiles;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.spark.CommitMetadata;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.spark.SparkCatalog;
@@ -223,7 +230,7 @@ class IcebergWriteSuite extends WriteContract {
 
     /** The file's upper bound is a negative number to Iceberg, and so below its lower bound. */
     @Test
-    void aFilterFindsAUuidWhateverItsFirstBit() throws Exception {
+    void aFilterAndADeleteFindAUuidWhateverItsFirstBit() throws Exception {
         Lake.Table table = lake.table("uuids").prepare("CREATE TABLE $t (a BIGINT) $using");
         Spark3Util.loadIcebergTable(lake.stock, table.name)
                 .updateSchema()
@@ -236,6 +243,36 @@ class IcebergWriteSuite extends WriteContract {
         assertThat(Lake.sorted(lake.ours.sql(
                         table.text("SELECT a FROM $t t JOIN r ON a = b WHERE u = 'e%s'".formatted(rest)))))
                 .containsExactly("{\"a\":14}");
+
+        var stored = Spark3Util.loadIcebergTable(lake.stock, table.name);
+        Schema compared = stored.schema().select("u");
+        var file = EncryptedFiles.plainAsEncryptedOutput(
+                stored.io().newOutputFile(stored.location() + "/data/deletes.parquet"));
+        var deletes = FormatModelRegistry.equalityDeleteWriteBuilder(FileFormat.PARQUET, Record.class, file)
+                .schema(compared)
+                .equalityFieldIds(compared.findField("u").fieldId())
+                .spec(stored.spec())
+                .build();
+        try (deletes) {
+            deletes.write(GenericRecord.create(compared).copy("u", UUID.fromString("e" + rest)));
+        }
+        stored.newRowDelta().addDeletes(deletes.toDeleteFile()).commit();
+
+        assertThat(Lake.sorted(lake.ours.sql(
+                        table.text("SELECT /*+ EVENJOIN(r) */ a FROM $t t JOIN r ON a = b WHERE a > 13"))))
+                .containsExactly("{\"a\":15}");
+        // Other kinds of scan are left alone.
+        assertThat(lake.ours
+                        .sql(table.text("SELECT 1 FROM $t.all_data_files JOIN r ON record_count = b"))
+                        .count())
+                .isOne();
+        assertThat(lake.ours
+                        .read()
+                        .option("start-snapshot-id", stored.currentSnapshot().parentId())
+                        .table(table.name)
+                        .join(lake.ours.table("l"), "a")
+                        .count())
+                .isZero();
     }
 
     /** Gives a file the bounds that Parquet's format asks for, and that Arrow's writer stores. */

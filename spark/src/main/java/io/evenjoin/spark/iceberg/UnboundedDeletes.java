@@ -1,4 +1,4 @@
-package io.evenjoin.iceberg.read;
+package io.evenjoin.spark.iceberg;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,13 +29,13 @@ import org.apache.iceberg.types.Types.NestedField;
  * Gives data files the equality deletes that Iceberg's planner may have ruled out by false bounds. It orders UUIDs as
  * signed numbers, though their bounds are in the order of bytes, and the bounds of floats leave NaN out.
  */
-final class UnboundedDeletes {
+public final class UnboundedDeletes {
     private static final Set<TypeID> MISJUDGED = Set.of(TypeID.UUID, TypeID.FLOAT, TypeID.DOUBLE);
 
     private final Table table;
     private final Set<Integer> misjudgedIds;
 
-    UnboundedDeletes(Table table) {
+    public UnboundedDeletes(Table table) {
         this.table = table;
         misjudgedIds = table.schemas().values().stream()
                 .flatMap(schema -> TypeUtil.indexById(schema.asStruct()).values().stream())
@@ -44,7 +44,7 @@ final class UnboundedDeletes {
                 .collect(Collectors.toSet());
     }
 
-    List<FileScanTask> addTo(List<FileScanTask> tasks, Snapshot snapshot) {
+    public List<FileScanTask> addTo(List<FileScanTask> tasks, Snapshot snapshot) {
         List<DeleteFile> deletes = misjudgedIds.isEmpty() ? List.of() : in(snapshot);
         return deletes.isEmpty()
                 ? tasks
