@@ -1,15 +1,55 @@
-# One folder can get two kinds of timestamp
+# One folder got two kinds of timestamp
 
 **How it showed.** One statement appended a small day, through Spark's writer, and a large day, through ours. DuckDB in New York's time zone then showed one instant as 22:13:20 on the first day and as 17:13:20 on the second, without an error.
 Spark read one value.
 
-**Cause.** Spark's writer stores INT96 by default, and ours microseconds. Each file is right. DuckDB takes INT96 for a time without a zone, and casts all files to the type of the first.
+**Cause.** Spark's writer stores INT96 by default, and ours stored microseconds. Each file is right. DuckDB takes INT96 for a time without a zone, and casts all files to the type of the first.
 
-**Still open.** No change of the default was tried, since none mends every folder. INT96 would bring the same mixture into each folder that an earlier release has filled with microseconds. It also has no statistics, and we cannot write it inside a struct.
-To follow a folder's files would not stop Spark's writer from adding the other kind afterwards, and to change Spark's default would mix the tables that we never write.
+| option | what is left |
+| --- | --- |
+| Take Spark's default. | Every folder that an earlier release has filled with microseconds gets the mixture. |
+| Follow the folder in our writer only. | Spark's writer adds INT96 to such a folder on the next small day. |
+| Change Spark's default when the jar is loaded. | Every table that Spark has filled gets the mixture. |
+| **Take Spark's setting, and let both writers follow a folder that has only the other kind.** | A writer without the jar can still add the other kind. |
 
-With `spark.sql.parquet.outputTimestampType` set to `INT96` or to `TIMESTAMP_MICROS`, both writers agree, and DuckDB showed one value.
+**Fix.** `FollowTableTimestamps` is a rule of the optimizer, and runs before the writer is chosen. Where folder and setting agree, it leaves the plan alone. Otherwise the command gets a subclass of Spark's format,
+which needs no support for a write option. The folder also wins over an explicit setting, which a site may have made for all its jobs. `join` asks the same `TableTimestamps`, and prefers microseconds.
+In a batch with SQL statements, a `join` line that writes a partition prefers Spark's setting, since both kinds of line may be planned while the table is still empty.
 
-**Test.** `AsInSparkWriteTest.timestampsHaveSparksTypeByDefault` is an expected failure. `timestampsHaveTheTypeThatIsSet` holds the remedy.
+- Only files that stay count. So an overwrite of a whole folder follows the setting, and an overwrite of the one odd partition repairs a table. `t/day=5` follows the other `t/day=...`.
+- A folder of milliseconds gets microseconds. Both are instants to DuckDB, and milliseconds would drop digits. A setting of milliseconds leaves the write to Spark, as before.
+- Delta and Iceberg keep microseconds. Their readers take the type from the table, and their statistics need bounds.
+
+**Looking at the folder.** A sample can mislead only where the table is mixed already, and there neither choice adds a kind. The first file of the preferred kind ends the search, and eight of the other decide.
+A listing ends after 1,000 entries. With 1,500 partitions that takes 3 requests if the table agrees with the setting, and 17 if it does not.
+
+**INT96 on the fast path.** The writer converts a value once, when it buffers it, so tiles repeat it as cheaply as any other. The reader had INT96 already. Three things would have been lost or wrong with the new default:
+a nested timestamp sent the write back to Spark; jobs of a batch shared their pages only with microseconds; and instants of nanoseconds were taken for INT96 too. INT96 chunks now get no bounds, which had been found in the order of their bytes.
+
+**Cost.** A left join at scale 0.4 with seed 4611, in one warm PySpark with `local[4]`. Two of the result's 11 columns are timestamps. Each figure is of one of three alternating runs.
+The machine was busy, with a load of about 40 on its 32 cores, so the seconds of CPU say more than the wall times. No quiet machine was free.
+
+| workload | input | result | CPU seconds | wall seconds | MB |
+| --- | --- | --- | --- | --- | --- |
+| `uniform`, 10.6 M rows | microseconds | microseconds | 7.1, 7.2, 6.9 | 2.3, 2.1, 1.8 | 196 |
+| | microseconds | INT96 | 9.5, 8.6, 7.6 | 4.5, 3.1, 3.0 | 186 |
+| | INT96 | microseconds | 6.8, 7.6, 6.5 | 2.7, 2.4, 2.7 | 197 |
+| `nightly`, 235 M rows | microseconds | microseconds | 8.1, 7.5, 7.7 | 2.3, 2.4, 2.3 | 199 |
+| | microseconds | INT96 | 8.8, 8.5, 8.6 | 2.8, 2.8, 3.3 | 189 |
+| | INT96 | microseconds | 7.6, 8.2, 6.7 | 2.2, 2.8, 2.5 | 200 |
+
+By the medians, writing INT96 takes 21% more CPU without skew, and 12% more with it. Reading it takes no more.
+
+**Wrong guesses.**
+
+- INT96 was expected to be larger, since it has no delta encoding. These files are 5% smaller. Times that are in order were not measured, and should lose.
+- `verify` was expected to need no change. Outside UTC it made the same mistake as the user's DuckDB, and refused a right result. `Int96Columns` now makes instants of such columns, in inputs too.
+
+**Other types.** `StoredTypesTest` compares the two writers' schemas, type by type. We had annotated variants whatever the setting; if it is off, the write is now Spark's. One difference stays: Spark marks a field as required
+where the query proves that, and we never do. DuckDB 2.0, pyarrow 27 and Polars 2.2 read such a mixture in either order.
+
+**Still possible.** Two separate programs with different preferences may begin one empty table at once. A result's size is predicted as if it had microseconds.
+
+**Tests.** `StoredTypesTest`, of which six cases failed without the rule; `UniformTableTest`; `TableTimestampsTest`; and `AsInSparkWriteTest.timestampsHaveSparksTypeByDefault`, which was an expected failure.
 
 **Found by** a tester.

@@ -57,7 +57,7 @@ private[spark] object FileSettings extends SQLConfHelper {
   def timestampsOf(settings: SQLConf): TimestampEncoding =
     if (settings.parquetOutputTimestampType == SQLConf.ParquetOutputTimestampType.INT96) TimestampEncoding.INT96 else TimestampEncoding.INT64
 
-  /** For files that need not match Spark's by default. INT64 is smaller, and has statistics. */
+  /** For files that need not match Spark's by default. INT64 is faster, and has statistics. */
   def timestampsIfSet(settings: SQLConf): TimestampEncoding =
     if (settings.contains(Timestamps)) timestampsOf(settings) else TimestampEncoding.INT64
 
