@@ -43,7 +43,10 @@ class PrivateApiTest {
         assertThat(schedulingStateAccessedBy("core|storage|spark"))
                 .isSubsetOf(
                         "excludedNodeList",
+                        "getExecutorAvailableCpus",
+                        "getExecutorDecommissionState",
                         "getExecutorIds",
+                        "getExecutorResourceProfileId",
                         "getExecutorsAliveOnHost",
                         "getMapLocation",
                         "getMapSizesByExecutorId",
