@@ -37,7 +37,7 @@ The fix above judged by the plan wherever Spark had no checksums, and ignored th
 | `row_number` over ties | 714 | 713 |
 | a JDBC source | 745 | 745 |
 
-With the JDBC source, our write committed 300 rows of 600 with two different values. Reading showed three more gaps. Nothing looked once the join had released its rows, though the other use may come later.
+With the JDBC source, our write committed 300 rows of 600 with two different values. Reading showed three more gaps. Nothing looked once the join had released its rows, though the other use may come later: 687 pairs, even with a UDF that is marked as random.
 A rerun before the join's start did not count, though the other use may have come earlier. And two uses of one aggregate did not count as shared if the optimizer had merged a different projection into each, though Spark reuses the shuffle of their partial results.
 
 **Options.**
@@ -60,3 +60,4 @@ We expected any loss during the first writing of a shared shuffle to be harmless
 `norIfSparksOwnIdsAreGivenToShuffledRows` had demanded the error of ids that came out the same. Those now survive, and it demands the error of ids whose rows really come in another order.
 
 **Cost.** A shuffle whose rows differ only in form, such as the order within a `collect_set`, counts as changed.
+A join and a union of one shared side of 4 million rows took 2.65, 2.73 and 2.48 s, against 2.56, 2.35 and 2.37 s with 4dc6c761. The two jars took turns on six cores of a busy machine, and each figure is the better of two runs.
