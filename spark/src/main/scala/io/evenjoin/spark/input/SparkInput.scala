@@ -9,6 +9,7 @@ import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.rerun.{FillCaches, JoinOperator, StaleBroadcasts}
 import io.evenjoin.spark.rows.{Expressions, RowBatcher, RowOrder}
 import io.evenjoin.spark.shim.Determinism
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
