@@ -43,7 +43,7 @@ public record Manifest(
     public static final String FILE_NAME = "_manifest.json";
 
     /** Raise it in each release that mends a wrong result, so that a repeated job computes its rows again. */
-    static final int REVISION = 1;
+    static final int REVISION = 2;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
