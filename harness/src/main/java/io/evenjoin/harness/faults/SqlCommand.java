@@ -41,7 +41,7 @@ final class SqlCommand implements Callable<Integer> {
     @Option(names = "--workers", description = "Of evenjoin's cluster, and as many of the stock Spark.")
     private int workers = 3;
 
-    @Option(names = "--scenarios", split = ",", description = "By default, all but KILLED_DRIVER.")
+    @Option(names = "--scenarios", split = ",", description = "By default, all before KILLED_DRIVER.")
     private List<SqlScenario> scenarios = SqlScenario.usual();
 
     @Option(names = "--sides", split = ",")

@@ -1,0 +1,50 @@
+# Workers are places, and a join does not wait for absent ones
+
+**Problem.** To keep the plain load bound, a join waited for executors that were missing or busy, and then went on or failed. Most clusters are shared or elastic, so that rule hurt without any fault.
+With four executors and one more every 40 s, a job took 271 s where stock Spark took 107. Beside a query that held three of six executors it failed with `WORKERS_BUSY`. Three of six that left with notice failed the command line.
+A replacement at a new address counted as one more worker, so steady churn lowered the survivors' cap and ended at ratios of 2.1 to 2.4.
+
+**The rule** is in [ARCHITECTURE.md](../ARCHITECTURE.md#where-a-task-runs). The old one remains under `acceptUnevenLoad=false`.
+
+## Choices
+
+The options that were not chosen were reasoned about, and not built.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| When does time replace the plain average? | When no majority has been there throughout, and workers of equal speed would end at twice the average or more. That is just when only idling could keep the bound. | Whenever most workers were there for a part only. That is true of every job whose executors start a second apart, and of one whose machines all restart, and both can keep the plain bound. |
+| What is a share by time before the job has ended? | A forecast: what is done is divided by the times so far, and the rest equally among those that are there. | The times so far. A newcomer would have no room for its first task. |
+| How is a held executor recognised? | From the scheduler: it has no free core, and no attempt of this join. | From a stall of 3 s, as before. A stall begins only when the join's last running task ends, and free cores idle until then. |
+| Do executors count that are down or held from the start? | Not in the report. The cap leaves room for them while they are a minority, but no task waits for them. | Ignoring them. With three of five up, a fast worker could take 1.7 / 3 of the job, which is 2.8 times the average if the other two turn up at the end. |
+| Does a newcomer inherit the place of one that is lost later? | Only on the same host, as before. | On any host. Two workers that had worked side by side would become one with twice the load, through no fault of placement. |
+| Do the jobs of one batch wait for each other's workers? | Yes: the command line sets `placementWaitSeconds`. They are one client's work on a cluster without faults, and a declined core goes to a sibling. | Treating siblings as other jobs. Four writes at once on four executors ended at 2.39 that way. |
+
+## Measured
+
+Six executors of one core on loopback, with work that is paced by sleeping. Each figure is one run on a crowded machine, and the runs were not alternated, so a few seconds mean nothing. All results were exact. "Before" is from the report of the bug.
+
+| case | before | SQL | command line | stock Spark |
+| --- | --- | --- | --- | --- |
+| six executors of at most 20 | all idle for a minute | 87 s | | 85 s |
+| four, and one more every 40 s | 271 s | 104 s | 91 s | 95 s |
+| three held by another query | failed after 66 s | 12 s | | 33 s, on cold executors |
+| three killed | all idle for 61 s | 148 s, 145 s | | 144 s |
+| three leave with notice | the command line failed | | 118 s | 142 s |
+| all replaced, one every 17 s | ratios of 2.1 to 2.4 | 133 s at 1.38, 141 s at 1.35 | 123 s at 1.37 | failed after 111 s |
+
+With three killed, the plain ratio was 2.09 and that by time 1.16. Under churn they were 1.35 and 1.36. Spark's event log gave the same four figures, and each worker's time within about a second.
+
+## Tests
+
+`ChangingClusterTest` runs the real placement and stall timers against a simulated clock. In 150 random cases a minority is down or held and speeds differ thirtyfold, and the plain bound holds. In 150 more most workers come late or leave early, and the bound by time holds.
+`AwaitedWorkersTest` has real executors that are held, never come, or give notice. The fault harness has the scenarios `FEWER_THAN_ASKED`, `BESIDE_A_LONG_JOB`, `MOST_LEAVE` and `CHURN`, and the check `GOES_ON`.
+The tests of the old rule keep their assertions under `acceptUnevenLoad=false`.
+
+## What is left
+
+- **A wrong guess:** that the bound by time could always be held. With speeds that differ tenfold, 37 of 150 simulated cases missed it, by up to 5.75. In all of them workers had left. A slow survivor's long time alone shrinks the shares
+  of those that are gone, and only holding everyone to the slowest worker's pace could prevent that. The test now gives the survivor the highest speed. The report shows such a miss.
+- A share by time treats all rows alike, but a product's rows are far cheaper than routed ones. A worker that is there only for a quick stage may exceed its share with its first task.
+- Joins of several clients that share executors under the fair scheduler no longer keep the plain bound by default. `placementWaitSeconds` brings that back.
+- An executor with one free core of eight is there. Others may be held back for it, as for a slow one.
+- An executor that looks free but gets no task, because Spark bars it from the stage, is still awaited for up to 30 or 60 s if the others have no room.
