@@ -20,6 +20,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## An even load
 
+- [Workers are places](workers-are-places.md): a join does not wait for absent workers, and a replacement inherits a place.
 - [Each executor counts its own load](counted-load.md): a rule of placement that waits for no listener.
 - [A load cap that rises with the idle cores](rising-cap.md): the present rule, and why fast machines took 1.65 times the average.
 - [Two tasks a core](packed-tasks.md): where a cluster's time goes, few files, and tasks that keep their finished units.
@@ -44,6 +45,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## Speed
 
+- [Where the time goes on wide logs](profiles-of-logs.md): profiles of nine workloads, and the order of the work.
 - [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
 - [Rows in the shuffle](row-format.md): bit-packed records, partitioned as they are packed, and parts that stay in the cache.
 - [The cost of a row](row-cost.md): a second pass over routing and joining, doubles as digits, and why widths are still not frozen.
@@ -273,6 +275,14 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [M5: a slice outgrew its memory while it was loaded](bug-m05-slice-outgrows-its-memory.md)
 - [M6: out of heap, an embedded join exited with 52 and said nothing](bug-m06-heap-exhausted.md)
 
+### Other writers' files, and typed files
+
+- [N1: Iceberg values of other classes](bug-n01-iceberg-values-of-other-classes.md)
+- [N2: statistics that do not cover a row](bug-n02-statistics-that-do-not-cover-a-row.md)
+- [N3: invisible characters in files that people type](bug-n3-invisible-characters.md)
+- [N5: tables whose files differ in type](bug-n5-types-differ-between-files.md)
+- [N6: unsupported files were called corrupt, and the command line read only Parquet](bug-n6-unsupported-called-corrupt.md)
+
 ### Found while mending or attacking the others
 
 - [Our write skipped two steps of Spark's own](bug-new-checks-of-sparks-write.md)
@@ -370,7 +380,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A batch refused to drop a table over a glob](bug-new-drop-of-a-glob-was-refused.md)
 - [A batch could not drop a managed table on HDFS](bug-new-drop-of-a-managed-table-on-hdfs.md)
 - [A batch's `DROP TABLE` waited for a frozen name node without an error](bug-new-drop-waited-for-a-frozen-name-node.md)
-- [A disk that was freed counts as bad for ten minutes (open)](bug-new-freed-disk-counts-as-bad.md) **Open, wholly or in part.**
+- [A disk that was freed counted as bad for ten minutes](bug-new-freed-disk-counts-as-bad.md)
 - [A glob that began in a missing folder passed over it](bug-new-glob-that-begins-in-a-missing-folder.md)
 - [Globs that Spark forgets, and folders that come back during a listing](bug-new-globs-that-spark-forgets.md)
 - [A coordinator whose disk hung kept the lead](bug-new-hung-coordinator-kept-the-lead.md)
@@ -381,19 +391,19 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [More jobs completed a lazy checkpoint during a loss](bug-new-other-jobs-complete-a-checkpoint.md)
 - [The rerun of an overwrite applied twice if its own input had another name, or had been collected](bug-new-own-input-under-another-name.md) **Open, wholly or in part.**
 - [`join --partition` wrote into a folder that held a flat result](bug-new-partition-beside-a-flat-result.md)
-- [`join --partition` left the old rows in a folder that was escaped differently](bug-new-partition-that-another-program-escaped.md) **Open, wholly or in part.**
+- [`join --partition` left the old rows in a folder that was escaped differently](bug-new-partition-that-another-program-escaped.md)
 - [An overwrite left the old rows in a folder that was escaped as UTF-8](bug-new-partition-that-is-escaped-as-utf-8.md)
 - [A raised `node --copies` left old files with the old number, and status said that none lacked a copy](bug-new-raised-copies-left-old-files.md)
 - [Three ways to mislead a batch's second run](bug-new-second-runs-that-were-misled.md)
 - [A new plan or a scalar subquery computed a shared side twice](bug-new-shared-side-in-a-new-plan.md)
-- [One folder can get two kinds of timestamp](bug-new-two-kinds-of-timestamp.md) **Open, wholly or in part.**
+- [N4: one folder could get two kinds of timestamp](bug-new-two-kinds-of-timestamp.md)
 - [After a loss, two uses of a side still got different values](bug-new-two-uses-after-a-loss.md) **Open, wholly or in part.**
 - [Spark substituted `${...}` in the expressions of `join`](bug-new-variables-in-join-options.md)
 - [Our write completed no lazy checkpoint](bug-new-write-completes-no-checkpoint.md)
 - [The rerun of an overwrite applied its change twice if `applyInPandas` read the folder](bug-new-own-input-in-a-function-over-groups.md)
-- [The rerun of an overwrite that reads another partition keeps later rows (open)](bug-new-rerun-keeps-later-rows.md) **Open, wholly or in part.**
-- [A truncated block of the user's cache on disk loses rows (open)](bug-new-truncated-cache-of-the-user.md) **Open, wholly or in part.**
-- [Under the legacy parser, `evenjoin sql` prints a year without its era (open)](bug-new-year-without-its-era.md) **Open, wholly or in part.**
+- [The rerun of an overwrite that reads another partition kept later rows](bug-new-rerun-keeps-later-rows.md)
+- [A truncated block of the user's cache on disk lost rows](bug-new-truncated-cache-of-the-user.md) **Open, wholly or in part.**
+- [Under the legacy parser, `evenjoin sql` printed a year without its era](bug-new-year-without-its-era.md)
 - [A stage that was submitted again forgot that it had lost work](bug-new-resubmission-forgot-a-loss.md)
 
 ## The runs
