@@ -154,6 +154,12 @@ public final class CommittedJoin {
         });
     }
 
+    /** Writes the same rows from another producer, such as Spark's own join. No limit on their size applies. */
+    public Committed runFrom(BatchProducer rows, JoinProgress progress) {
+        return write.run(
+                new BatchFiles(spark, inputs.query(), request, commit -> rows), new JobMonitor(spark), progress);
+    }
+
     /** Begins the commit for a join that the caller runs. Empty if the result is already committed. */
     public Optional<StagedJoin.Begun> begin(PlannedJoin asRequested) {
         return write.begin() instanceof PendingCommit commit

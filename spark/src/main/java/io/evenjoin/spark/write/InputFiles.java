@@ -2,7 +2,6 @@ package io.evenjoin.spark.write;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
-import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.scan.VersionedFormat;
 import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.JobDescription;
@@ -14,7 +13,6 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -42,11 +40,6 @@ public record InputFiles(LogicalPlan query, Join join) {
     JobDescription describe(WriteRequest request) {
         return new JobDescription(
                 describe(request.left(), join.left()), describe(request.right(), join.right()), request.options());
-    }
-
-    /** The files of each scan, including those in subqueries. */
-    List<ScannedFiles> scans(SparkSession spark) {
-        return ScannedFiles.of(spark, query);
     }
 
     public List<Path> roots() {

@@ -4,7 +4,7 @@ import io.evenjoin.core.error.ErrorCode
 import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.plan.{JoinPolicy, TagSharedSides, WithoutOurJoins}
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.shim.{FixedPointRules, SessionScope}
+import io.evenjoin.spark.shim.{FixedPointRules, MapOutputs, SessionScope}
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
@@ -69,6 +69,9 @@ private[spark] object SparksRun extends Logging {
     case broadcast: BroadcastExchangeLike => broadcast.executeBroadcast[Any](): Unit
     case _ => plan.children.foreach(runStages)
   }
+
+  /** Throws if such a plan has lost a shuffle, where outputs have no ages to show whether that has done harm. */
+  def requireNoUnseenLoss(plan: SparkPlan): Unit = if (!MapOutputs.areNamedByAttempt) StaleBroadcasts.requireNoLossWithoutAges(plan)
 
   def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
 

@@ -1,12 +1,13 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.ErrorKind.USER
-import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.core.report.{JoinProgress, JoinReport, PackedRowCounts, RowCounts}
-import io.evenjoin.spark.failure.{CommitLatch, JobMonitor}
-import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import io.evenjoin.core.error.EvenJoinException
+import io.evenjoin.core.report.JoinProgress
+import io.evenjoin.spark.execution.JoinOutcome
+import io.evenjoin.spark.failure.JobMonitor
+import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
 import io.evenjoin.spark.sql.{FolderTarget, FollowTableTimestamps}
-import io.evenjoin.spark.write.WriteRequest
+import io.evenjoin.spark.write.{CommittedWrite, FileProducer, WriteRequest}
 import io.evenjoin.storage.commit._
 import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
@@ -45,24 +46,13 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
 
   /** @param precondition may throw, just before the commit changes what a reader sees */
   def run(baseline: Baseline, monitor: JobMonitor, progress: JoinProgress, precondition: () => Unit): Manifest =
-    monitor.runWriting[Committed](output, progress, latch => spark.withActive {
-      output.begin(job, ifExists) match {
-        case commit: PendingCommit =>
-          try {
-            // The commit guards what it has found, so the output is compared only once it has begun.
-            if (target.overwrites && !output.mayReplace(baseline)) throw changedMeanwhile
-            monitor.awaitWorkers()
-            val files = stage(commit.staging)
-            publish(commit, files, latch, baseline, precondition)
-          } finally commit.close()
-        case earlier => earlier.asInstanceOf[Committed]
-      }
-    }).manifest
+    new CommittedWrite(spark, output, job, ifExists, () => precondition()).replacing(baseline).run(producer, monitor, progress).manifest
 
-  private def changedMeanwhile = new EvenJoinException(
-    ErrorCode.OUTPUT_EXISTS,
-    s"Another writer has changed $output since this statement was planned.",
-    "Run the batch again if it should replace what is there now.")
+  private def producer: FileProducer = (commit, awaitWorkers, _) => {
+    awaitWorkers.run()
+    val files = stage(commit.staging)
+    new FileProducer.Written(files.asJava, JoinOutcome.reportWithoutJoin(files.map(_.rows).sum))
+  }
 
   private def ifExists = if (target.overwrites) IfExists.OVERWRITE else IfExists.KEEP
 
@@ -81,16 +71,5 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
     }
     target.requireWithinPartition(protocol.files)
     protocol.files
-  }
-
-  private def publish(
-      commit: PendingCommit, files: Seq[DataFile], latch: CommitLatch[Committed], baseline: Baseline, precondition: () => Unit) = {
-    val counts = RowCounts.ofJoin(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE).withProjected(files.map(_.rows).sum)
-    val report = new JoinReport(counts, java.util.List.of(), java.util.List.of(), java.util.List.of(), 0, 0, 0, 0, 0)
-    latch.guard(() => commit.publish(files.asJava, report, step => {
-      if (step == CommitStep.CHECKED) precondition()
-      if (target.overwrites && output.isComparedAt(step)) output.requireReplaceable(baseline, files.asJava)
-      if (step == CommitStep.CHECKED) latch.pass()
-    }))
   }
 }

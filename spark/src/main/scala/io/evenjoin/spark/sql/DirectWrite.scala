@@ -2,21 +2,19 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.core.spec.JoinType
-import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin, ProjectedJoin}
+import io.evenjoin.spark.execution.SparkRowsProducer
+import io.evenjoin.spark.input.SparkInput
+import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rerun.SparksRun
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Baseline, Committed}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeReference, EqualTo, Literal}
+import org.apache.spark.sql.catalyst.expressions.Alias
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import org.apache.spark.sql.execution.{ProjectExec, RDDScanExec}
-import org.apache.spark.sql.types.IntegerType
 import scala.jdk.CollectionConverters._
 
 /**
@@ -37,28 +35,28 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
   /** Throws if the output is not one that we may write. */
   def check(spark: SparkSession): Unit = job(spark).checkOutput()
 
-  def run(spark: SparkSession, join: ProjectedJoin): Committed = {
-    val schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
-    try target.finishInterrupted().getOrElse(job(spark).notCountingBadValues().run(() => PlannedJoin.of(schema, join), JoinProgress.NONE))
+  def run(spark: SparkSession, join: ProjectedJoin): Committed = commit(spark)(_.run(() => PlannedJoin.of(schema, join), JoinProgress.NONE))
+
+  /**
+   * Writes the rows of [[SparksRun]] with the same writer and commit, or else throws the failure again. Spark's own writer
+   * would delete the old result first, and then most likely fail too.
+   */
+  def runInSparkAfter(failure: Throwable, spark: SparkSession): Committed = SessionScope.run(spark) {
+    val columns = target.columns.map(column => Alias(column.transform { case alias: Alias => alias.child }, column.name)())
+    val plan = SparksRun.after(failure, spark, Project(columns, target.query), source.join)
+    val rows = new SparkRowsProducer(schema, () => SparkInput.rowsOf(plan), () => SparksRun.requireNoUnseenLoss(plan))
+    commit(spark)(_.runFrom(rows, JoinProgress.NONE))
+  }
+
+  private def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
+
+  private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
+    try target.finishInterrupted().getOrElse(run(job(spark).notCountingBadValues()))
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
       // The query's own error reaches the user as it would without us.
       case failure: EvenJoinException if failure.code == ErrorCode.BAD_CONDITION => throw Option(failure.getCause).getOrElse(failure)
     }
-  }
-
-  /**
-   * The rows of [[SparksRun]], for the same writer and commit, or else throws the failure again. Spark's own writer
-   * would delete the old result first, and then most likely fail too.
-   */
-  def bySparkAfter(failure: Throwable, spark: SparkSession): ProjectedJoin = SessionScope.run(spark) {
-    // Our writer takes rows only from a join. Those with a null key stay in their task.
-    val (key, other) = (Alias(Literal(null, IntegerType), "key")(), AttributeReference("other", IntegerType)())
-    val columns = target.columns.map(column => Alias(column.transform { case alias: Alias => alias.child }, column.name)())
-    val rows = SparksRun.after(failure, spark, Project(columns :+ key, target.query), source.join)
-    val nothing = RDDScanExec(Seq(other), spark.sparkContext.emptyRDD[InternalRow], "nothing")
-    ProjectedJoin.of(ProjectExec(rows.output.init, EvenJoinExec(JoinType.ANTI, EqualTo(rows.output.last, other), rows, nothing)))
-  }
 
   override def toString: String = target.description
 

@@ -52,7 +52,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
   private def writeOursOrSparks(): Manifest =
     try write(ProjectedJoin.of(child))
     catch {
-      case NonFatal(failure) => write(direct.bySparkAfter(failure, session))
+      case NonFatal(failure) => direct.runInSparkAfter(failure, session).manifest
     }
 
   private def write(join: ProjectedJoin): Manifest = join.whenReady {

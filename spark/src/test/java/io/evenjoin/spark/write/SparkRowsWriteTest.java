@@ -1,0 +1,118 @@
+package io.evenjoin.spark.write;
+
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Our join fails on a value, so Spark's join computes the rows that our writer and commit take. */
+class SparkRowsWriteTest {
+    private static final String JOIN =
+            "SELECT %s FROM (%s) l JOIN range(120) r ON l.k = r.id AND only_in_spark(l.k + r.id) >= 0";
+    private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
+    private static final AtomicBoolean LOSES = new AtomicBoolean();
+    private static SparkSession spark;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder()
+                .master("local[1]")
+                .config("spark.log.level", "OFF")
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config("spark.sql.shuffle.partitions", 6)
+                .config(Setting.MODE.key(), "always")
+                .config(Setting.BATCH_ROWS.key(), 64)
+                .getOrCreate();
+        spark.udf()
+                .register(
+                        "salt",
+                        (UDF1<Long, Long>) any -> ThreadLocalRandom.current().nextLong(1000),
+                        LongType);
+        spark.udf().register("only_in_spark", (UDF1<Long, Long>) SparkRowsWriteTest::onlyInSpark, LongType);
+        spark.udf().register("losing", (UDF1<Long, Long>) SparkRowsWriteTest::losing, LongType);
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 100})
+    void writesEveryValue(int partitions) {
+        String columns =
+                "k, nullif(n %% 7, 0) a, concat('t', n) b, array(n, NULL) c, named_struct('x', n / 2) d, int(k %% %d) p"
+                        .formatted(Math.max(1, partitions));
+        String left = "SELECT id % 120 k, id n FROM range(0, 3000, 1, 2)";
+
+        Dataset<Row> read =
+                written(JOIN.formatted(columns, left), partitions == 0 ? new String[0] : new String[] {"p"});
+
+        assertThat(read.orderBy("b").collectAsList())
+                .isEqualTo(spark.sql("SELECT %s FROM (%s) ORDER BY b".formatted(columns, left))
+                        .collectAsList());
+    }
+
+    /** Whatever the salts are, each key has five rows. With checksums, Spark 4.1 notices the loss itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsOneComputationAfterALoss(boolean checksums) {
+        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", checksums);
+        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", checksums);
+        String salted =
+                "SELECT k, count(*) OVER (PARTITION BY salt) m FROM (SELECT id % 120 k, salt(id) salt FROM range(0, 600, 1, 6))";
+        LOSES.set(true);
+
+        Dataset<Row> read = written(JOIN.formatted("k, losing(m) m", salted));
+
+        assertThat(LOSES).as("the loss is yet to come").isFalse();
+        assertThat(read.groupBy("k").count().collectAsList()).hasSize(120).allMatch(key -> key.getLong(1) == 5);
+    }
+
+    private Dataset<Row> written(String query, String... partitionColumns) {
+        Path out = folder.resolve("out");
+        HAS_FAILED.set(false);
+        spark.sql(query).write().partitionBy(partitionColumns).parquet(out.toString());
+        assertThat(HAS_FAILED).isTrue();
+        assertThat(out.resolve("_manifest.json")).exists();
+        return spark.read().parquet(out.toString());
+    }
+
+    private static Long onlyInSpark(Long value) {
+        if (StackWalker.getInstance()
+                .walk(calls -> calls.anyMatch(call -> call.getClassName().startsWith("io.evenjoin.core.join")))) {
+            HAS_FAILED.set(true);
+            throw new ArithmeticException("a bad value");
+        }
+        return value;
+    }
+
+    /** Loses all map output in the third task. One core runs the tasks in order, so two have written their files. */
+    private static Long losing(Long value) {
+        if (TaskContext.getPartitionId() == 2 && HAS_FAILED.get() && LOSES.getAndSet(false)) {
+            MapOutputTrackerMaster tracker =
+                    (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+            tracker.removeOutputsOnExecutor(SparkEnv.get().executorId());
+        }
+        return value;
+    }
+}
