@@ -22,4 +22,7 @@ evenjoin's own reader still takes 32-bit numbers as 64-bit ones. Any other widen
 **What failed.** The first version built all readers from one Hadoop configuration. Spark writes the requested schema into it, and an embedded broadcast does not copy it,
 so every reader got the last schema: "has the column [k] as INT64, which Spark cannot read as int".
 
+**Verifying.** DuckDB's `union_by_name` lets an empty file decide a type, and `--on-workers` took all types from the first file. `verify` now reads the footers with parquet-java,
+takes the types from one file of each schema that has rows, and casts each task's files to them.
+
 **Tests.** `DifferingFilesTest`.

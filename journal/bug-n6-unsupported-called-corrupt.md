@@ -47,4 +47,15 @@ Options are on a list, since `mode=DROPMALFORMED` or `samplingRatio` would undo 
 `verify` copies such an input as Parquet. DuckDB parses CSV and JSON, and the ORC library's row reader reads ORC. The columns' types come from the manifest, so a wrong inference would be shared.
 DuckDB therefore checks that each inferred exact number of a CSV prints as it was written.
 
+## What the first version missed
+
+About 160 variants of three samples, as editors and spreadsheets save them, were joined and verified, and then some files from pyarrow and pandas. No variant changed a value. These did go wrong:
+
+| input | what happened | fix |
+| --- | --- | --- |
+| an ORC timestamp with nanoseconds | Spark cut them off, and `verify` agreed. | `OrcNanoseconds` reads the timestamps of files that Spark did not write, and such a column is refused. |
+| the JSON string `"\ud83d"` | It became `?`. | The survey refuses it. |
+| mixed line ends, a line of blanks, or a blank before a quote | The join was right, but DuckDB failed or read another value. | `TidyCsv` |
+| a JSON number of 29 digits, an array on each line, or `dateFormat` | Likewise. | `TidyJson`, `TextCasts` |
+
 **Tests.** `TextTablesTest`, `OtherFormatsTest` and `UnsupportedInputTest`.

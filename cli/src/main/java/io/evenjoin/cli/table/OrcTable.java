@@ -12,6 +12,7 @@ import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -33,7 +34,7 @@ import org.apache.spark.sql.types.StructType;
 /** An ORC table whose footers have all been read. */
 record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, List<Footer> footers)
         implements FileTable {
-    record Footer(Path file, TypeDescription schema, boolean hasRows, boolean isEncrypted) {}
+    record Footer(Path file, TypeDescription schema, boolean hasRows, boolean isEncrypted, BitSet inNanoseconds) {}
 
     static OrcTable open(Configuration hadoop, TableFiles files, ReadOptions options) throws IOException {
         return new OrcTable(
@@ -72,19 +73,28 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
         List<String> names = footer.schema().getFieldNames();
         StoredColumns.requireDistinct(names, footer.file());
         return CatalystRules.asNullable(new StructType(IntStream.range(0, names.size())
-                .mapToObj(
-                        i -> convert(names.get(i), footer.schema().getChildren().get(i), footer.file()))
+                .mapToObj(i -> convert(footer, i))
                 .toArray(StructField[]::new)));
     }
 
-    private static StructField convert(String name, TypeDescription type, Path file) {
+    private static StructField convert(Footer footer, int position) {
+        String name = footer.schema().getFieldNames().get(position);
+        TypeDescription type = footer.schema().getChildren().get(position);
+        if (footer.inNanoseconds().get(position)) {
+            return UnreadableColumns.field(
+                    name,
+                    DataTypes.TimestampType,
+                    "The column '%s' of %s has nanoseconds, which Spark's reader of ORC would cut off."
+                            .formatted(name, footer.file()),
+                    "Leave the column out, as with --select, or convert the table to Parquet.");
+        }
         try {
             StructType alone =
                     OrcUtils.toCatalystSchema(TypeDescription.createStruct().addField("alone", type.clone()));
             return DataTypes.createStructField(
                     name, CharVarcharUtils.replaceCharVarcharWithString(alone.fields()[0].dataType()), true);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-            return UnreadableColumns.unknownToSpark(name, file, "it has the type " + type + ".");
+            return UnreadableColumns.unknownToSpark(name, footer.file(), "it has the type " + type + ".");
         }
     }
 
@@ -94,7 +104,8 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
                     file,
                     reader.getSchema(),
                     reader.getNumberOfRows() > 0,
-                    reader.getColumnEncryptionKeys().length > 0);
+                    reader.getColumnEncryptionKeys().length > 0,
+                    OrcNanoseconds.columnsOf(reader));
         } catch (IOException | RuntimeException failure) {
             Signatures.require("ORC", List.of("ORC"), file, hadoop);
             throw JobFailures.ofReading(file.toString(), failure);

@@ -60,6 +60,20 @@ final class JsonShape {
             }
         } else if (token != JsonToken.VALUE_NULL) {
             note(token.isBoolean() ? Kind.BOOLEAN : Kind.TEXT, json, file);
+            requireWholeCharacters(json, file);
+        }
+    }
+
+    /** Spark would read half of a surrogate pair as a question mark. */
+    static void requireWholeCharacters(JsonParser json, Path file) throws IOException {
+        if (json.getText()
+                .codePoints()
+                .anyMatch(point -> point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {
+            throw TextErrors.atLine(
+                    file,
+                    json.currentTokenLocation().getLineNr(),
+                    "has a string with half of a surrogate pair, which UTF-8 cannot hold.",
+                    "Remove or complete that escape.");
         }
     }
 

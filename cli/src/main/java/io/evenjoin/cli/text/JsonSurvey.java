@@ -145,7 +145,10 @@ public final class JsonSurvey {
                     name, any -> declared.of(name).map(type -> new Check(type, declared.fits(type))));
             if (check.isEmpty()) {
                 column.add(json, file);
-            } else if (!check.get().passes(json.currentToken(), json.getText())) {
+                continue;
+            }
+            JsonShape.requireWholeCharacters(json, file);
+            if (!check.get().passes(json.currentToken(), json.getText())) {
                 throw declared.misfit(
                         file,
                         lineOf(json),

@@ -11,6 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.IntWritable;
+import org.apache.hadoop.io.Text;
+import org.apache.orc.OrcFile;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.mapred.OrcMapredRecordWriter;
+import org.apache.orc.mapred.OrcStruct;
+import org.apache.orc.mapred.OrcTimestamp;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +63,51 @@ class OtherFormatsTest {
                 .succeeded();
         Files.writeString(work.path("right/2.json"), "{\"k\": \"7\"}");
         assertThat(work.verify().exitCode()).isEqualTo(1);
+    }
+
+    @Test
+    void verifiesWhatDuckDbAloneWouldMisread() throws Exception {
+        Files.writeString(work.path("left/day=1/1.csv"), "\nk,v\r\n1, \"a\"\n  \r\n2,\"b\r\n\"\r3,5\" disk");
+        Files.writeString(
+                work.path("right/1.json"),
+                "[{\"k\": 1, \"n\": 1234567890123456789.123}]\n[{\"k\": 2, \"due\": \"04.01.2027\"}]");
+
+        work.join(
+                        "--on=k",
+                        "--how=left",
+                        "--select=v, n, due",
+                        "--right-option=schema=due DATE",
+                        "--right-option=dateFormat=dd.MM.yyyy")
+                .succeeded();
+
+        assertThat(work.rows())
+                .containsExactlyInAnyOrder(
+                        " \"a\" 1234567890123456789.123 null", "b\r\n null 2027-01-04", "5\" disk null null");
+        work.verify().succeeded();
+    }
+
+    @Test
+    void doesNotCutTheNanosecondsOfOrc() throws Exception {
+        TypeDescription schema = TypeDescription.fromString(
+                "struct<k:int,s:array<string>,t:string,d:decimal(5,2),fine:timestamp,coarse:timestamp>");
+        OrcStruct row = new OrcStruct(schema);
+        row.setAllFields(
+                new IntWritable(1),
+                null,
+                new Text("a"),
+                null,
+                new OrcTimestamp("2027-01-04 01:02:03.123456789"),
+                new OrcTimestamp("2027-01-04 01:02:03.123456"));
+        OrcMapredRecordWriter<OrcStruct> writer = new OrcMapredRecordWriter<>(OrcFile.createWriter(
+                new org.apache.hadoop.fs.Path(work.path("right/1.orc").toUri()),
+                OrcFile.writerOptions(new Configuration()).setSchema(schema)));
+        writer.write(null, row);
+        writer.close(null);
+        work.write("left/day=1/1.parquet", "SELECT 1 k");
+
+        work.join("--on=k").failed(2, "UNREADABLE_COLUMN", "'fine'", "has nanoseconds");
+        work.join("--on=k", "--select=coarse").succeeded();
+        assertThat(work.rows()).singleElement().asString().contains(":03.123456");
     }
 
     @Test

@@ -137,6 +137,7 @@ class TextTablesTest {
                 arguments("csv", "k,v\n1,\"a\n2,b\n", "", "quote that is not closed.*line 2"),
                 arguments("csv", "k,v\n1,\"a \\\"b\\\"\"\n", "", "escape="),
                 arguments("csv", "k,v\n1,a\nk,v\n", "", "Line 3 .* repeats the header"),
+                arguments("json", "{\"k\": \"\\ud83d\"}", "", "Line 1 .*half of a surrogate pair"),
                 arguments("csv", "k,K\n", "", "names two columns 'K'"),
                 arguments("csv", "k;net, in euros\n", "", "either may be the separator"),
                 arguments("csv", "k, v\n1, a\n", "", "trim=true"),

@@ -24,7 +24,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 
 /**
- * Copies a table into DuckDB's scratch folder as Parquet. DuckDB parses CSV and JSON itself. Only the options and the
+ * Copies a table into DuckDB's scratch folder as Parquet. DuckDB parses a tidied copy of CSV and JSON. Only the options and the
  * columns' names and types come from the manifest.
  */
 public record ParquetCopy(DuckDb duckDb, Configuration hadoop, ReadOptions options) {
@@ -55,12 +55,11 @@ public record ParquetCopy(DuckDb duckDb, Configuration hadoop, ReadOptions optio
             return;
         }
         try (BufferedReader source = InputText.open(file.getPath(), options, hadoop)) {
-            // DuckDB would take an empty line for the header.
-            do {
-                source.mark(1);
-            } while ("\r\n".indexOf(source.read()) >= 0);
-            source.reset();
-            source.transferTo(target);
+            if (InputFormat.namedIn(options) == InputFormat.CSV) {
+                new TidyCsv(options, schema.path("fields").size()).copy(source, target);
+            } else {
+                TidyJson.copy(source, target);
+            }
         }
     }
 
@@ -72,11 +71,15 @@ public record ParquetCopy(DuckDb duckDb, Configuration hadoop, ReadOptions optio
         // Only a cast from text decodes the escapes of bytes.
         return "SELECT %s FROM read_json(%s, format = 'auto', records = true, hive_partitioning = false, columns = {%s})"
                 .formatted(
-                        each(types, (name, type) -> identifier(name) + "::" + type + " AS " + identifier(name)),
+                        each(
+                                types,
+                                (name, type) ->
+                                        new TextCasts(options).of(identifier(name), type) + " AS " + identifier(name)),
                         literal(text.toString()),
                         each(
                                 new DuckDbTypes("VARCHAR").ofColumns(schema),
-                                (name, type) -> literal(name) + ": " + literal(type)));
+                                (name, type) ->
+                                        literal(name) + ": " + literal(TextCasts.isTime(type) ? "VARCHAR" : type)));
     }
 
     private static String each(Map<String, String> types, BinaryOperator<String> sql) {
