@@ -1,0 +1,138 @@
+package io.evenjoin.cli.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commits of Spark SQL in which earlier releases were killed. Each table first had the row -1 on the days 0 and 1. */
+class StoredCommitsTest {
+    private static final String ROWS = " SELECT v, v % 2 FROM l JOIN r USING (k)";
+    private static final String CHOICE = "spark.evenjoin.ambiguousRerun";
+
+    @AutoClose
+    private final StoredFiles stored = Uncheck.get(StoredFiles::new);
+
+    @AutoClose
+    private SparkSession spark;
+
+    @BeforeEach
+    void start(@TempDir Path warehouse) throws IOException {
+        SparkSession.Builder builder = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .config("spark.sql.warehouse.dir", warehouse.toString())
+                .config("spark.sql.session.timeZone", "UTC")
+                .config("spark.sql.extensions", "io.evenjoin.spark.EvenJoinExtensions")
+                .config("spark.evenjoin.mode", "always");
+        StoredFiles.bucketSettings().stream()
+                .map(line -> line.split("=", 2))
+                .forEach(pair -> builder.config(pair[0], pair[1]));
+        spark = builder.getOrCreate();
+    }
+
+    /** This pins the digests by which a rerun recognises its statement. */
+    @EachRelease
+    void anAppendIsCompleted(String release) throws Exception {
+        open(release, "appended/table", 52);
+
+        spark.sql("INSERT INTO appended" + ROWS);
+
+        assertThat(stored.totals("appended/table/day=*")).isEqualTo("102 4948");
+        assertThat(stored.records("appended")).isEmpty();
+    }
+
+    @EachRelease
+    void anOverwriteOfPartitionsIsRefusedToReadersAndThenRunAgain(String release) throws Exception {
+        open(release, "partitions/table", 50);
+
+        assertThatThrownBy(() -> spark.read()
+                        .parquet(StoredFiles.ROOT + "/partitions/table")
+                        .count())
+                .hasMessageContaining("interrupted");
+        spark.sql("INSERT OVERWRITE partitions" + ROWS);
+
+        assertThat(stored.totals("partitions/table/day=*")).isEqualTo("100 4950");
+        assertThat(stored.records("partitions")).isEmpty();
+    }
+
+    /** Unpacking has given the inputs other versions, so the rerun has to ask. */
+    @EachRelease
+    void anOverwriteOfItsOwnInputIsAppliedOnce(String release) throws Exception {
+        open(release, "own_input/table", 2);
+        spark.sql("ALTER TABLE own_input ADD PARTITION (day = 0) PARTITION (day = 1)");
+
+        askedAndAnswered("INSERT OVERWRITE own_input SELECT v - 1, day FROM own_input JOIN r ON day = k", "complete");
+
+        assertThat(stored.select("count(*), min(v), max(v)", "own_input/table/day=*"))
+                .isEqualTo("2 -2 -2");
+        assertThat(stored.records("own_input")).isEmpty();
+    }
+
+    /** Version 0.2.0 had no such record. */
+    @ParameterizedTest
+    @ValueSource(strings = "4dc6c761")
+    void aCatalogLearnsThePartitionsOfACommittedResult(String release) throws Exception {
+        open(release, "uncatalogued/table", 100);
+        // The record is for the table that was created at this second, as a metastore would still have it.
+        File record = StoredFiles.ROOT
+                .resolve("uncatalogued/table/_catalog_pending")
+                .toFile()
+                .listFiles()[0];
+        long created = Long.parseLong(StringUtils.substringAfterLast(Files.readString(record.toPath()), '/'));
+        FieldUtils.writeField(
+                spark.sharedState().externalCatalog().getTable("default", "uncatalogued"),
+                "createTime",
+                created * 1000,
+                true);
+
+        assertThat(spark.table("uncatalogued").count()).isEqualTo(100);
+        assertThat(stored.records("uncatalogued/table")).isEmpty();
+    }
+
+    @EachRelease
+    void anAppendToAnObjectStoreIsReplaced(String release) throws Exception {
+        open(release, "bucket/appended", 52);
+
+        askedAndAnswered("INSERT INTO bucket_appended" + ROWS, "replace");
+
+        assertThat(stored.totals("bucket/appended/day=*")).isEqualTo("102 4948");
+        assertThat(stored.records("bucket/appended")).isEmpty();
+    }
+
+    @EachRelease
+    void anOverwriteOnAnObjectStoreIsRunAgain(String release) throws Exception {
+        open(release, "bucket/partitions", 52);
+
+        spark.sql("INSERT OVERWRITE bucket_partitions" + ROWS);
+
+        assertThat(stored.totals("bucket/partitions/day=*")).isEqualTo("100 4950");
+        assertThat(stored.records("bucket/partitions")).isEmpty();
+    }
+
+    private void open(String release, String table, int rows) throws Exception {
+        stored.unpack(release);
+        assertThat(stored.select("count(*)", table + "/day=*"))
+                .as("the rows that a plain reader finds")
+                .isEqualTo("" + rows);
+        Files.readAllLines(StoredFiles.SOURCES.resolve("tables.sql")).forEach(spark::sql);
+    }
+
+    private void askedAndAnswered(String statement, String choice) {
+        assertThatThrownBy(() -> spark.sql(statement)).hasMessageContainingAll(CHOICE, choice + ", to ");
+        spark.conf().set(CHOICE, choice);
+        spark.sql(statement);
+    }
+}
