@@ -7,15 +7,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
-
-    /** One of the counters that Spark's console sink prints. */
-    private static final Pattern READ_BYTES =
-            Pattern.compile("\\.executor\\.filesystem\\.file\\.read_bytes\\s+value = (\\d+)");
 
     private final BenchOptions options;
     private final Scratch scratch;
@@ -126,7 +121,6 @@ final class Benchmark {
             return new Run.Failed(exit.seconds(), exit.code().getAsInt());
         }
         List<Double> statementSeconds = statementSeconds();
-        long readBytes = readBytes();
         store.collect(result);
         if (!answer.matches(result, duckDb)) {
             return new Run.Wrong();
@@ -136,7 +130,7 @@ final class Benchmark {
                 exit.seconds(),
                 exit.cpu(),
                 latestResultBytes,
-                readBytes,
+                store instanceof Store.Local ? exit.traffic().inputBytes(latestResultBytes) : 0,
                 shuffleBytes(result),
                 statementSeconds,
                 readBack(result));
@@ -150,15 +144,6 @@ final class Benchmark {
                         .requiredAt("/report/shuffledBytes")
                         .asLong()
                 : 0;
-    }
-
-    private long readBytes() throws IOException {
-        return READ_BYTES
-                .matcher(String.join("\n", shell.output()))
-                .results()
-                .mapToLong(counter -> Long.parseLong(counter.group(1)))
-                .max()
-                .orElse(0);
     }
 
     private List<Double> statementSeconds() throws IOException {

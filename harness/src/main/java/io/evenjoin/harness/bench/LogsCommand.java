@@ -22,20 +22,15 @@ import picocli.CommandLine.Parameters;
         defaultValueProvider = LogsCommand.Defaults.class)
 public final class LogsCommand implements Callable<Integer> {
     private static final List<Log> LOGS = List.of(
-            new Log("look-back", 5, 12),
-            new Log("conversions", 5, 45),
+            new Log("look-back", 5, 13),
+            new Log("conversions", 5, 40),
             new Log("enrichment", 5, 30),
             new Log("bid-requests", 5, 15),
-            new Log("shoppers", 5, 6),
+            new Log("shoppers", 5, 11),
             new Log("households", 5, 6),
             new Log("click-spam", 5, 5),
-            new Log("labels", 5, 20),
+            new Log("labels", 5, 22),
             new Log("sparse", 5, 30));
-
-    /** Spark then prints its counters when it stops, the bytes that it read among them. */
-    private static final Map<String, String> PRINT_COUNTERS = Map.of(
-            "spark.metrics.conf.driver.sink.console.class", "org.apache.spark.metrics.sink.ConsoleSink",
-            "spark.metrics.conf.driver.sink.console.unit", "days");
 
     enum Size {
         SMALL,
@@ -58,7 +53,6 @@ public final class LogsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
-        options.settings.putAll(PRINT_COUNTERS);
         Map<String, Results> results = new LinkedHashMap<>();
         for (String argument : workloads) {
             Workload workload = Workload.named(argument, scaleOf(argument));

@@ -17,7 +17,7 @@ sealed interface Run {
     /**
      * With the right answer.
      *
-     * @param readBytes from local files through Hadoop, so without the shuffle; zero unless Spark printed its counters
+     * @param readBytes of the input; zero on a cluster
      * @param shuffleBytes as evenjoin reports them; zero for any other engine
      * @param statementSeconds for an engine that runs SQL in Spark, those of each statement; the last is the write
      * @param readBack empty unless it was asked for

@@ -18,10 +18,11 @@ record Shell(Path log) {
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
     /** How a process ended. It has no exit code if it was stopped at its time limit. */
-    record Exit(OptionalInt code, double seconds, CpuTime cpu) {}
+    record Exit(OptionalInt code, double seconds, CpuTime cpu, FileTraffic traffic) {}
 
     Exit time(List<String> command, Duration limit) throws IOException, InterruptedException {
         CpuTime before = CpuTime.ofEndedChildren();
+        FileTraffic trafficBefore = FileTraffic.soFar();
         long startNanos = System.nanoTime();
         Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
@@ -33,7 +34,8 @@ record Shell(Path log) {
             return new Exit(
                     ended ? OptionalInt.of(process.exitValue()) : OptionalInt.empty(),
                     seconds,
-                    CpuTime.ofEndedChildren().minus(before));
+                    CpuTime.ofEndedChildren().minus(before),
+                    FileTraffic.soFar().minus(trafficBefore));
         } finally {
             process.descendants().forEach(ProcessHandle::destroyForcibly);
             process.destroyForcibly().waitFor();
