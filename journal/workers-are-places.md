@@ -40,11 +40,22 @@ With three killed, the plain ratio was 2.09 and that by time 1.16. Under churn t
 `AwaitedWorkersTest` has real executors that are held, never come, or give notice. The fault harness has the scenarios `FEWER_THAN_ASKED`, `BESIDE_A_LONG_JOB`, `MOST_LEAVE` and `CHURN`, and the check `GOES_ON`.
 The tests of the old rule keep their assertions under `acceptUnevenLoad=false`.
 
+## What a second look found
+
+The simulation had eight tasks or more for each worker, or a number that the workers divide. Real stages have about two for each core. All three bugs are fixed, and each has a test that failed before.
+
+| bug | seen | fix |
+| --- | --- | --- |
+| A task that fitted on no worker still waited for executors that were down or held from the start. Nothing gave them up, so the stall lasted until the last limit, twice `placementWaitSeconds`. | With two tasks a worker, all stood idle for 123 s in 86 of 200 cases. With the command line's settings, it was two hours in 11 of 20. | They are awaited only when lost workers are. |
+| A vacant place was merged with any executor of its host that had come after the start, even an older one. Under dynamic allocation that is all of them. One that was held from the start inherited a place too. | Of four executors, two idle ones left, and a ratio of 4 was reported as 2. | A successor must have come after its predecessor came, and after that one last finished a task. |
+| Workers whose tasks of this join had run for 40 minutes were given up, as if another job held them. | A fast worker took 2.67 times the average, without a fault. | They are awaited, as before the new rule. |
+
 ## What is left
 
 - **A wrong guess:** that the bound by time could always be held. With speeds that differ tenfold, 37 of 150 simulated cases missed it, by up to 5.75. In all of them workers had left. A slow survivor's long time alone shrinks the shares
   of those that are gone, and only holding everyone to the slowest worker's pace could prevent that. The test now gives the survivor the highest speed. The report shows such a miss.
 - A share by time treats all rows alike, but a product's rows are far cheaper than routed ones. A worker that is there only for a quick stage may exceed its share with its first task.
 - Joins of several clients that share executors under the fair scheduler no longer keep the plain bound by default. `placementWaitSeconds` brings that back.
+- An executor that leaves without finishing a task since a newcomer came to its host is taken for that one's predecessor, although the two may have been up together.
 - An executor with one free core of eight is there. Others may be held back for it, as for a slow one.
 - An executor that looks free but gets no task, because Spark bars it from the stage, is still awaited for up to 30 or 60 s if the others have no room.

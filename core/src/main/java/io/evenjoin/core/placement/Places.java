@@ -3,6 +3,7 @@ package io.evenjoin.core.placement;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.Set;
 /**
  * Says which executors count as one worker. A worker is a place, named after its first executor. An executor that comes
  * while a place is vacant inherits it, at any address, and prefers one that its own host has had. Otherwise a machine
- * could hide any load by restarting, and each new pod would lower the average.
+ * could hide any load by restarting, and each new pod would lower the average. An executor is no successor
+ * of one that was alive when it came.
  */
 final class Places {
     private final Set<Worker> places = new LinkedHashSet<>();
@@ -22,6 +24,14 @@ final class Places {
     private final boolean onePerHost;
     private Set<Worker> vacant = new LinkedHashSet<>();
 
+    /** For each executor, the number of the census that first found it up. */
+    private final Map<Worker, Long> arrivals = new HashMap<>();
+
+    /** For each place, the last census at which its executor was surely alive. One that is up may have died unnoticed. */
+    private final Map<Worker, Long> lastAlive = new HashMap<>();
+
+    private long census;
+
     Places(List<Worker> atStart, boolean onePerHost) {
         this.onePerHost = onePerHost;
         atStart.forEach(this::open);
@@ -29,6 +39,8 @@ final class Places {
 
     /** Gives a place to each of the free executors. The others keep the place that they have, if any. */
     void seat(List<Worker> up, List<Worker> free) {
+        census++;
+        up.forEach(executor -> arrivals.putIfAbsent(executor, census));
         vacant = new LinkedHashSet<>(places);
         up.forEach(executor -> vacant.remove(byExecutor.get(executor)));
         for (Worker executor : free) {
@@ -50,6 +62,11 @@ final class Places {
         }
     }
 
+    /** Takes note that an executor has finished a task since the census before the last. */
+    void noteAlive(Worker executor) {
+        lastAlive.merge(of(executor), census - 1, Math::max);
+    }
+
     List<Worker> executors() {
         return List.copyOf(byExecutor.keySet());
     }
@@ -66,24 +83,32 @@ final class Places {
     }
 
     private Optional<Worker> placeFor(Worker newcomer) {
-        return onHostOf(newcomer).or(() -> vacant.stream().findFirst());
+        return onHostOf(newcomer)
+                .or(() -> vacant.stream()
+                        .filter(place -> maySucceed(newcomer, place))
+                        .findFirst());
     }
 
     private Optional<Worker> onHostOf(Worker newcomer) {
         return byExecutor.entrySet().stream()
                 .filter(seated -> seated.getKey().host().equals(newcomer.host()))
                 .map(Map.Entry::getValue)
-                .filter(place -> onePerHost || vacant.contains(place))
+                .filter(place -> onePerHost || (vacant.contains(place) && maySucceed(newcomer, place)))
                 .findFirst();
+    }
+
+    private boolean maySucceed(Worker executor, Worker place) {
+        return arrivals.getOrDefault(executor, Long.MAX_VALUE) > lastAlive.get(place);
     }
 
     private void open(Worker executor) {
         places.add(executor);
-        byExecutor.put(executor, executor);
+        inherit(executor, executor);
     }
 
     private void inherit(Worker executor, Worker place) {
         byExecutor.put(executor, place);
+        lastAlive.merge(place, arrivals.getOrDefault(executor, census + 1), Math::max);
         vacant.remove(place);
     }
 
@@ -93,7 +118,7 @@ final class Places {
      */
     private void mergeWithEarlySuccessor(Worker place) {
         added.stream()
-                .filter(each -> each.host().equals(place.host()) && !vacant.contains(each))
+                .filter(each -> each.host().equals(place.host()) && !vacant.contains(each) && maySucceed(each, place))
                 .findFirst()
                 .ifPresent(successor -> {
                     added.remove(successor);

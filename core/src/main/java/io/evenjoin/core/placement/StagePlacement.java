@@ -85,6 +85,7 @@ public final class StagePlacement {
 
     /** To be called after the pool has changed. */
     public synchronized void update() {
+        forgetEndedAttempts();
         earlier.clear();
         earlierByExecutor.forEach((name, load) -> earlier.merge(pool.workerOf(name), load, Volume::plus));
         admitted.clear();
@@ -282,6 +283,7 @@ public final class StagePlacement {
             boolean ended = !attempt.isRunning();
             if (ended && attempt.hasSucceeded()) {
                 activity = activity.plus(new Activity(0, 0, 1));
+                pool.noteSuccess(attempt.executor());
             }
             return ended;
         });

@@ -80,7 +80,7 @@ public final class StallPolicy {
      * workers, as far as the bound allows.
      */
     public void passOverRunningTasks() {
-        passOver(cluster.occupied());
+        pool.noteBusyWorkers(workersOf(cluster.occupied()));
     }
 
     /** Acts on a stall that has lasted so long. Returns false if the join must fail. */
@@ -94,7 +94,10 @@ public final class StallPolicy {
         lastLook = time;
         hasStalled = true;
         List<Worker> occupied = cluster.occupied();
-        passOver(occupied);
+        pool.noteBusyWorkers(workersOf(occupied));
+        if (!patience.awaitsHeld()) {
+            pool.giveUpBusyWorkers();
+        }
         if (time.compareTo(LONGEST_RENEWAL) < 0 && awaitsOneOf(workersOf(cluster.gettingOn(occupied, sinceLook)))) {
             renewed = time;
         }
@@ -127,13 +130,6 @@ public final class StallPolicy {
             stages.forEach(StagePlacement::lift);
         }
         return true;
-    }
-
-    private void passOver(List<Worker> occupied) {
-        pool.noteBusyWorkers(workersOf(occupied));
-        if (!patience.awaitsHeld()) {
-            pool.giveUpBusyWorkers();
-        }
     }
 
     private void expectNoMore() {

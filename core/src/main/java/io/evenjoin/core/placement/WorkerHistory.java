@@ -123,6 +123,11 @@ public final class WorkerHistory {
         offered.add(executor);
     }
 
+    /** A finished task shows that its executor was alive, which a census cannot. */
+    synchronized void noteSuccess(Worker executor) {
+        places.noteAlive(executor);
+    }
+
     /** The workers that are up, and that other jobs have not held for long. */
     synchronized Set<Worker> there() {
         return there.stream().map(places::of).collect(toSet());

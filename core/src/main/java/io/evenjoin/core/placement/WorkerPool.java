@@ -117,6 +117,10 @@ public final class WorkerPool {
         return worker;
     }
 
+    void noteSuccess(Worker executor) {
+        history.noteSuccess(executor);
+    }
+
     /**
      * How many workers the cap's average is taken over. It leaves room for a minority of executors that are down or held,
      * since they lower the average if they turn up before the end. If most workers have been awaited in vain, no
@@ -149,8 +153,9 @@ public final class WorkerPool {
     synchronized List<Worker> awaited() {
         List<Worker> all = history.workers();
         Stream<Worker> missing = Stream.concat(
-                all.stream().filter(worker -> isShort() && !live.contains(worker)),
-                Stream.of(EXPECTED).filter(any -> expected > all.size()));
+                        all.stream().filter(worker -> !live.contains(worker)),
+                        Stream.of(EXPECTED).filter(any -> expected > all.size()))
+                .filter(any -> isShort());
         return Stream.concat(
                         missing, busy.stream().filter(worker -> live.contains(worker) && !givenUp.contains(worker)))
                 .toList();

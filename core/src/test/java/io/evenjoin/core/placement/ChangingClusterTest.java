@@ -29,6 +29,31 @@ class ChangingClusterTest {
         }
     }
 
+    /** The cap leaves room for the minority, so the last tasks may fit under it on no worker that is there. */
+    @Test
+    void noTaskWaitsForAMinorityThatIsDownOrHeldFromTheStart() {
+        for (int workers : List.of(3, 5, 7, 11)) {
+            for (int tasks = workers; tasks <= 3 * workers; tasks++) {
+                SimulatedCluster down = run(
+                        DEFAULT,
+                        workers,
+                        workers,
+                        tasks,
+                        (number, executor) -> executor.up(any -> 2 * number < workers));
+                SimulatedCluster held = run(
+                        DEFAULT,
+                        workers,
+                        workers,
+                        tasks,
+                        (number, executor) -> executor.held(any -> 2 * number > workers));
+
+                assertThat(List.of(down.longestStandstill(), held.longestStandstill()))
+                        .as("%d tasks on %d workers", tasks, workers)
+                        .containsOnly(0.0);
+            }
+        }
+    }
+
     @Test
     void executorsThatAnotherJobHoldsThroughoutAreNoWorkers() {
         SimulatedCluster job = run(DEFAULT, 6, 6, (number, executor) -> executor.held(second -> number < 3));

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * Runs the stages of one job through the real placement, on executors of one core that come, go and are held by other
  * jobs. Time advances one poll at a time. It keeps its own record of loads and times, by which the tests judge.
  */
-final class SimulatedCluster implements StallPolicy.Cluster {
+class SimulatedCluster implements StallPolicy.Cluster {
     private static final double TICK = StallTimer.POLL.toMillis() / 1000.0;
     private static final int ROWS_A_SECOND = 100_000;
 

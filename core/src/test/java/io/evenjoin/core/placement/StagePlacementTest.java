@@ -183,6 +183,47 @@ class StagePlacementTest {
         assertThat(runInTurns("0@a")).containsExactly(80 - 34);
     }
 
+    @Test
+    void aFastWorkerKeepsTheBoundWhileTheOthersTasksLastSoLongThatTheyMayHang() {
+        awaitsMissing = false;
+        start(
+                IntStream.of(100, 100, 100, 300, 300)
+                        .mapToObj(rows -> new TaskCost(rows, 0, List.of()))
+                        .toList(),
+                Map.of(),
+                FOUR);
+        assertThat(launch("1@b") && launch("2@c") && launch("3@d")).isTrue();
+        Patience patience = new Patience(
+                Patience.UnevenLoad.BY_TIME, false, Duration.ofMinutes(1), Duration.ofMinutes(1), Volume.NONE);
+        StallPolicy stalls = new StallPolicy(pool, patience, new SimulatedCluster(List.of(), 0, patience) {
+            @Override
+            public List<Worker> occupied() {
+                return history.workers().subList(1, 4);
+            }
+        });
+
+        stalls.passOverRunningTasks();
+        stalls.passOverRunningTasks();
+
+        assertThat(runInTurns("0@a"))
+                .as("both large tasks would be 2.67 times the average")
+                .containsExactly(1);
+    }
+
+    /** As under dynamic allocation, they come one by one after the start. */
+    @Test
+    void executorsThatHaveWorkedSideBySideOnOneHostStayTwoWorkers() {
+        start(Map.of());
+        update("0@a");
+        update("0@a", "1@a");
+        assertThat(run("0@a") && run("1@a")).isTrue();
+        update("0@a", "1@a");
+
+        update("1@a");
+
+        assertThat(history.workers()).hasSize(2);
+    }
+
     /** No rule can pass this, short of waiting in every join for workers of which nothing is known. */
     @Test
     @KnownBug("R11")

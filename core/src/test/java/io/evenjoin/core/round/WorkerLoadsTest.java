@@ -122,6 +122,31 @@ class WorkerLoadsTest {
     }
 
     @Test
+    void anIdleExecutorThatLeavesIsNotMergedWithOneThatCameNoLater() {
+        history = new WorkerHistory(executors(), false, () -> 0);
+        history.note(executors("0@a"));
+        history.note(executors("0@a", "1@a", "2@a", "3@a"));
+        read("0@a", 100);
+
+        history.note(executors("0@a", "1@a"));
+
+        assertThat(report().loadRatio()).isEqualTo(4);
+    }
+
+    @Test
+    void anExecutorThatWasHeldFromTheStartReplacesNoOther() {
+        history = new WorkerHistory(
+                new Census(executors("0@a", "1@b", "2@c").up(), Set.of(new Worker("2", "c")), Set.of()),
+                false,
+                () -> 0);
+        read("0@a", 100);
+
+        history.note(executors("0@a", "2@c"));
+
+        assertThat(report().loadRatio()).isEqualTo(3);
+    }
+
+    @Test
     void aReplacementThatCameAndWentUnnoticedCountsForItsMachine() {
         history.note(executors("0@a", "1@b"));
         read("2@c", 100);
