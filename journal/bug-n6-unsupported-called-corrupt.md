@@ -59,3 +59,6 @@ About 160 variants of three samples, as editors and spreadsheets save them, were
 | a JSON number of 29 digits, an array on each line, or `dateFormat` | Likewise. | `TidyJson`, `TextCasts` |
 
 **Tests.** `TextTablesTest`, `OtherFormatsTest` and `UnsupportedInputTest`.
+
+**Damage can look like a newer encoding.** The first fix called every unknown encoding or codec unsupported, and `CorruptFilesTest` failed, since a flipped bit in such a field reads the same.
+A file that our own version of parquet-java wrote can hold nothing newer, so our reader calls it corrupt. For other files the bytes cannot tell, and the remedy says how to find out.

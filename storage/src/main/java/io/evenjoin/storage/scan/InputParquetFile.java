@@ -21,6 +21,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.Path;
+import org.apache.parquet.Version;
 
 /**
  * An open Parquet input file. A failed read is an {@link UncheckedIOException}, and may succeed on a retry. Any other
@@ -139,11 +140,18 @@ public final class InputParquetFile implements AutoCloseable {
         String reason =
                 failure instanceof MalformedFileException ? failure.getMessage() : "its content cannot be decoded";
         return UnknownFeatures.behind(failure, path)
+                .filter(unknown -> !isWrittenByThisLibrary())
                 .orElseGet(() -> new EvenJoinException(
                         ErrorCode.CORRUPT_INPUT,
                         path + " is truncated or corrupt: " + reason + ".",
                         "Write the file again, or move it out of the table.",
                         failure));
+    }
+
+    /** Such a file can hold nothing newer. This searches the footer's bytes, since they may not parse. */
+    private boolean isWrittenByThisLibrary() {
+        byte[] end = readLast(Math.min(file.lengthBytes(), USUAL_FOOTER_BYTES));
+        return new String(end, US_ASCII).contains(Version.FULL_VERSION);
     }
 
     EvenJoinException changed(Throwable cause) {

@@ -63,7 +63,8 @@ public final class UnknownFeatures {
                                 feature,
                                 column.map(name -> "the column '" + name + "'").orElse("a column"),
                                 file),
-                "Write the file again without that column, or with an older " + feature + " for it.",
+                "Write the file again without that column, or with an older " + feature
+                        + " for it. If its writer cannot read it either, it is damaged.",
                 cause);
     }
 }
