@@ -327,7 +327,7 @@
       </properties>
     </profile>
 
-    <!-- The fast tests, none of which starts Spark. -Dtest overrides the list. -->
+    <!-- The fast tests, of which only that of the plans starts Spark. -Dtest overrides the list. -->
     <profile>
       <id>quick</id>
       <activation>
@@ -348,6 +348,7 @@
                 <include>io/evenjoin/storage/parquet/*Test.java</include>
                 <include>io/evenjoin/storage/scan/*Test.java</include>
                 <include>**/LocalCommitTest.java</include>
+                <include>**/CasePlansTest.java</include>
                 <include>io/evenjoin/resilience/*/*Test.java</include>
                 <include>io/evenjoin/harness/**/*Test.java</include>
                 <include>**/ArchitectureTest.java</include>

@@ -116,6 +116,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## The layout of the code
 
+- [Making room in the Spark module](making-room.md): a package for each job, checked-in plans, and one write for any producer of rows.
+- [Stored formats](stored-formats.md): they have types of their own, and tests open what earlier releases wrote (N7).
 - [Spark's private API](spark-shim.md): all of it is in shim packages, which a test checks; and all retries are in one table.
 - [Splitting the command line into three modules](modules.md): where the cluster launcher and the reference went, and what they share.
 - [Reading the code as a newcomer](newcomer-reading.md): three questions answered from ARCHITECTURE.md alone, and what stood in the way.

@@ -25,6 +25,7 @@ class DocumentationTest {
 
     /** Nodes of a query plan, and a class of Spark's. */
     private static final Set<String> OTHER_NAMES = Set.of(
+            "ChecksumRows",
             "EvenJoin",
             "EvenJoinAggregate",
             "EvenJoinWrite",
