@@ -25,19 +25,24 @@ Six executors of one core on loopback, with work that is paced by sleeping. Each
 
 | case | before | SQL | command line | stock Spark |
 | --- | --- | --- | --- | --- |
-| six executors of at most 20 | all idle for a minute | 87 s | | 85 s |
-| four, and one more every 40 s | 271 s | 104 s | 91 s | 95 s |
+| six executors of at most 20 | all idle for a minute | 87 s | 92 s | 85 s |
+| four, and one more every 40 s | 271 s | 104 s, 100 s | 91 s | 95 s |
 | three held by another query | failed after 66 s | 12 s | | 33 s, on cold executors |
 | three killed | all idle for 61 s | 148 s, 145 s | | 144 s |
-| three leave with notice | the command line failed | | 118 s | 142 s |
+| three leave with notice | the command line failed | 136 s | 118 s | 142 s |
 | all replaced, one every 17 s | ratios of 2.1 to 2.4 | 133 s at 1.38, 141 s at 1.35 | 123 s at 1.37 | failed after 111 s |
+| the same, with notice | | | 115 s at 1.34 | failed after 105 s |
 
 With three killed, the plain ratio was 2.09 and that by time 1.16. Under churn they were 1.35 and 1.36. Spark's event log gave the same four figures, and each worker's time within about a second.
+The log does not record a notice. Counting such an executor until its removal gave 1.37 by time, where the report, which counts it until its last task ends, had 1.15.
+
+Two older scripts that passed now fail, because they demand the wait: a join with three of four executors held throughout (1 worker in the report, and 4.0 over all executors), and one whose other three executors come during its last stage (2.5).
 
 ## Tests
 
 `ChangingClusterTest` runs the real placement and stall timers against a simulated clock. In 150 random cases a minority is down or held and speeds differ thirtyfold, and the plain bound holds. In 150 more most workers come late or leave early, and the bound by time holds.
 `AwaitedWorkersTest` has real executors that are held, never come, or give notice. The fault harness has the scenarios `FEWER_THAN_ASKED`, `BESIDE_A_LONG_JOB`, `MOST_LEAVE` and `CHURN`, and the check `GOES_ON`.
+At first `BESIDE_A_LONG_JOB` passed under the old rule too: its holding job used a class that the executors lack, and died at once. `CHURN` passes under both rules, so only the simulation and `WorkerLoadsTest` guard the count of workers.
 The tests of the old rule keep their assertions under `acceptUnevenLoad=false`.
 
 ## What a second look found

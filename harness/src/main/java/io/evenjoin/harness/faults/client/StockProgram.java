@@ -6,14 +6,12 @@ import io.evenjoin.harness.faults.history.Sink;
 import io.evenjoin.harness.faults.history.SqlRequest;
 import io.evenjoin.harness.faults.schedule.Sql;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.apache.spark.SparkExecutorInfo;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -59,14 +57,22 @@ public final class StockProgram {
         }
     }
 
-    /** Returns once a job that never ends has so many executors of one core. */
+    /** Returns once a job that never ends has so many executors of one core. It is SQL, as executors lack our classes. */
     private static void holdExecutors(SparkSession spark, int executors) throws InterruptedException {
         if (executors == 0) {
             return;
         }
-        var unused = JavaSparkContext.fromSparkContext(spark.sparkContext())
-                .parallelize(Collections.nCopies(executors, Long.MAX_VALUE), executors)
-                .foreachAsync(millis -> Thread.sleep(millis));
+        Dataset<Row> sleepers = spark.range(0, executors, 1, executors)
+                .selectExpr("java_method('java.lang.Thread', 'sleep', %dL - id)".formatted(Long.MAX_VALUE));
+        new Thread(() -> {
+                    try {
+                        sleepers.collectAsList();
+                    } finally {
+                        System.err.println("error: the job that should hold the executors has ended");
+                        Runtime.getRuntime().halt(Reply.UNKNOWN);
+                    }
+                })
+                .start();
         while (Stream.of(spark.sparkContext().statusTracker().getExecutorInfos())
                         .mapToInt(SparkExecutorInfo::numRunningTasks)
                         .sum()
