@@ -30,6 +30,7 @@ public final class LogsCommand implements Callable<Integer> {
             new Log("households", 5, 6),
             new Log("click-spam", 5, 5),
             new Log("labels", 5, 22),
+            new Log("decoy", 5, 15),
             new Log("sparse", 5, 30));
 
     enum Size {

@@ -53,7 +53,8 @@ public record Workload(String name, String script) implements Serializable {
             "shoppers",
             "households",
             "click-spam",
-            "labels");
+            "labels",
+            "decoy");
     private static final Pattern JOIN_OPTION =
             Pattern.compile("^-- (on|left-on|right-on|how|where|select): (.+)$", Pattern.MULTILINE);
     private static final Pattern SIZE = Pattern.compile("SET VARIABLE (clicks|impressions|left_rows|right_rows) = .+;");
