@@ -88,8 +88,10 @@ object TagSharedSides extends Rule[LogicalPlan] {
   private[spark] def mayDifferBetweenUses(plan: LogicalPlan): Boolean =
     plan.exists(_.getTagValue(Uses).exists(_ > 1)) && !plan.exists(drawsForOneUse)
 
+  private[spark] def isUsedOnce(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1)
+
   /** Whether the operator draws values, and the query has it only once. No shuffle over it can then have a second reader. */
-  private def drawsForOneUse(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1) && (node match {
+  private def drawsForOneUse(node: LogicalPlan): Boolean = isUsedOnce(node) && (node match {
     case _: Project | _: Filter => node.expressions.exists(!_.deterministic)
     case _ => node.isInstanceOf[Sample]
   })

@@ -45,17 +45,24 @@ final case class ChecksumRowsExec(child: SparkPlan) extends RowCheckExec {
     }
   }
 
-  /** The columns whose last digits depend on the order in which this stage gets its rows. They count only as floats. */
+  /**
+   * The columns that count only as floats, since their last digits depend on the order in which this stage gets its rows.
+   * A finished sum that the query uses twice is not among them: a join on it would lose rows.
+   */
   private def sumsOfDoubles: AttributeSet = {
     var found = AttributeSet.empty
     child.foreachUp { node =>
       val sums = Seq(node).collect { case aggregate: BaseAggregateExec => aggregate.aggregateExpressions }.flatten
         .filter(each => adds(each.aggregateFunction))
-      found ++= AttributeSet(sums.flatMap(sum => sum.resultAttribute +: sum.aggregateFunction.inputAggBufferAttributes))
+      found ++= AttributeSet(sums.flatMap(_.aggregateFunction.inputAggBufferAttributes))
+      if (sums.nonEmpty && isUsedOnce(node)) found ++= AttributeSet(sums.map(_.resultAttribute))
       found ++= AttributeSet(node.expressions.collect { case alias: Alias if alias.references.exists(found.contains) => alias.toAttribute })
     }
     found.filter(_.dataType == DoubleType)
   }
+
+  private def isUsedOnce(aggregate: SparkPlan): Boolean =
+    aggregate.logicalLink.map(ScannedFiles.withoutStages).exists(TagSharedSides.isUsedOnce)
 
   private def adds(function: AggregateFunction): Boolean = function match {
     case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => function.dataType == DoubleType

@@ -84,6 +84,8 @@ class LostShuffleTest {
     private static final String IN_ANY_ORDER =
             " (SELECT explode(hundred_in_any_order(id)) id FROM range(0, 600, 100, 6))";
 
+    private static final String SUMS =
+            "SELECT %s id, sum(1 + salt(id) * 1e-12D) d FROM (SELECT /*+ REPARTITION(5) */ id FROM %s) GROUP BY id";
     private static final String OLD_PROTOCOL = "spark.shuffle.useOldFetchProtocol";
     private static final List<String> CHECKSUMS = List.of(
             "spark.sql.shuffle.orderIndependentChecksum.enabled",
@@ -589,6 +591,39 @@ class LostShuffleTest {
         assertThat(LOSS).hasNullValue();
     }
 
+    /** A join on such a sum would lose the rows whose last digits have changed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoUsesOfASumOfDoublesAgreeInEveryDigit(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try {
+            assertThat(equalSumsOfBothUses("/*+ REPARTITION(6, d) */")).isEqualTo(600);
+            assertThat(LOSS).hasNullValue();
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+        }
+    }
+
+    @Test
+    @KnownBug("two-uses-after-a-loss")
+    void soDoTwoUsesThatShareOnlyThePartialSums() {
+        assertThat(equalSumsOfBothUses("")).isEqualTo(600);
+    }
+
+    @Test
+    void aSumThatIsUsedOnceSurvivesALossOverASharedPart() {
+        declareCached("plain", spark.range(0, 600, 1, 6).toDF());
+        spark.sql(SUMS.formatted("/*+ REPARTITION(7, id) */", "cached")).createOrReplaceTempView("ids");
+        LOSS.set("read");
+
+        List<Row> rows = spark.sql("""
+                SELECT i, d FROM (SELECT at('read', id) i, d FROM ids) LEFT JOIN range(120) r ON i % 120 = r.id
+                UNION ALL SELECT id, 0 FROM cached""").collectAsList();
+
+        assertThat(rows).hasSize(1200);
+        assertThat(LOSS).hasNullValue();
+    }
+
     /** The tiny salt stands for the last digits of a sum, which depend on the order of its rows. */
     @Test
     void soDoesASharedSumOfDoublesOverAUdf() {
@@ -939,6 +974,14 @@ class LostShuffleTest {
     private static long rowsOfASideThatIsUsedTwice(String function, String join) {
         return rowsOfBothUses(
                 "SELECT /*+ REPARTITION(6, id) */ id, %s(id) d FROM range(0, 600, 1, 6)".formatted(function), join);
+    }
+
+    private long equalSumsOfBothUses(String hint) {
+        spark.sql(SUMS.formatted(hint, "range(0, 600, 1, 6)")).createOrReplaceTempView("ids");
+        Dataset<Row> rows = written("read", """
+                SELECT /*+ BROADCAST(o) */ s.d first, o.d second FROM (SELECT at('read', id) i, d FROM ids) s
+                LEFT JOIN range(120) r ON i % 120 = r.id LEFT JOIN ids o ON i <=> o.id""");
+        return rows.where("first = second").count();
     }
 
     private static long rowsAfterALossInTheLaterUse(String function) {
