@@ -10,7 +10,9 @@ final case class UnlessOff(rule: Rule[LogicalPlan]) extends Rule[LogicalPlan] {
   override val ruleName: String = rule.ruleName
 
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (Setting.MODE.text(conf).equalsIgnoreCase("never") && !hasOurHint(plan)) plan else rule(plan)
+    if (needsAHint && !hasOurHint(plan)) plan else rule(plan)
+
+  def needsAHint: Boolean = Setting.MODE.text(conf).equalsIgnoreCase("never")
 
   private def hasOurHint(plan: LogicalPlan): Boolean =
     plan.collectWithSubqueries { case node => hintsOf(node) }.flatten.exists(_.isInstanceOf[EvenJoinHint])

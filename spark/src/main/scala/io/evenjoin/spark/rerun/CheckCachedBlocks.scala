@@ -1,12 +1,16 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.plan.UnlessOff
+import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.BlockFiles
 import org.apache.spark.NarrowDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.codegen.{CodegenContext, ExprCode}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{CodegenSupport, ColumnarRule, ExternalRDDScanExec, RDDScanExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.TableCacheQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
@@ -18,17 +22,32 @@ import scala.reflect.ClassTag
 /**
  * Checks the blocks of the user's caches, persisted RDDs and local checkpoints in the tasks that read them. Spark takes the
  * end of a truncated file for the end of its partition. A query without a join is checked too, since it may fill another
- * cache, which a join reads later.
+ * cache, which a join reads later. Under the mode never, only a query with evenjoin's hint is.
  */
 object CheckCachedBlocks extends ColumnarRule {
-  override def postColumnarTransitions: Rule[SparkPlan] = plan =>
-    // Adaptive execution makes a stage of a bare scan, and the plan that reads that stage comes here later.
-    if (plan.isInstanceOf[InMemoryTableScanExec]) plan else checked(plan)
+  private val Wanted = TreeNodeTag[Unit]("evenjoin.checkCachedBlocks")
+
+  /** The plan of a stage does not show the hint of a join above it, hence the tag. */
+  private object TagLeaves extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      plan.collectWithSubqueries { case leaf: LeafNode => leaf }.foreach(_.setTagValue(Wanted, ()))
+      plan
+    }
+  }
+
+  private val tagLeaves = UnlessOff(TagLeaves)
+
+  def beforePlanning(query: LogicalPlan): Unit = if (tagLeaves.needsAHint) tagLeaves(query): Unit
+
+  override def postColumnarTransitions: Rule[SparkPlan] = checked(_)
 
   private def checked(plan: SparkPlan): SparkPlan = plan match {
     case _: CheckCachedBlocksExec => plan
-    case _ => if (mayReadDisk(plan)) CheckCachedBlocksExec(plan) else plan.mapChildren(checked)
+    case _ => if (isWanted(plan) && mayReadDisk(plan)) CheckCachedBlocksExec(plan) else plan.mapChildren(checked)
   }
+
+  private def isWanted(node: SparkPlan): Boolean = !tagLeaves.needsAHint ||
+    node.children.isEmpty && node.logicalLink.map(ScannedFiles.withoutStages).exists(_.exists(_.getTagValue(Wanted).nonEmpty))
 
   private def mayReadDisk(node: SparkPlan): Boolean = node match {
     case stage: TableCacheQueryStageExec => mayReadDisk(stage.plan)

@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, MatchesTogetherExec, TagSharedSides}
-import io.evenjoin.spark.rerun.RddLeaves
+import io.evenjoin.spark.rerun.{CheckCachedBlocks, RddLeaves}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, ReturnAnswer}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
@@ -16,6 +16,7 @@ object EvenJoinStrategy extends SparkStrategy {
     case ReturnAnswer(query) =>
       TagSharedSides.beforePlanning(query)
       RddLeaves.beforePlanning(query)
+      CheckCachedBlocks.beforePlanning(query)
       Nil
     case join: Join =>
       SparkSession.getActiveSession.foreach(FallbackReasons.showIn)

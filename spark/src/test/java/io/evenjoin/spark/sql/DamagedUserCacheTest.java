@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -100,6 +101,44 @@ class DamagedUserCacheTest {
         truncate(size -> size - 1);
 
         assertThatThrownBy(stored::count).hasStackTraceContaining("[CORRUPT_INPUT]");
+    }
+
+    /** The checkpoint's plan has nothing but the scan. */
+    @Test
+    void aCheckpointIsNotMadeOfATruncatedCache() throws IOException {
+        Dataset<Row> stored = stored("cache");
+        truncate(size -> 0);
+
+        assertThatThrownBy(() ->
+                        assertThat(stored.select("*").localCheckpoint().count()).isEqualTo(2000))
+                .hasStackTraceContaining("[CORRUPT_INPUT]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cache, true", "cache, false", "checkpoint, true", "objects, true"})
+    void underTheModeNeverOnlyAQueryWithAHintIsChecked(String kind, boolean adaptive) throws IOException {
+        spark.conf().set(Setting.MODE.key(), "never");
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        Dataset<Row> side = used(stored(kind), "aggregate");
+        Dataset<Row> plain = side.join(spark.range(2000), "id");
+        assertThat(plain.collectAsList()).hasSize(2000);
+        assertThat(plain.queryExecution().executedPlan().toString()).doesNotContain("CheckCachedBlocks");
+        truncate(size -> 0);
+
+        assertThatThrownBy(() -> write(side.hint("evenjoin"))).hasStackTraceContaining("[CORRUPT_INPUT]");
+    }
+
+    @Test
+    @KnownBug("truncated-cache-of-the-user")
+    void aBlockUnderTheShuffleOfAnRddIsCheckedToo() throws IOException {
+        Dataset<Row> ids = spark.range(0, 2000, 1, 2).toDF();
+        JavaRDD<Row> rows = ids.javaRDD().persist(StorageLevel.DISK_ONLY());
+        rows.count();
+        truncate(size -> 0);
+
+        if (catchThrowable(() -> write(spark.createDataFrame(rows.repartition(3), ids.schema()))) == null) {
+            assertThat(spark.read().parquet(out().toString()).count()).isEqualTo(2000);
+        }
     }
 
     private Dataset<Row> stored(String kind) {
