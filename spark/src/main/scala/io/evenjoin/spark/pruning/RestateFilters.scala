@@ -1,10 +1,10 @@
 package io.evenjoin.spark.pruning
 
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, EqualTo, Expression, Greatest, InSubquery}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, Min}
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, Join, LogicalPlan, Subquery}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, Join, LogicalPlan, Project, Subquery}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{AS_OF_JOIN, JOIN, PLAN_EXPRESSION}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{AS_OF_JOIN, IN_SUBQUERY, JOIN, PLAN_EXPRESSION}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, TextBasedFileFormat}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
@@ -21,7 +21,7 @@ object RestateFilters extends Rule[LogicalPlan] {
   /** The command line sets this, since it also answers for the queries that have no join. */
   final val InEveryQuery = "evenjoin.restateEveryFilter"
 
-  override def apply(plan: LogicalPlan): LogicalPlan = if (!appliesTo(plan)) plan else plan.transformUp {
+  override def apply(plan: LogicalPlan): LogicalPlan = if (!appliesTo(plan)) plan else withHiddenLists(plan).transformUp {
     case filter: Filter => filter.mapExpressions(restate(_, filter))
     case join: Join => join.mapExpressions(restate(_, join))
     // Delta and Iceberg would answer these from their bounds.
@@ -36,6 +36,20 @@ object RestateFilters extends Rule[LogicalPlan] {
 
   def appliesTo(plan: LogicalPlan): Boolean =
     plan.isInstanceOf[Subquery] || plan.containsAnyPattern(JOIN, AS_OF_JOIN, PLAN_EXPRESSION) || conf.contains(InEveryQuery)
+
+  /** Spark turns `0 IN (SELECT x ...)` into a filter on x only after this rule, so the subquery itself hides x. */
+  private def withHiddenLists(plan: LogicalPlan): LogicalPlan = plan.transformAllExpressionsWithPruning(_.containsPattern(IN_SUBQUERY)) {
+    case among: InSubquery =>
+      val list = among.query.plan
+      val alreadyHidden = list.expressions.collect { case alias: Alias if alias.child.isInstanceOf[Greatest] => alias.exprId }
+      val exposed = among.values.zip(list.output).collect {
+        case (value, column) if !alreadyHidden.contains(column.exprId) && restate(EqualTo(column, value), list) != EqualTo(column, value) => column
+      }
+      val columns = list.output.map(column => if (exposed.contains(column)) Alias(SafeFilters.hidden(column), column.name)() else column)
+      // A correlated condition may still need the bare columns. They follow those that are compared.
+      val correlated = exposed.filter(column => among.query.joinCond.exists(_.references.contains(column)))
+      if (exposed.isEmpty) among else among.copy(query = among.query.withNewPlan(Project(columns ++ correlated, list)))
+  }
 
   private def restate(condition: Expression, node: LogicalPlan): Expression =
     SafeFilters.restate(condition, mayHaveStatistics(_, node), coversNaN = false)

@@ -4,6 +4,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.ByteArrayInputStream;
@@ -146,6 +147,30 @@ class UncoveredValuesTest {
 
         assertThat(sorted(spark.sql("SELECT id FROM t JOIN r ON id = b WHERE y > 20 AND b = 1 OR y > 30 AND b = 17")))
                 .containsExactlyInAnyOrder("[1]", "[17]");
+    }
+
+    @Test
+    void aConstantIsFoundInASubquery() {
+        spark.read().parquet(fileOf("pyarrow")).createOrReplaceTempView("t");
+
+        assertThat(sorted(spark.sql("SELECT 0, b FROM r WHERE (b, 0D) IN (SELECT id, x FROM t)")))
+                .isEqualTo(passing(List.of("x = 0")));
+        assertThat(sorted(spark.sql(
+                        "SELECT 0, b FROM r WHERE double('NaN') IN (SELECT x FROM t WHERE id = b AND x > b)")))
+                .isEqualTo(passing(List.of("isnan(x)")));
+    }
+
+    @Test
+    @KnownBug("filter-cached-before-the-join")
+    void aFilterThatWasCachedBeforeTheJoinHasKeptThem() {
+        Dataset<Row> cached =
+                spark.read().parquet(fileOf("pyarrow")).where("x > 20").cache();
+        try {
+            cached.createOrReplaceTempView("t");
+            assertThat(sorted(spark.sql("SELECT id FROM t JOIN r ON id = b"))).hasSize(8);
+        } finally {
+            cached.unpersist();
+        }
     }
 
     @Test
