@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -134,6 +135,12 @@ public record TablePartition(List<Value> values) {
             planned.forEach(files::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (AvroRuntimeException malformed) {
+            throw new EvenJoinException(
+                    ErrorCode.CORRUPT_INPUT,
+                    "Iceberg's library cannot read a manifest of " + table.name() + ": " + malformed.getMessage(),
+                    "If PyIceberg has partitioned the table by a fixed column, partition it by a binary one. Otherwise restore the manifests, or name an older snapshot.",
+                    malformed);
         }
         for (FileScanTask task : files) {
             if (task.residual().op() != Expression.Operation.TRUE) {
