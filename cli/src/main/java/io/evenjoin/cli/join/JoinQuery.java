@@ -3,6 +3,7 @@ package io.evenjoin.cli.join;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 
+import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -27,6 +28,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StructField;
 
@@ -95,7 +97,10 @@ final class JoinQuery {
 
     private Column selected(OutputColumn column, Dataset<Row> join) {
         if (column instanceof OutputColumn.Plain plain) {
-            return column(plain.side(), plain.source()).as(plain.name());
+            Column source = column(plain.side(), plain.source());
+            return NumbersAsText.isOne(table(plain.side()).schema().apply(plain.source()))
+                    ? source.as(plain.name(), Metadata.empty())
+                    : source.as(plain.name());
         }
         String expression = ((OutputColumn.Computed) column).expression();
         Dataset<Row> alone = analysed("--select", expression, tables(), value -> join.select(value.as(column.name())));

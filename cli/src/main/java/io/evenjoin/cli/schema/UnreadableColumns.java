@@ -53,10 +53,11 @@ public final class UnreadableColumns {
 
     /** The query, unless it still reads such a column once Spark has pruned those that it does not need. */
     public static Dataset<Row> checked(Dataset<Row> query) {
+        requireNoNumbersOrderedAsText(query.queryExecution().analyzed());
         if (mayRead(query.queryExecution().analyzed())) {
             LogicalPlan pruned = query.queryExecution().optimizedPlan();
             asJava(pruned.output()).forEach(column -> requireReadable(column.metadata()));
-            requireNoneIn(pruned);
+            requireNoneReferredTo(pruned);
         }
         return query;
     }
@@ -67,8 +68,19 @@ public final class UnreadableColumns {
                 .anyMatch(UnreadableColumns::isOne);
     }
 
-    /** Fails if an operator of the plan or of its subqueries refers to such a column. */
-    public static void requireNoneIn(LogicalPlan plan) {
+    /** Fails if an operator of the plan or of its subqueries refers to such a column, or orders {@link NumbersAsText}. */
+    public static void requireNoneIn(LogicalPlan analyzed) {
+        requireNoNumbersOrderedAsText(analyzed);
+        requireNoneReferredTo(analyzed);
+    }
+
+    private static void requireNoNumbersOrderedAsText(LogicalPlan analyzed) {
+        operators(analyzed)
+                .flatMap(operator -> asJava(operator.expressions()).stream())
+                .forEach(NumbersAsText::requireUnorderedIn);
+    }
+
+    private static void requireNoneReferredTo(LogicalPlan plan) {
         operators(plan)
                 .filter(operator -> operator.children().nonEmpty())
                 .flatMap(operator -> asJava(operator.references().toSeq()).stream())

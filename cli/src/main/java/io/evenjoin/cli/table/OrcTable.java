@@ -1,5 +1,6 @@
 package io.evenjoin.cli.table;
 
+import io.evenjoin.cli.orc.OrcFormat;
 import io.evenjoin.cli.schema.TableSchema;
 import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.core.error.ErrorCode;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -25,7 +27,6 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.util.CharVarcharUtils;
-import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat;
 import org.apache.spark.sql.execution.datasources.orc.OrcUtils;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
@@ -34,7 +35,13 @@ import org.apache.spark.sql.types.StructType;
 /** An ORC table whose footers have all been read. */
 record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, List<Footer> footers)
         implements FileTable {
-    record Footer(Path file, TypeDescription schema, boolean hasRows, boolean isEncrypted, BitSet inNanoseconds) {}
+    record Footer(
+            Path file,
+            TypeDescription schema,
+            boolean hasRows,
+            boolean isEncrypted,
+            BitSet inNanoseconds,
+            boolean isOfSpark) {}
 
     static OrcTable open(Configuration hadoop, TableFiles files, ReadOptions options) throws IOException {
         return new OrcTable(
@@ -52,8 +59,11 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
     @Override
     public Dataset<Row> read(SparkSession spark) {
         TableSchema schema = schema();
-        return scan(
-                spark, schema.merged(), VersionedFormat.of(new OrcFileFormat(), versions, schema.byFile()), Map.of());
+        OrcFormat format = new OrcFormat(footers.stream()
+                .filter(footer -> !footer.isOfSpark() && columnsOf(footer).existsRecursively(CatalystRules::isDatetime))
+                .map(Footer::file)
+                .collect(Collectors.toSet()));
+        return scan(spark, schema.merged(), VersionedFormat.of(format, versions, schema.byFile()), Map.of());
     }
 
     private TableSchema schema() {
@@ -98,14 +108,29 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
         }
     }
 
+    /** Only Spark stores instants in ORC's TIMESTAMP, which has no zone. */
+    private static void declareTimestamps(TypeDescription type) {
+        if (type.getCategory() == TypeDescription.Category.TIMESTAMP) {
+            type.setAttribute(OrcUtils.CATALYST_TYPE_ATTRIBUTE_NAME(), DataTypes.TimestampNTZType.typeName());
+        } else if (type.getChildren() != null) {
+            type.getChildren().forEach(OrcTable::declareTimestamps);
+        }
+    }
+
     private static Footer footer(Path file, Configuration hadoop) {
         try (Reader reader = OrcFile.createReader(file, OrcFile.readerOptions(hadoop))) {
+            boolean isOfSpark = reader.hasMetadataValue("org.apache.spark.version");
+            TypeDescription schema = reader.getSchema().clone();
+            if (!isOfSpark) {
+                declareTimestamps(schema);
+            }
             return new Footer(
                     file,
-                    reader.getSchema(),
+                    schema,
                     reader.getNumberOfRows() > 0,
                     reader.getColumnEncryptionKeys().length > 0,
-                    OrcNanoseconds.columnsOf(reader));
+                    OrcNanoseconds.columnsOf(reader),
+                    isOfSpark);
         } catch (IOException | RuntimeException failure) {
             Signatures.require("ORC", List.of("ORC"), file, hadoop);
             throw JobFailures.ofReading(file.toString(), failure);

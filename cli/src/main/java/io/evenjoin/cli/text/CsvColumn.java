@@ -1,5 +1,6 @@
 package io.evenjoin.cli.text;
 
+import io.evenjoin.cli.schema.NumbersAsText;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
 
 /** Infers the type of a CSV's column. It is text unless another type keeps every value, so 007 and 1,5 are text. */
 final class CsvColumn {
@@ -20,10 +22,19 @@ final class CsvColumn {
             "(?<day>(?!0000)\\d{4}-\\d\\d-\\d\\d)"
                     + "(?<time>[T ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,6}0{0,3})?(?<zone>Z|[-+](0\\d|1[0-4])(:[0-5]\\d)?)?)?");
 
+    private static final Pattern LIKE_A_NUMBER =
+            Pattern.compile(" *[-+]?\\p{Sc}?\\.?\\d[\\d.,/]*([eE][-+]?\\d+)? *[%\\p{Sc}]?");
+
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("(?i) *(#?N/?A|NULL|None|NaN|-?Inf(inity)?|\\\\N|[-.?])?");
+
     private final NumberRange numbers = new NumberRange();
 
     /** DOUBLE stands for any number. */
     private DataType kind = DataTypes.NullType;
+
+    private boolean hasFigures;
+    private boolean hasWords;
 
     /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
     static DataType timeType(String value) {
@@ -38,23 +49,36 @@ final class CsvColumn {
     }
 
     void add(String value) {
-        if (kind instanceof StringType) {
+        if (kind instanceof StringType && hasWords) {
             return;
         }
         if (NUMBER.matcher(value).matches()) {
             numbers.add(value);
+            hasFigures = true;
             include(DataTypes.DoubleType);
         } else {
             include(timeType(value));
+            if (!hasWords && !PLACEHOLDER.matcher(value).matches()) {
+                hasWords = !LIKE_A_NUMBER.matcher(value).matches();
+                hasFigures |= !hasWords;
+            }
         }
     }
 
     void add(CsvColumn other) {
         numbers.add(other.numbers);
         include(other.kind);
+        hasFigures |= other.hasFigures;
+        hasWords |= other.hasWords;
     }
 
-    DataType type() {
+    StructField field(String name) {
+        return type() instanceof StringType && hasFigures && !hasWords
+                ? NumbersAsText.field(name)
+                : DataTypes.createStructField(name, type(), true);
+    }
+
+    private DataType type() {
         if (kind.equals(DataTypes.DoubleType)) {
             return numbers.type().filter(any -> !numbers.mayNeedItsZeros()).orElse(DataTypes.StringType);
         }

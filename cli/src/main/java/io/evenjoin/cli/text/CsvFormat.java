@@ -45,6 +45,8 @@ import scala.collection.immutable.Seq;
  */
 @SuppressWarnings("serial") // Only its readers are sent to tasks.
 final class CsvFormat extends CSVFileFormat {
+    private static final char[] LOST_BY_SPARK = {'\n', '\r', '\0', '\uFEFF'};
+
     private final ReadOptions options;
     private final Set<Path> notPlain;
 
@@ -61,11 +63,12 @@ final class CsvFormat extends CSVFileFormat {
                 && options.find("escape").equals(options.find("quote"));
     }
 
-    /** Spark also drops a line of blanks, though tabs may be separators. */
-    static boolean isPlain(String[] record) {
+    /** Spark also drops a line of blanks, though tabs may be separators. In a field that it skips, it misreads doubled quotes. */
+    static boolean isPlain(String[] record, String quote) {
         boolean isBlank = true;
         for (String field : record) {
-            if (field != null && (field.isEmpty() || field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)) {
+            if (field != null
+                    && (field.isEmpty() || field.contains(quote) || StringUtils.containsAny(field, LOST_BY_SPARK))) {
                 return false;
             }
             isBlank = isBlank && StringUtils.trimToNull(field) == null;

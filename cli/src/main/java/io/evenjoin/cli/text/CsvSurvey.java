@@ -35,6 +35,7 @@ public final class CsvSurvey {
     private final List<CsvColumn> columns = new ArrayList<>();
     private final List<Optional<Predicate<String>>> checks = new ArrayList<>();
     private final String nullValue;
+    private final String quote;
     private boolean isPlain;
 
     private CsvSurvey(Path file, ReadOptions options, DeclaredTypes declared) {
@@ -42,6 +43,7 @@ public final class CsvSurvey {
         this.options = options;
         this.declared = declared;
         nullValue = options.find("nullValue").orElse("");
+        quote = options.find("quote").orElseThrow();
         isPlain = CsvFormat.isPlain(options);
     }
 
@@ -76,7 +78,7 @@ public final class CsvSurvey {
         try (CsvRecords records = new CsvRecords(file, options, hadoop)) {
             String[] first = records.next();
             long firstLine = records.line();
-            isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first);
+            isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first, quote);
             if (first == null) {
                 return this;
             }
@@ -129,7 +131,7 @@ public final class CsvSurvey {
     }
 
     private void addRecord(String[] fields, long line) {
-        isPlain = isPlain && CsvFormat.isPlain(fields);
+        isPlain = isPlain && CsvFormat.isPlain(fields, quote);
         for (int i = 0; i < fields.length; i++) {
             String value = fields[i];
             if (StringUtils.isEmpty(value) || value.equals(nullValue)) {
@@ -158,10 +160,10 @@ public final class CsvSurvey {
         declared.requireAmong(names, file);
         boolean infers = options.flag("inferSchema", true);
         return DataTypes.createStructType(IntStream.range(0, names.size())
-                .mapToObj(i -> DataTypes.createStructField(
-                        names.get(i),
-                        declared.of(names.get(i)).orElse(infers ? columns.get(i).type() : DataTypes.StringType),
-                        true))
+                .mapToObj(i -> infers && declared.of(names.get(i)).isEmpty()
+                        ? columns.get(i).field(names.get(i))
+                        : DataTypes.createStructField(
+                                names.get(i), declared.of(names.get(i)).orElse(DataTypes.StringType), true))
                 .toList());
     }
 }

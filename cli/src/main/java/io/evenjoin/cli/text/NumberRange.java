@@ -27,7 +27,9 @@ final class NumberRange {
             addDouble();
         }
         wholeDigits = Math.max(wholeDigits, number.precision() - number.scale());
-        leastScale = Math.min(leastScale, number.scale());
+        if (number.scale() > 0) {
+            leastScale = Math.min(leastScale, number.scale());
+        }
         scale = Math.max(scale, number.scale());
         hasPaddedFraction |= !hasExponent && number.scale() > 1 && text.endsWith("0");
         fitsLong &= number.scale() == 0

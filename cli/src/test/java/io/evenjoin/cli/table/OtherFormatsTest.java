@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TimeZone;
 import java.util.zip.GZIPOutputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.IntWritable;
@@ -141,6 +142,30 @@ class OtherFormatsTest {
                                 "SELECT (SELECT max(v) FROM a) a, (SELECT max(v) FROM b) b")
                         .out())
                 .startsWith("a,b\nNA,\n");
+    }
+
+    /** pyarrow 27 wrote the file, whose column fine has a nanosecond. */
+    @Test
+    void keepsTheTimesOfArrowsOrcInAnyZone() throws Exception {
+        Files.copy(
+                Path.of(OtherFormatsTest.class
+                        .getResource("times-of-pyarrow.orc")
+                        .toURI()),
+                work.path("left/day=1/1.orc"));
+        work.write("right/1.parquet", "SELECT unnest([1, 2]) k");
+        TimeZone usual = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+        try {
+            work.join("--on=k", "--select=fine").failed(2, "UNREADABLE_COLUMN", "'fine'");
+            work.join("--on=k", "--select=d, CAST(t AS STRING) AS t, m, day").succeeded();
+
+            assertThat(work.rows())
+                    .containsExactlyInAnyOrder(
+                            "1000-01-01 2027-03-28 02:30:00 {a=[{'p': 1.50}]} 1", "null 0001-01-01 00:00:00 null 1");
+            work.verify().succeeded();
+        } finally {
+            TimeZone.setDefault(usual);
+        }
     }
 
     @Test

@@ -61,6 +61,8 @@ class TextTablesTest {
         String usual = "k:bigint,v:string";
         return Stream.of(
                 arguments("csv", "\uFEFF\"k\",v\r\n1,a\r\n\r\n2,\n3,c\r", "", usual, "[1,a][2,null][3,c]"),
+                arguments("csv", "k\n9\n10.50\n", "", "k:decimal(18,2)", "[9.00][10.50]"),
+                arguments("csv", "k,v\r1,a\0\r", "", usual, "[1,a\0]"),
                 arguments("csv", "k;v\n1;1,5\n", "", usual, "[1,1,5]"),
                 arguments("csv", "sep=;\r\nk;v\r\n1;a\r\n", "", usual, "[1,a]"),
                 arguments("tsv", "k\tv\n\t\n1\ta\n", "", usual, "[null,null][1,a]"),
@@ -158,6 +160,25 @@ class TextTablesTest {
         assertRefused(Files.writeString(folder.resolve("t." + extension), text), option, message);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"9.5\n10.50", "NA\n9\n10", "9.5\ninf", "\"9,5\"", "01/02/2027"})
+    void numbersThatAreTextAreNotOrderedUnlessTheSchemaSaysSo(String values) throws IOException {
+        Path file = Files.writeString(folder.resolve("t.csv"), "v\n" + values);
+        Dataset<Row> table = read(file, "");
+
+        for (Dataset<Row> query : List.of(
+                table.where("v > '9'"),
+                table.where("v BETWEEN '1' AND '9'"),
+                table.selectExpr("max(v)"),
+                table.sort("v"))) {
+            assertThatThrownBy(() -> UnreadableColumns.checked(query)).hasMessageContaining("'v' looks like numbers");
+        }
+        assertThat(UnreadableColumns.checked(table.where("v <> '9'")).count()).isPositive();
+        assertThat(UnreadableColumns.checked(read(file, "schema=v STRING").sort("v"))
+                        .count())
+                .isPositive();
+    }
+
     @Test
     void needsTheEncodingUnlessItIsUtf8() throws IOException {
         Path file = folder.resolve("t.csv");
@@ -168,9 +189,16 @@ class TextTablesTest {
         assertRefused(Files.writeString(file, "k,v\n1,a\n", UTF_16LE), "", "is not text in UTF-8");
     }
 
-    /** Without line ends in its fields, Spark splits the file and parses it itself. */
+    @Test
+    void aQuoteInAColumnThatIsNotReadMovesNoField() throws IOException {
+        Path file = Files.writeString(folder.resolve("t.csv"), "a,b,c\n\"\"\"\",kept,\",other\"\n");
+
+        assertThat(read(file, "").select("b").head().getString(0)).isEqualTo("kept");
+    }
+
+    /** Without quotes and line ends in its fields, Spark splits the file and parses it itself. */
     @ParameterizedTest
-    @ValueSource(strings = {"a,\"\\ #';\tü\0", "a,\"\\ #\r\n"})
+    @ValueSource(strings = {"a,\\ #;\tü\0", "a,\"\\ #';\tü\0", "a,\"\\ #\r\n"})
     void readsRandomFieldsExactly(String alphabet) throws IOException {
         Random random = new Random(46);
         List<String> values = new ArrayList<>();
