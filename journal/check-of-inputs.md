@@ -1,0 +1,33 @@
+# An attempt to break the fixes of N1, N2, N5 and N6
+
+Each suspicion was run on the command line or in PySpark 4.3, against values computed in Python or from a copy without statistics. [The main job](runs/other-writers.md) was exact.
+
+| input | what happened | fix |
+| --- | --- | --- |
+| pyarrow's ORC, on a machine in Berlin | Timestamps moved by an hour, and a filter lost a row. | `OrcRows` |
+| its date 0001-01-01 | It became 0001-01-03. | `OrcRows` |
+| its nanoseconds | Two timestamps became equal. | an error |
+| its fractions of a second before 1970 | `BAD_CONDITION` | `OrcValues` |
+| the CSV prices `9` and `10.50`, under `p > cap` | They compared as text, so the wrong row passed. | They are decimals now. Numbers that remain text cannot be ordered (`NumbersAsText`). |
+| the CSV line `"""",893,",x"`, without its first column | Spark's parser gave a part of the third field for the second. | Commons CSV reads such a file. |
+| a NUL in a CSV with CR line ends | It was dropped. | likewise |
+| `(id, 0D) IN (SELECT k, x ...)`, and NaN | 400 rows for 800, and 600 for 934 | The subquery hides its column. |
+
+`verify` had approved the first three and the prices, since it shared ORC's defaults and the inferred types.
+
+**Options.**
+
+- ORC's calendar has a Hadoop setting, but it depends on each file's writer, and reading in UTC has none. Setting the JVM's zone would not reach another cluster's executors. So such files get a reader of their own, row by row.
+- Reading ORC's timestamps as nanoseconds would keep them, but Parquet's nanoseconds cannot hold the years 1 and 9999, which are common placeholders.
+- Refusing every column such as `9.5`, `10.50`, `NA` would stop jobs that only copy it. Only ordering it is wrong, so only that is refused. The check does not see through a function such as `trim`.
+
+**What held.** 46 filters on floats over pyarrow, Polars, DuckDB, Bloom filters and delta-rs, where stock Spark got up to 15 wrong. Iceberg's name mappings after renames and promotions, and partitions of eight types.
+Widened integers, decimals, floats, structs and maps. JSON by line and as an array. After the fixes, 12,000 random CSV rows in 300 files.
+
+**A wrong guess.** Two filters seemed wrong on every input. The expected counts were at fault: among 46 `count_if`s, stock Spark 4.3.0 gave 0 for `x = 0.0`, and `sum` gave 800.
+
+**What is left.**
+
+- A DataFrame that is filtered and cached before the join has Spark's rows: 800 for 1,134. `UncoveredValuesTest` has the expected failure. Restating every query's filters would fix it, and slow queries that have no join.
+- Nanosecond beside microsecond timestamps in one folder are refused. So is an Iceberg table with a `time` column.
+- DuckDB refuses at least one of the random CSV files, so `verify` ends with an error there.
