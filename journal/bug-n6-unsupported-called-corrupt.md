@@ -53,7 +53,7 @@ About 160 variants of three samples, as editors and spreadsheets save them, were
 
 | input | what happened | fix |
 | --- | --- | --- |
-| an ORC timestamp with nanoseconds | Spark cut them off, and `verify` agreed. | `OrcNanoseconds` reads the timestamps of files that Spark did not write, and such a column is refused. |
+| an ORC timestamp with nanoseconds | Spark cut them off, and `verify` agreed. | [Such a column is refused](check-of-inputs.md). |
 | the JSON string `"\ud83d"` | It became `?`. | The survey refuses it. |
 | mixed line ends, a line of blanks, or a blank before a quote | The join was right, but DuckDB failed or read another value. | `TidyCsv` |
 | a JSON number of 29 digits, an array on each line, or `dateFormat` | Likewise. | `TidyJson`, `TextCasts` |

@@ -19,9 +19,10 @@ Each suspicion was run on the command line or in PySpark 4.3, against values com
 
 - ORC's calendar has a Hadoop setting, but it depends on each file's writer, and reading in UTC has none. Setting the JVM's zone would not reach another cluster's executors. So such files get a reader of their own, row by row.
 - Reading ORC's timestamps as nanoseconds would keep them, but Parquet's nanoseconds cannot hold the years 1 and 9999, which are common placeholders.
+- A search for nanoseconds on the driver came first. It read each timestamp twice, with a reader that fails on Arrow's negative fractions. The tasks' check replaces it.
 - Refusing every column such as `9.5`, `10.50`, `NA` would stop jobs that only copy it. Only ordering it is wrong, so only that is refused. The check does not see through a function such as `trim`.
 
-**What held.** 46 filters on floats over pyarrow, Polars, DuckDB, Bloom filters and delta-rs, where stock Spark got up to 15 wrong. Iceberg's name mappings after renames and promotions, and partitions of eight types.
+**What held.** 46 filters on floats over pyarrow, Polars, DuckDB, Bloom filters and delta-rs, where stock Spark got up to 17 wrong. Iceberg's name mappings after renames and promotions, and partitions of eight types.
 Widened integers, decimals, floats, structs and maps. JSON by line and as an array. After the fixes, 12,000 random CSV rows in 300 files.
 
 **A wrong guess.** Two filters seemed wrong on every input. The expected counts were at fault: among 46 `count_if`s, stock Spark 4.3.0 gave 0 for `x = 0.0`, and `sum` gave 800.

@@ -6,6 +6,7 @@ import java.io.Serializable;
 import java.util.Set;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.TaskContext;
@@ -75,7 +76,8 @@ public final class OrcFormat extends OrcFileFormat {
             OrcRows rows =
                     Uncheck.get(() -> new OrcRows(file, required, hadoop.value().value()));
             TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> IOUtils.closeQuietly(rows));
-            UnsafeProjection unsafe = UnsafeProjection.create(required.merge(partitions, true));
+            UnsafeProjection unsafe =
+                    UnsafeProjection.create(new StructType(ArrayUtils.addAll(required.fields(), partitions.fields())));
             return asScala(rows).<InternalRow>map(row -> unsafe.apply(new JoinedRow(row, file.partitionValues())));
         }
     }

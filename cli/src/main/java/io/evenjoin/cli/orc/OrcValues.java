@@ -99,7 +99,7 @@ record OrcValues(Path file) {
     /** The milliseconds include those of the nanoseconds, which Arrow makes negative before 1970. */
     private long micros(TimestampColumnVector times, int at, TypeDescription column) {
         if (times.nanos[at] % NANOS_PER_MICRO != 0) {
-            throw unreadable(column, "a timestamp that is finer than a microsecond");
+            throw unreadable(column, "nanoseconds");
         }
         return Math.addExact(
                 Math.multiplyExact(times.time[at], MICROS_PER_MILLI),

@@ -13,7 +13,6 @@ import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -35,13 +34,7 @@ import org.apache.spark.sql.types.StructType;
 /** An ORC table whose footers have all been read. */
 record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, List<Footer> footers)
         implements FileTable {
-    record Footer(
-            Path file,
-            TypeDescription schema,
-            boolean hasRows,
-            boolean isEncrypted,
-            BitSet inNanoseconds,
-            boolean isOfSpark) {}
+    record Footer(Path file, TypeDescription schema, boolean hasRows, boolean isEncrypted, boolean isOfSpark) {}
 
     static OrcTable open(Configuration hadoop, TableFiles files, ReadOptions options) throws IOException {
         return new OrcTable(
@@ -60,7 +53,7 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
     public Dataset<Row> read(SparkSession spark) {
         TableSchema schema = schema();
         OrcFormat format = new OrcFormat(footers.stream()
-                .filter(footer -> !footer.isOfSpark() && columnsOf(footer).existsRecursively(CatalystRules::isDatetime))
+                .filter(footer -> !footer.isOfSpark() && hasTimes(footer.schema()))
                 .map(Footer::file)
                 .collect(Collectors.toSet()));
         return scan(spark, schema.merged(), VersionedFormat.of(format, versions, schema.byFile()), Map.of());
@@ -83,29 +76,25 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
         List<String> names = footer.schema().getFieldNames();
         StoredColumns.requireDistinct(names, footer.file());
         return CatalystRules.asNullable(new StructType(IntStream.range(0, names.size())
-                .mapToObj(i -> convert(footer, i))
+                .mapToObj(
+                        i -> convert(names.get(i), footer.schema().getChildren().get(i), footer.file()))
                 .toArray(StructField[]::new)));
     }
 
-    private static StructField convert(Footer footer, int position) {
-        String name = footer.schema().getFieldNames().get(position);
-        TypeDescription type = footer.schema().getChildren().get(position);
-        if (footer.inNanoseconds().get(position)) {
-            return UnreadableColumns.field(
-                    name,
-                    DataTypes.TimestampType,
-                    "The column '%s' of %s has nanoseconds, which Spark's reader of ORC would cut off."
-                            .formatted(name, footer.file()),
-                    "Leave the column out, as with --select, or convert the table to Parquet.");
-        }
+    private static StructField convert(String name, TypeDescription type, Path file) {
         try {
             StructType alone =
                     OrcUtils.toCatalystSchema(TypeDescription.createStruct().addField("alone", type.clone()));
             return DataTypes.createStructField(
                     name, CharVarcharUtils.replaceCharVarcharWithString(alone.fields()[0].dataType()), true);
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-            return UnreadableColumns.unknownToSpark(name, footer.file(), "it has the type " + type + ".");
+            return UnreadableColumns.unknownToSpark(name, file, "it has the type " + type + ".");
         }
+    }
+
+    private static boolean hasTimes(TypeDescription schema) {
+        return IntStream.rangeClosed(0, schema.getMaximumId())
+                .anyMatch(id -> schema.findSubtype(id).getCategory().getName().matches("date|timestamp.*"));
     }
 
     /** Only Spark stores instants in ORC's TIMESTAMP, which has no zone. */
@@ -125,12 +114,7 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
                 declareTimestamps(schema);
             }
             return new Footer(
-                    file,
-                    schema,
-                    reader.getNumberOfRows() > 0,
-                    reader.getColumnEncryptionKeys().length > 0,
-                    OrcNanoseconds.columnsOf(reader),
-                    isOfSpark);
+                    file, schema, reader.getNumberOfRows() > 0, reader.getColumnEncryptionKeys().length > 0, isOfSpark);
         } catch (IOException | RuntimeException failure) {
             Signatures.require("ORC", List.of("ORC"), file, hadoop);
             throw JobFailures.ofReading(file.toString(), failure);

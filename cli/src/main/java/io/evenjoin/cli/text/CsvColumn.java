@@ -26,7 +26,7 @@ final class CsvColumn {
             Pattern.compile(" *[-+]?\\p{Sc}?\\.?\\d[\\d.,/]*([eE][-+]?\\d+)? *[%\\p{Sc}]?");
 
     private static final Pattern PLACEHOLDER =
-            Pattern.compile("(?i) *(#?N/?A|NULL|None|NaN|-?Inf(inity)?|\\\\N|[-.?])?");
+            Pattern.compile("(?i) *(#[A-Z/0]+[!?]?|N/?A|NULL|None|NaN|-?Inf(inity)?|\\\\N|[-.?])?");
 
     private final NumberRange numbers = new NumberRange();
 
