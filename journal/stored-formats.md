@@ -48,6 +48,13 @@ The root was that no test had a file of an earlier release. Manifests, moves and
 
 **What failed.** A trial with richer columns stopped at `CHAR(4)`. The text in `table.sql` spells out `COLLATE UTF8_BINARY`, and Spark cannot read the JSON that it writes for that type. `OldTable` removes those words, and the archives now have such a table.
 
+## Reruns on the same disk
+
+The archives cannot show that a digest of inputs is unchanged. So a tester killed 15 SQL writes and 3 batches of 4dc6c761 inside their commits, and ran them again in place with the new build. None doubled or lost a row.
+Ten appends and an overwrite gave stock Spark's rows. An append that reads its own target asked the user, as it does within one build.
+In a run of their own, two of three overwrites of their own input were completed. The third has `x > 5` on a double, which `RestateFilters` now rewrites, so it asked, and `complete` gave the right rows.
+That is left so: the old run may have lost NaNs under just such a filter. In the run of all 15, all three asked, and did so under 4dc6c761 too; the cause was not found.
+
 ## Cluster folders
 
 These are mostly HDFS's own files, and opening them takes a running cluster. So only their descriptions have a test, `StoredClusterTest`. Both were tried once by hand: each release started two workers, took two tables, joined them to 520,402 rows and stopped.

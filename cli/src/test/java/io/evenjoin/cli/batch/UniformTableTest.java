@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +98,25 @@ class UniformTableTest {
                 """).failed(2, "BAD_OPTION", "1 of 4", "Line 2: It and line 1 spell");
 
         assertThat(work.path("a")).doesNotExist();
+    }
+
+    @Test
+    void refusesASpellingThatAppearsWhileTheJoinRuns() {
+        String filter = "java_method('%s', 'commit', '%s/p=1.50') IS NOT NULL"
+                .formatted(OtherWriter.class.getName(), work.out());
+
+        work.join("--on=k", "--partition=p=1.5", "--left-filter", filter).failed(2, "OUTPUT_EXISTS", "p=1.50");
+
+        assertThat(work.path("out/p=1.5")).doesNotExist();
+    }
+
+    /** Spark calls this for each row that it reads. */
+    public static final class OtherWriter {
+        private OtherWriter() {}
+
+        public static Path commit(String partition) throws IOException {
+            return Files.writeString(Files.createDirectories(Path.of(partition)).resolve("0.parquet"), "rows");
+        }
     }
 
     private List<String> storedTypes(String table) throws Exception {

@@ -11,6 +11,7 @@ import scala.Option;
 /** A partition's value as readers take it when they infer its type from the folders' names. */
 public final class InferredPartitionValue {
     private static final Pattern NUMBER = Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
+    private static final Pattern HEXADECIMAL = Pattern.compile("0[xX]\\p{XDigit}{1,15}");
     private static final Pattern DATE_OR_TIMESTAMP = Pattern.compile("\\d{4}-\\d\\d?-\\d\\d?([ T].*)?");
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false");
     private static final String NULL_OF_DUCKDB = "NULL";
@@ -23,6 +24,9 @@ public final class InferredPartitionValue {
         if (NUMBER.matcher(bare).matches()) {
             return new BigDecimal(bare).stripTrailingZeros().toString();
         }
+        if (HEXADECIMAL.matcher(bare).matches()) {
+            return of(Long.decode(bare).toString(), timeZone);
+        }
         if (DATE_OR_TIMESTAMP.matcher(bare).matches()) {
             Option<Object> micros =
                     DateTimeUtils.stringToTimestamp(UTF8String.fromString(bare), DateTimeUtils.getZoneId(timeZone));
@@ -33,6 +37,6 @@ public final class InferredPartitionValue {
         if (BOOLEAN.matcher(text).matches()) {
             return text.toLowerCase(Locale.ROOT);
         }
-        return text.equals(NULL_OF_DUCKDB) ? ExternalCatalogUtils.DEFAULT_PARTITION_NAME() : text;
+        return text.equalsIgnoreCase(NULL_OF_DUCKDB) ? ExternalCatalogUtils.DEFAULT_PARTITION_NAME() : text;
     }
 }

@@ -14,9 +14,11 @@ import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Union, WithCTE}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, OutputWriterFactory}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StructType
 import scala.jdk.CollectionConverters._
 import scala.util.Try
+import scala.util.control.NonFatal
 
 /**
  * Gives a write the encoding of timestamps that its table already has, where the session's differs. It does so before
@@ -31,13 +33,28 @@ object FollowTableTimestamps extends Rule[LogicalPlan] {
   }
 
   def in(write: InsertIntoHadoopFsRelationCommand): InsertIntoHadoopFsRelationCommand =
-    ofTable(write).filter(_ != FileSettings.timestampsOf(conf)).fold(write) { encoding =>
+    ofTable(write).filter(_ != FileSettings.timestampsOf(conf)).filter(mayFollow(write, _)).fold(write) { encoding =>
       val format = new ParquetWithTimestamps(encoding)
       // All Parquet formats are equal, so only the option makes this another plan. EXPLAIN shows it too.
       val following = write.copy(fileFormat = format, options = write.options + (FileSettings.Timestamps -> format.setting))
       following.copyTagsFrom(write)
       following
     }
+
+  /**
+   * Each encoding has its own rebase mode, which may move or refuse an old time, and only INT64 is cut to milliseconds. A write
+   * without a join follows only if that changes nothing. One with a join follows unless a time could move.
+   */
+  private def mayFollow(write: InsertIntoHadoopFsRelationCommand, encoding: TimestampEncoding): Boolean = {
+    val sameRebase = rebaseMode(encoding) == rebaseMode(FileSettings.timestampsOf(conf))
+    if (LateJoins.mayJoin(write.query)) sameRebase || rebaseMode(encoding) != "LEGACY"
+    else sameRebase && conf.parquetOutputTimestampType != SQLConf.ParquetOutputTimestampType.TIMESTAMP_MILLIS
+  }
+
+  private def rebaseMode(encoding: TimestampEncoding): String = encoding match {
+    case TimestampEncoding.INT96 => conf.getConf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE).toString
+    case TimestampEncoding.INT64 => conf.getConf(SQLConf.PARQUET_REBASE_MODE_IN_WRITE).toString
+  }
 
   private def ofTable(write: InsertIntoHadoopFsRelationCommand): Option[TimestampEncoding] = {
     val stored = write.outputColumns.filterNot(column => write.partitionColumns.exists(_.exprId == column.exprId))
@@ -51,7 +68,10 @@ object FollowTableTimestamps extends Rule[LogicalPlan] {
         val folder = Location.child(root, namedPartition(write))
         val keepsFiles = write.mode == SaveMode.Append || Try(WriteCommands.overwritesDynamically(write)).getOrElse(false)
         try Some(if (keepsFiles) table.forAddingTo(folder) else table.forReplacing(folder))
-        catch { case failure: EvenJoinException if failure.code.kind == USER || !LateJoins.mayJoin(write.query) => None }
+        catch {
+          case failure: EvenJoinException if failure.code.kind == USER => None
+          case NonFatal(_) if !LateJoins.mayJoin(write.query) => None
+        }
       }
     }
   }

@@ -18,6 +18,8 @@ class InferredPartitionValueTest {
         "2027-01-05 09:00:00.5, 2027-01-05T9:00:00.500000000",
         "2027-01-05 09:00:00, 2027-01-05 14:00:00+00",
         "true, True",
+        "100, 0x64",
+        "NULL, null",
         "NULL, __HIVE_DEFAULT_PARTITION__"
     })
     void textsOfOneValueAreEqual(String one, String other) {

@@ -153,6 +153,35 @@ class StoredTypesTest {
         assertThat(sorted(session("never").read().parquet(path("t/p=1")))).isEqualTo(sessions.sparksRows(TIMES + rows));
     }
 
+    /** The Julian calendar of LEGACY lacks this day, and each encoding has a rebase mode of its own. */
+    @ParameterizedTest
+    @CsvSource({
+        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, false, 2",
+        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, true, 2",
+        "TIMESTAMP_MICROS, INT96, EXCEPTION, CORRECTED, false, 2",
+        "TIMESTAMP_MICROS, INT96, LEGACY, LEGACY, false, 1",
+        "INT96, TIMESTAMP_MICROS, CORRECTED, LEGACY, true, 2",
+        "INT96, TIMESTAMP_MICROS, CORRECTED, EXCEPTION, false, 2",
+        "INT96, TIMESTAMP_MILLIS, CORRECTED, CORRECTED, false, 2"
+    })
+    void followingChangesNoValue(
+            String stored, String set, String int64Rebase, String int96Rebase, boolean joins, int encodings)
+            throws IOException {
+        writing(stored).sql("SELECT timestamp_micros(0) AS at").write().parquet(path("t/p=0"));
+        for (String mode : List.of("always", "never")) {
+            SparkSession spark = session(mode);
+            spark.conf().set(TIMESTAMPS, set);
+            spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", int64Rebase);
+            spark.conf().set("spark.sql.parquet.int96RebaseModeInWrite", int96Rebase);
+            spark.sql("SELECT TIMESTAMP '1582-10-10 01:02:03.123456' AS at" + (joins ? OUR_ROWS : SPARKS_ROWS))
+                    .write()
+                    .parquet(path(mode.equals("always") ? "t/p=1" : "sparks"));
+        }
+
+        assertThat(texts("t/p=1")).isEqualTo(texts("sparks"));
+        assertThat(schemas("t")).hasSize(encodings);
+    }
+
     private static SparkSession session(String mode) {
         SparkSession spark = sessions.newSession();
         spark.conf().set(Setting.MODE.key(), mode);

@@ -117,6 +117,14 @@ class TableTimestampsTest {
         assertThat(preferring(INT96).forAddingTo(remote("t"))).isEqualTo(INT64);
     }
 
+    @Test
+    void aFileWhoseNameHadoopRefusesIsPassedOver() throws IOException {
+        write("t/a", MICROS);
+        Files.copy(folder.resolve("t/a"), folder.resolve("t/2027-01-05T10:00:00.parquet"));
+
+        assertThat(preferring(INT96).forAddingTo(local("t"))).isEqualTo(INT64);
+    }
+
     private TableTimestamps preferring(TimestampEncoding encoding) {
         return new TableTimestamps(hadoop, List.of("at"), encoding);
     }
