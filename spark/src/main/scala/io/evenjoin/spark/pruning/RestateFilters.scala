@@ -19,7 +19,7 @@ import org.apache.spark.sql.sources.CatalystScan
 object RestateFilters extends Rule[LogicalPlan] {
 
   /** The command line sets this, since it also answers for the queries that have no join. */
-  final val InEveryQuery = "evenjoin.restateEveryFilter"
+  final val InEveryQuery = "spark.sql.evenjoin.restateEveryFilter"
 
   override def apply(plan: LogicalPlan): LogicalPlan = if (!appliesTo(plan)) plan else withHiddenLists(plan).transformUp {
     case filter: Filter => filter.mapExpressions(restate(_, filter))
