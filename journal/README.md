@@ -46,6 +46,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 ## Speed
 
 - [Where the time goes on wide logs](profiles-of-logs.md): profiles of nine workloads, and the order of the work.
+- [A log that defeats the shortcuts for logs](decoy-workload.md): each trap of the workload `decoy`, with its figures.
 - [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
 - [Rows in the shuffle](row-format.md): bit-packed records, partitioned as they are packed, and parts that stay in the cache.
 - [The cost of a row](row-cost.md): a second pass over routing and joining, doubles as digits, and why widths are still not frozen.
