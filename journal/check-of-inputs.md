@@ -31,4 +31,12 @@ Widened integers, decimals, floats, structs and maps. JSON by line and as an arr
 
 - A DataFrame that is filtered and cached before the join has Spark's rows: 800 for 1,134. `UncoveredValuesTest` has the expected failure. Restating every query's filters would fix it, and slow queries that have no join.
 - Nanosecond beside microsecond timestamps in one folder are refused. So is an Iceberg table with a `time` column.
-- DuckDB refuses at least one of the random CSV files, so `verify` ends with an error there.
+
+**Costs.** These are rough wall times of `evenjoin sql` on eight cores of a busy machine. A query of three rows took 8.1 s there.
+
+| query | seconds | beside |
+| --- | --- | --- |
+| three aggregates over one CSV of 213 MB and 5 million rows | 33.2, 31.9 | DuckDB 2.0, in its own process and with types from a sample: 0.8, 0.5 |
+| `x > c` on 30 million sorted doubles of Parquet, which skips nothing | 9.3, 8.6 | the same filter on whole numbers, which skips: 6.8 |
+
+The CSV's time was not profiled. The survey, which has one core for each file, is the likely cause.
