@@ -44,16 +44,14 @@ final class MapChecksums {
         return reporter;
     }
 
-    /** Throws if a loss has changed the rows. In the stages that Spark submits from now on, a task that would change them fails. */
-    void freeze() {
+    /** Returns whether a loss has changed the rows. In the stages that Spark submits from now on, a task that would change them fails. */
+    boolean freeze() {
         synchronized (this) {
             isFrozen = true;
             // The last output may also have come from an executor that has left with notice.
             isReadable |= shuffle != null && MapOutputs.missing(shuffle).isEmpty();
         }
-        if (hasChanged && MapTaskReports.hasLoss(shuffle)) {
-            throw changed();
-        }
+        return hasChanged && MapTaskReports.hasLoss(shuffle);
     }
 
     /** Spark registers the task's output just after this. */
@@ -74,7 +72,7 @@ final class MapChecksums {
         return isFrozen && isReadable && MapTaskReports.hasLoss(shuffle) ? Map.copyOf(checksums) : Map.of();
     }
 
-    private static EvenJoinException changed() {
+    static EvenJoinException changed() {
         return new EvenJoinException(
                 ErrorCode.NOT_REPEATABLE,
                 "A shuffle of a side that the query uses twice was lost, and had other rows when it was computed again.",

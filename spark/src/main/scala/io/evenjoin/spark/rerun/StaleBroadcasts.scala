@@ -79,7 +79,7 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
   private def requireNoLossUnder(result: SparkPlan): Unit =
     if (rddScans(result).count(RddLeaves.mendsLoss) > 0 || isInDoubt(result)) throw lossUnderResult
 
-  private def lossUnderResult = new EvenJoinException(
+  private[rerun] def lossUnderResult = new EvenJoinException(
     ErrorCode.NOT_REPEATABLE,
     "A shuffle under a broadcast, a subquery or a side was lost, and may have come out differently again.",
     "Run the query again.",

@@ -555,6 +555,33 @@ class LostShuffleTest {
         assertThat(rows.where("first = second").count()).isEqualTo(600);
     }
 
+    /** The subquery or the broadcast keeps the first draw, so another attempt of the same plan cannot help. */
+    @ParameterizedTest
+    @CsvSource({"subquery, true", "subquery, false", "broadcast, true", "broadcast, false"})
+    void alsoIfBothUsesAreInOneSideOfTheJoin(String use, boolean adaptive) {
+        spark.sql("SELECT /*+ REPARTITION(6, id) */ id, salt(id) d FROM range(0, 600, 1, 6)")
+                .createOrReplaceTempView("ids");
+        String side = use.equals("subquery")
+                ? "SELECT at('read', id) i, d = (SELECT map_from_entries(collect_list((id, d))) FROM ids)[id] agree FROM ids"
+                : "SELECT /*+ BROADCAST(o), NO_EVENJOIN(o) */ at('read', s.id) i, s.d = o.d agree FROM ids s JOIN ids o ON s.id = o.id";
+        String query = "SELECT agree, r.id FROM (%s) LEFT JOIN range(120) r ON i %% 120 = r.id".formatted(side);
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        // Spark then computes the join's first stage again by itself, and the join does not start over.
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            assertThat(written("read", query).where("agree").count()).isEqualTo(600);
+            assertThat(LOSS.getAndSet("read")).isNull();
+            assertThat(spark.sql(query).collectAsList().stream()
+                            .filter(row -> row.getBoolean(0))
+                            .count())
+                    .isEqualTo(600);
+            assertThat(LOSS).hasNullValue();
+        } finally {
+            spark.conf().unset("spark.sql.adaptive.enabled");
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+        }
+    }
+
     /** The lower join has copied the side by then, and loses nothing itself. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
