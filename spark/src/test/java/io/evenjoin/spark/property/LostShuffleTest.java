@@ -6,6 +6,7 @@ import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.shuffle.Mapper;
@@ -119,6 +120,14 @@ class LostShuffleTest {
         spark.udf().register("draw", udf(salt, LongType).asNondeterministic());
         spark.udf().register("same", udf((UDF1<Long, Long>) value -> value, LongType));
         spark.udf().register("at", udf(at, LongType));
+        UDF1<Long, Long> late = value -> {
+            if ("late".equals(LOSS.get())) {
+                LOSS.set(null);
+                loseEveryOtherMapOutput();
+            }
+            return value;
+        };
+        spark.udf().register("late", udf(late, LongType));
         UDF1<Long, long[]> hundred = first -> {
             long[] ids = LongStream.range(first, first + 100).toArray();
             ArrayUtils.shuffle(ids, ThreadLocalRandom.current());
@@ -476,6 +485,25 @@ class LostShuffleTest {
         List<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT * FROM side").collectAsList();
 
         assertThat(both.stream().distinct()).hasSize(600);
+        assertThat(LOSS).hasNullValue();
+    }
+
+    /** The shuffle under the shared one is lost too, or the join's own are lost after it has ended. */
+    @ParameterizedTest
+    @ValueSource(strings = {"shuffle", "late"})
+    void aLossInEveryShuffleNeverMakesTheUsesDisagree(String place) {
+        spark.sql("""
+                SELECT /*+ REPARTITION(6, i) */ at('shuffle', id) i, salt(id) d
+                FROM (SELECT /*+ REPARTITION(5, id) */ id FROM range(0, 600, 1, 6))""").createOrReplaceTempView("side");
+        Dataset<Row> both = spark.sql(PLAIN_JOIN + " UNION ALL SELECT late(i), d FROM side");
+        LOSS.set(place);
+
+        Throwable failure = catchThrowable(() ->
+                assertThat(both.collectAsList().stream().distinct().count()).isEqualTo(600));
+
+        if (failure != null) {
+            assertThat(failure).hasStackTraceContaining("[NOT_REPEATABLE]");
+        }
         assertThat(LOSS).hasNullValue();
     }
 
