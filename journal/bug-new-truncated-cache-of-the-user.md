@@ -21,6 +21,10 @@ By Spark's source, a transfer from another host asks for the recorded size, and 
 **Cost.** Two looks at a file's length for each block, and two questions to the driver if the block is not the executor's own. A bare sum over 20 million cached rows in 200 blocks took 0.52, 0.57 and 0.48 s, against 0.56, 0.43 and 0.40 s with 4dc6c761.
 Over a local checkpoint of 4 million it took 0.31, 0.32 and 0.34 s, against 0.30, 0.29 and 0.24 s. The two jars took turns on six cores of a busy machine, and each figure is the better of two runs.
 
-**Not covered.** Changed bytes in a file of the right length, since Spark records no checksum of a cache. Nor a block that the user's own RDD code reads, ahead of an RDD's shuffle or in a job of its own: no plan has that stage.
+**What failed.** The first version skipped a plan that was only the scan, in the belief that adaptive execution would bring it back inside a stage. But Spark applies no columnar rule when it makes that stage, and such a plan is often not adaptive at all.
+So `collect`, `toPandas`, PySpark's `rdd` and a join over `localCheckpoint` gave 1,000 rows of 2,000. The check also changed plans under the mode `never`, where it now needs evenjoin's hint.
+
+**Not covered.** Changed bytes in a file of the right length, since Spark records no checksum of a cache. Under `spark.rdd.compress`, LZ4's own checksum shows them. Nor a block that the user's own RDD code reads, ahead of an RDD's shuffle or in a job of its own: no plan has that stage.
+`ChangedCacheBlockTest.itIsNoticedInAnUncompressedBlockToo` and `DamagedUserCacheTest.aBlockUnderTheShuffleOfAnRddIsCheckedToo` are expected failures.
 
 **Found by** a tester, who truncated one worker's files under load.

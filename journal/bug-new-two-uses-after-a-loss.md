@@ -50,7 +50,7 @@ A rerun before the join's start did not count, though the other use may have com
 Once the shuffle has been complete, another checksum after a loss is `NOT_REPEATABLE`. The join looks at its start and before it releases a row. From its start, such a map task also fails by itself, which covers later readers.
 Our write then starts over. A query whose joins all stay Spark's never fails for this. Spark's checksums are no longer read, so every Spark version behaves alike.
 
-A sum, average or moment of doubles in the shuffle's own stage counts only as a float, since its last digits depend on the order of its rows. So two uses of one can still differ beyond the seventh digit.
+A sum, average or moment of doubles in the shuffle's own stage counted only as a float, since its last digits depend on the order of its rows. The third fix narrows that.
 
 **What failed.** The first version took a shuffle for readable once every map task had reported. But an executor may take finished outputs with it while other tasks still run, and nobody has read those. It now asks Spark's tracker whether all are in place.
 It also froze a shuffle that had lost nothing, which `aShuffleThatWasHalfDoneAtFirstHasNotRunAgain` caught.
@@ -61,3 +61,26 @@ We expected any loss during the first writing of a shared shuffle to be harmless
 
 **Cost.** A shuffle whose rows differ only in form, such as the order within a `collect_set`, counts as changed.
 A join and a union of one shared side of 4 million rows took 2.65, 2.73 and 2.48 s, against 2.56, 2.35 and 2.37 s with 4dc6c761. The two jars took turns on six cores of a busy machine, and each figure is the better of two runs.
+
+## The third fix: sums of doubles, and two uses under one join
+
+A tester killed one of three real executors under PySpark 4.3, with Spark's checksums on. Each query should have 600 rows:
+
+| the two uses | our write committed | now |
+| --- | ---: | ---: |
+| are joined on a sum of doubles | 336 and 341 | 600 |
+| are both in the join's side, one in a scalar subquery | 300 | 600, also with three kills |
+| are both in the join's side, one in a broadcast | 200 | 600 |
+
+**Sums.** We had taken the last digits for harmless, but an equality turns them into lost rows. A finished sum now counts with every digit, unless the query has its aggregate only once.
+The price is `NOT_REPEATABLE` after a loss, or a write that starts over, even where nothing compares the sums. Following each sum to its comparisons would save that, but a mistake there would switch the check off.
+Comparing partial sums exactly too would fail the sound query of `soDoesASharedSumOfDoublesOverAUdf`.
+
+**Still open.** Two uses may share only the partial sums, and each then adds them in the order of its fetches. No check of reruns can fix that: without any fault, Spark's own join on such a sum gave 492 and 405 rows, and ours 292.
+`soDoTwoUsesThatShareOnlyThePartialSums` is an expected failure.
+
+**Under one join.** The checksums counted only if a use lay outside the join. But a broadcast or a subquery under it keeps the old rows too. `StaleBroadcasts` looks only when an attempt begins.
+Without Spark's checksums the loss made the join start over, so the first version of the test passed without a fix. With them, Spark runs the stage again by itself.
+`SideReruns` now also compares a shuffle that such a result and something else under the join both read, and the join is planned anew.
+
+**Test.** `twoUsesOfASumOfDoublesAgreeInEveryDigit`, `aSumThatIsUsedOnceSurvivesALossOverASharedPart` and `alsoIfBothUsesAreInOneSideOfTheJoin`.
