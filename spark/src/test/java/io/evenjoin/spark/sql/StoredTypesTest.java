@@ -2,7 +2,9 @@ package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -180,6 +182,22 @@ class StoredTypesTest {
 
         assertThat(texts("t/p=1")).isEqualTo(texts("sparks"));
         assertThat(schemas("t")).hasSize(encodings);
+    }
+
+    @Test
+    @KnownBug("two-kinds-of-timestamp")
+    void aJoinMayAddAnOldTimeThatOnlyTheFoldersEncodingRefuses() {
+        writing("TIMESTAMP_MICROS")
+                .sql("SELECT timestamp_micros(0) AS at")
+                .write()
+                .parquet(path("t"));
+        SparkSession spark = writing("INT96");
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "EXCEPTION");
+        spark.conf().set("spark.sql.parquet.int96RebaseModeInWrite", "CORRECTED");
+        String query = "SELECT TIMESTAMP '1800-01-01' AS at" + OUR_ROWS;
+
+        assertThatNoException()
+                .isThrownBy(() -> spark.sql(query).write().mode("append").parquet(path("t")));
     }
 
     private static SparkSession session(String mode) {
