@@ -285,6 +285,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [N3: invisible characters in files that people type](bug-n3-invisible-characters.md)
 - [N5: tables whose files differ in type](bug-n5-types-differ-between-files.md)
 - [N6: unsupported files were called corrupt, and the command line read only Parquet](bug-n6-unsupported-called-corrupt.md)
+- [An attempt to break the fixes of N1, N2, N5 and N6](check-of-inputs.md)
 
 ### Found while mending or attacking the others
 
@@ -421,4 +422,5 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [Trying 0.2 as a new user](runs/new-users-0.2.md): a notebook, a pipeline on YARN, a clone on two cores, and dbt.
 - [What the fixes after 0.2.0 cost](runs/cost-of-the-fixes.md): the main job, against 0.2.0.
 - [The seeds that had failed, and random batches with a metastore](runs/replays.md).
+- [The main job on other writers' tables](runs/other-writers.md): pyarrow, Polars and PyIceberg.
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.

@@ -55,7 +55,8 @@ count with and without pushdown for 30 filters on each of two results with those
 
 **What is left.** These come from reading, and were not run.
 
-- A DataFrame that is filtered and then cached or checkpointed, without a join, is a query of Spark's, and has Spark's rows.
-- `0 IN (SELECT x ...)` becomes a filter only after the last rule that we can add, and may miss a -0.0.
+- A DataFrame that is filtered and then cached or checkpointed, without a join, is a query of Spark's, and has Spark's rows. The rows are gone before any join is known.
+  The only fix is to restate the filters of every query. We rejected it, since the jar would then change the answers of queries without a join, and stop their skipping of row groups.
+- `0 IN (SELECT x ...)` missed a -0.0 until [a later fix](check-of-inputs.md).
 - Statistics that are simply false are believed.
 - Delta was tested only on files of its own Spark writer, and that test passes without the fix. Tables of delta-rs go through the same rule.
