@@ -7,10 +7,15 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** One comparison: new data, then the engines in turn as whole processes, with every answer checked. */
 final class Benchmark {
     private static final int FAILURE_LINES_SHOWN = 25;
+
+    /** One of the counters that Spark's console sink prints. */
+    private static final Pattern READ_BYTES =
+            Pattern.compile("\\.executor\\.filesystem\\.file\\.read_bytes\\s+value = (\\d+)");
 
     private final BenchOptions options;
     private final Scratch scratch;
@@ -130,7 +135,7 @@ final class Benchmark {
                 exit.seconds(),
                 exit.cpu(),
                 latestResultBytes,
-                store instanceof Store.Local ? exit.traffic().inputBytes(latestResultBytes) : 0,
+                store instanceof Store.Local ? readBytes(exit) : 0,
                 shuffleBytes(result),
                 statementSeconds,
                 readBack(result));
@@ -144,6 +149,15 @@ final class Benchmark {
                         .requiredAt("/report/shuffledBytes")
                         .asLong()
                 : 0;
+    }
+
+    /** The larger of Hadoop's count and the kernel's, since each misses some reads. See journal/log-workloads.md. */
+    private long readBytes(Shell.Exit exit) throws IOException {
+        return READ_BYTES
+                .matcher(String.join("\n", shell.output()))
+                .results()
+                .mapToLong(counter -> Long.parseLong(counter.group(1)))
+                .reduce(exit.traffic().inputBytes(latestResultBytes), Math::max);
     }
 
     private List<Double> statementSeconds() throws IOException {

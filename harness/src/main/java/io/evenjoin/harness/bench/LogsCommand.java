@@ -25,13 +25,18 @@ public final class LogsCommand implements Callable<Integer> {
             new Log("look-back", 5, 13),
             new Log("conversions", 5, 40),
             new Log("enrichment", 5, 30),
-            new Log("bid-requests", 5, 15),
-            new Log("shoppers", 5, 11),
+            new Log("bid-requests", 5, 12),
+            new Log("shoppers", 5, 12),
             new Log("households", 5, 6),
             new Log("click-spam", 5, 5),
-            new Log("labels", 5, 22),
+            new Log("labels", 5, 28),
             new Log("decoy", 5, 15),
-            new Log("sparse", 5, 30));
+            new Log("sparse", 5, 32));
+
+    /** Spark then prints its counters when it stops, the bytes that it read among them. */
+    private static final Map<String, String> PRINT_COUNTERS = Map.of(
+            "spark.metrics.conf.driver.sink.console.class", "org.apache.spark.metrics.sink.ConsoleSink",
+            "spark.metrics.conf.driver.sink.console.unit", "days");
 
     enum Size {
         SMALL,
@@ -46,7 +51,7 @@ public final class LogsCommand implements Callable<Integer> {
     @Option(
             names = "--size",
             description =
-                    "small is 3 to 4 GB of each log. At large, the fastest peer needs about 30 s on 32 cores. --scale multiplies it.")
+                    "small is 3 to 4 GB of each log. At large, the fastest peer needs about 30 s on 32 cores, as far as 75 GB of disk allow. --scale multiplies it.")
     private Size size = Size.SMALL;
 
     @Mixin
@@ -54,6 +59,7 @@ public final class LogsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException {
+        options.settings.putAll(PRINT_COUNTERS);
         Map<String, Results> results = new LinkedHashMap<>();
         for (String argument : workloads) {
             Workload workload = Workload.named(argument, scaleOf(argument));
