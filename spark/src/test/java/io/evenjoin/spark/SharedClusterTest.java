@@ -247,6 +247,8 @@ class SharedClusterTest {
     /** Spark 3.5 discards the finished map tasks of such a side whenever their stage is submitted again. */
     @Test
     void aSideThatMayDifferEachTimeIsJoinedWhileHalfTheCoresAreHeld() throws Exception {
+        // Unless the held executors count as workers, the stage never stalls and is submitted only once.
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 60);
         spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), true);
         JavaRDD<Long> ids =
                 spark.range(0, ROWS, 1, WORKERS).javaRDD().repartition(WORKERS).repartition(4 * WORKERS);

@@ -123,6 +123,7 @@ final class Places {
                 .ifPresent(successor -> {
                     added.remove(successor);
                     places.remove(successor);
+                    lastAlive.put(place, lastAlive.get(successor));
                     vacant.remove(place);
                     byExecutor.replaceAll((executor, before) -> before.equals(successor) ? place : before);
                 });

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *   3 s           the workers that run other tasks, and get none of these, count as busy. If the user accepts an uneven
  *                 load, or the job is too small to break the bound, the cap is lifted.
  *   forMissing    the join goes on without the workers that other jobs do not hold: the lost, the frozen, those barred
- *                 from the stage, and those that never came. For a minority it waits half as long.
+ *                 from the stage, and those that never came. While a majority is there, this time is forMinority.
  *   forHeld       it goes on without the rest too, or fails if the user refuses an uneven load. This time begins anew, for
  *                 up to an hour, whenever such a worker starts a task or is running one of the same query.
  * </pre>
@@ -104,7 +104,8 @@ public final class StallPolicy {
         if (!cluster.mayGrow(unfinishedTasks)) {
             expectNoMore();
         }
-        if (liftWhereAllowed() || time.compareTo(patience.forMissing().dividedBy(pool.hasLiveMajority() ? 2 : 1)) < 0) {
+        if (liftWhereAllowed()
+                || time.compareTo(pool.hasLiveMajority() ? patience.forMinority() : patience.forMissing()) < 0) {
             return true;
         }
         if (pool.isShort()) {

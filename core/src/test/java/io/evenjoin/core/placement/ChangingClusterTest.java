@@ -189,6 +189,14 @@ class ChangingClusterTest {
     }
 
     @Test
+    void aLimitOnItsWaitIsNotHalvedForAMinority() {
+        SimulatedCluster job =
+                run(REFUSING.forMissingAtMost(Duration.ofSeconds(10)), 3, 2, 3, (number, executor) -> executor);
+
+        assertThat(job.longestStandstill()).isBetween(10.0, 14.0);
+    }
+
+    @Test
     void oneThatOnlyWaitsForThemGoesOnThen() {
         SimulatedCluster job =
                 run(patience(UnevenLoad.BY_TIME, true), 6, 6, (number, executor) -> executor.held(any -> number < 4));
@@ -206,7 +214,13 @@ class ChangingClusterTest {
     }
 
     private static Patience patience(UnevenLoad unevenLoad, boolean awaitsHeld) {
-        return new Patience(unevenLoad, awaitsHeld, Duration.ofMinutes(1), Duration.ofMinutes(1), Volume.NONE);
+        return new Patience(
+                unevenLoad,
+                awaitsHeld,
+                Duration.ofMinutes(1),
+                Duration.ofMinutes(1),
+                Duration.ofSeconds(30),
+                Volume.NONE);
     }
 
     private static SimulatedCluster run(

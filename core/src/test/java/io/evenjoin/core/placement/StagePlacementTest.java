@@ -194,7 +194,12 @@ class StagePlacementTest {
                 FOUR);
         assertThat(launch("1@b") && launch("2@c") && launch("3@d")).isTrue();
         Patience patience = new Patience(
-                Patience.UnevenLoad.BY_TIME, false, Duration.ofMinutes(1), Duration.ofMinutes(1), Volume.NONE);
+                Patience.UnevenLoad.BY_TIME,
+                false,
+                Duration.ofMinutes(1),
+                Duration.ofMinutes(1),
+                Duration.ofSeconds(30),
+                Volume.NONE);
         StallPolicy stalls = new StallPolicy(pool, patience, new SimulatedCluster(List.of(), 0, patience) {
             @Override
             public List<Worker> occupied() {
@@ -276,15 +281,7 @@ class StagePlacementTest {
     void aStageAlwaysEnds() {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);
-            String[] all = IntStream.range(0, 1 + random.nextInt(9))
-                    .mapToObj(worker -> worker + "@host" + worker)
-                    .toArray(String[]::new);
-            List<TaskCost> tasks = Stream.generate(() -> new TaskCost(
-                            1L << random.nextInt(20), 1 << random.nextInt(20), 1 << random.nextInt(30), List.of()))
-                    .limit(1 + random.nextInt(30))
-                    .toList();
-            admitted.clear();
-            start(tasks, Map.of(all[0], new Volume(1 << random.nextInt(24), 1 << random.nextInt(30))), all);
+            String[] all = startAnyStage(random);
             String[] live = Arrays.copyOf(all, 1 + random.nextInt(all.length));
             String[] free = Arrays.copyOf(live, 1 + random.nextInt(live.length));
             update(live);
@@ -296,7 +293,23 @@ class StagePlacementTest {
             placement.update();
             runInTurns(free);
 
-            assertThat(admitted).as("seed %d", seed).hasSameSizeAs(tasks);
+            assertThat(admitted).as("seed %d", seed).hasSize(tasksInAll);
+        }
+    }
+
+    @Test
+    void byDefaultItEndsWithoutAStallWhoeverIsLostOrHasNotCome() {
+        awaitsMissing = false;
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            String[] all = startAnyStage(random);
+            pool.beginStage(all.length + random.nextInt(all.length));
+            String[] live = Arrays.copyOf(all, 1 + random.nextInt(all.length));
+            update(live);
+
+            runInTurns(live);
+
+            assertThat(admitted).as("seed %d", seed).hasSize(tasksInAll);
         }
     }
 
@@ -316,6 +329,20 @@ class StagePlacementTest {
                 .toList();
 
         assertThat(delays).map(Duration::toMillis).containsExactly(5L, 40L, 240L, 640L);
+    }
+
+    /** Returns its executors. */
+    private String[] startAnyStage(Random random) {
+        String[] all = IntStream.range(0, 1 + random.nextInt(9))
+                .mapToObj(worker -> worker + "@host" + worker)
+                .toArray(String[]::new);
+        List<TaskCost> tasks = Stream.generate(() -> new TaskCost(
+                        1L << random.nextInt(20), 1 << random.nextInt(20), 1 << random.nextInt(30), List.of()))
+                .limit(1 + random.nextInt(30))
+                .toList();
+        admitted.clear();
+        start(tasks, Map.of(all[0], new Volume(1 << random.nextInt(24), 1 << random.nextInt(30))), all);
+        return all;
     }
 
     private void start(Map<String, Volume> earlier, String... executors) {

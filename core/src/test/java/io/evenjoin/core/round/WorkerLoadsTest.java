@@ -134,6 +134,15 @@ class WorkerLoadsTest {
     }
 
     @Test
+    void norIsOneThatWasItselfAnEarlyReplacement() {
+        history.note(executors("0@a", "1@b", "2@c", "3@c", "4@c"));
+        history.note(executors("0@a", "1@b", "3@c", "4@c"));
+        history.note(executors("0@a", "1@b", "4@c"));
+
+        assertThat(report().workers()).hasSize(4);
+    }
+
+    @Test
     void anExecutorThatWasHeldFromTheStartReplacesNoOther() {
         history = new WorkerHistory(
                 new Census(executors("0@a", "1@b", "2@c").up(), Set.of(new Worker("2", "c")), Set.of()),

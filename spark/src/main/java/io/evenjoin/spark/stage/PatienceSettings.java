@@ -32,12 +32,11 @@ final class PatienceSettings {
 
     static Patience of(SparkContext spark, SQLConf conf) {
         Duration forHeld = namesWait(conf) ? Setting.PLACEMENT_WAIT_SECONDS.seconds(conf) : HELD_WAIT;
-        Duration forMissing = Collections.min(List.of(
-                forHeld,
-                Setting.TIMEOUT_SECONDS.seconds(conf),
-                ExpectedWorkers.areOnlyWanted(spark) ? UNLIMITED_REQUEST_WAIT : forHeld));
-        return new Patience(unevenLoad(conf), awaitsHeld(conf), forHeld, forMissing, SMALL_JOB.times((double)
-                Setting.MIN_TASK_ROWS.number(conf)));
+        Duration forMissing = Collections.min(List.of(forHeld, Setting.TIMEOUT_SECONDS.seconds(conf)));
+        Volume smallJob = SMALL_JOB.times((double) Setting.MIN_TASK_ROWS.number(conf));
+        Patience patience = new Patience(
+                unevenLoad(conf), awaitsHeld(conf), forHeld, forMissing, forMissing.dividedBy(2), smallJob);
+        return ExpectedWorkers.areOnlyWanted(spark) ? patience.forMissingAtMost(UNLIMITED_REQUEST_WAIT) : patience;
     }
 
     static boolean awaitsHeld(SQLConf conf) {
