@@ -45,6 +45,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 
 ## Speed
 
+- [Workloads shaped like ad logs](log-workloads.md): how they were written, and the first times on them.
 - [Where the time goes on wide logs](profiles-of-logs.md): profiles of nine workloads, and the order of the work.
 - [A log that defeats the shortcuts for logs](decoy-workload.md): each trap of the workload `decoy`, with its figures.
 - [One data path](data-path.md): the interfaces between the scan, the shuffle, the projection, the writer and the commit.
