@@ -37,9 +37,9 @@ import scala.concurrent.duration.Duration;
 /**
  * Makes batches of the rows of any plan of Spark's, in the tasks that compute them.
  *
- * <p>It runs one ordinary Spark job, without the load cap. Our own stages would hide from Spark that a shuffle is
- * indeterminate, and keep their finished tasks after Spark has given up, which could mix two computations. Spark does not
- * know of every such shuffle, so the job also fails with {@code NOT_REPEATABLE} if a task is older than what it has read.
+ * <p>It runs an ordinary Spark job, without the load cap, since our own stages would hide from Spark that a shuffle is
+ * indeterminate. Spark does not know of every such shuffle, so the job also fails with {@code NOT_REPEATABLE} if a task is
+ * older than what it has read. Otherwise finished tasks are kept while {@link RetryPolicy.ForStage} submits the others again.
  *
  * @param rows is called once for each run
  * @param check runs before and after the job, and may fail it
@@ -80,14 +80,24 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
         StaleShuffles.newestUnder(tasks);
         IndeterminateShuffles under = new IndeterminateShuffles(tasks);
         TaskResults<Finished<R>> results = new TaskResults<>(tasks);
-        try {
-            await(results.submitUnfinished());
-        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-            // Spark gives the job up if it notices the mixture itself.
-            if (JobFailures.of(failure).code() == ErrorCode.JOB_FAILED) {
-                requireNoMixture(tasks, results.values(), under, failure);
+        RetryPolicy.ForStage retries = new RetryPolicy.ForStage(
+                "write", RetryPolicy.inputTimeout(tasks.context(), SQLConf.get()), System.nanoTime());
+        // A task may be waiting for a machine that is gone. The property ends with the write's own thread.
+        tasks.context().setInterruptOnCancel(true);
+        for (boolean done = false; !done; ) {
+            try {
+                await(results.submitUnfinished());
+                done = true;
+            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                boolean resubmits = retries.shouldResubmit(failure, results.finished());
+                // Spark gives the job up if it notices the mixture itself.
+                if (resubmits || JobFailures.of(failure).code() == ErrorCode.JOB_FAILED) {
+                    requireNoMixture(tasks, results.values(), under, failure);
+                }
+                if (!resubmits) {
+                    throw failure;
+                }
             }
-            throw failure;
         }
         List<Finished<R>> winners = results.values();
         requireNoMixture(tasks, winners, under, null);

@@ -31,6 +31,14 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
             Set.of("how", "left-on", "right-on", "nulls-equal", "time-zone", "packed", "indicator");
 
     public String html() throws IOException {
+        if (report().workers().isEmpty() && report().rounds() == 0) {
+            Html size = Html.of(
+                    "The result has %s rows, in %s.", count(manifest.rows()), Units.bytes((double) manifest.bytes()));
+            return Html.fill(
+                    ReportPage.class,
+                    "rows-of-spark.html",
+                    Map.of("name", Html.of("%s", name), "job", job(), "size", size));
+        }
         return Html.fill(ReportPage.class, "report.html", parts());
     }
 

@@ -47,10 +47,14 @@ public final class FreeSpaceCheck {
     JoinProgress measuring(JoinProgress progress) {
         return (stage, fraction) -> {
             if (freeBeforeWriting < 0 && stage.startsWith("join")) {
-                freeBeforeWriting = freeBytes.applyAsLong(0);
+                measure();
             }
             progress.update(stage, fraction);
         };
+    }
+
+    void measure() {
+        freeBeforeWriting = freeBytes.applyAsLong(0);
     }
 
     /** Says how the result was too large, if that is why the join failed. */

@@ -52,7 +52,7 @@ public final class TaskResults<T> {
                         () -> BoxedUnit.UNIT);
     }
 
-    int finished() {
+    public int finished() {
         return results.size();
     }
 

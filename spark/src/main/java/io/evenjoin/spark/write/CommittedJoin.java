@@ -9,6 +9,7 @@ import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.size.BoundedJoin;
+import io.evenjoin.spark.size.BoundedRows;
 import io.evenjoin.spark.size.FreeSpaceCheck;
 import io.evenjoin.storage.commit.Baseline;
 import io.evenjoin.storage.commit.Committed;
@@ -154,10 +155,15 @@ public final class CommittedJoin {
         });
     }
 
-    /** Writes the same rows from another producer, such as Spark's own join. No limit on their size applies. */
+    /** Writes the same rows from another producer, such as Spark's own join. */
     public Committed runFrom(BatchProducer rows, JoinProgress progress) {
-        return write.run(
-                new BatchFiles(spark, inputs.query(), request, commit -> rows), new JobMonitor(spark), progress);
+        BatchFiles files = new BatchFiles(
+                spark,
+                inputs.query(),
+                request,
+                commit -> new BoundedRows(
+                        spark.sparkContext(), rows, request.limit().at(output), freeSpace(commit)));
+        return write.run(files, new JobMonitor(spark), progress);
     }
 
     /** Begins the commit for a join that the caller runs. Empty if the result is already committed. */
@@ -170,8 +176,11 @@ public final class CommittedJoin {
     /** Puts a join under this write's limit. */
     public BoundedJoin bounded(PlannedJoin join, PendingCommit commit, TileSizeEstimator sizes) {
         SizeLimit limit = request.limit();
-        FreeSpaceCheck freeSpace = new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
-        return new BoundedJoin(spark.sparkContext(), join, sizes, limit.at(output), freeSpace, limit.refusal());
+        return new BoundedJoin(spark.sparkContext(), join, sizes, limit.at(output), freeSpace(commit), limit.refusal());
+    }
+
+    private FreeSpaceCheck freeSpace(PendingCommit commit) {
+        return new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
     }
 
     /** The join with what the request's options add to it. */

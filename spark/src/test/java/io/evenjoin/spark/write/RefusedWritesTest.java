@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -84,7 +85,34 @@ class RefusedWritesTest {
         assertThat(stages).contains("route 1").noneMatch(stage -> stage.startsWith("start over"));
     }
 
+    @Test
+    void sparksRowsOutlastAShortRefusal() {
+        assertThat(write(2, NO_ROOM, this::fromSpark).manifest().rows()).isEqualTo(1000);
+
+        assertThat(REFUSALS_LEFT).hasNegativeValue();
+        assertThat(stages).noneMatch(stage -> stage.startsWith("start over"));
+    }
+
+    @Test
+    void sparksRowsDoNotWaitForEver() {
+        assertThatThrownBy(() -> write(Integer.MAX_VALUE, NO_ROOM, this::fromSpark))
+                .hasMessageContaining("[WRITES_REFUSED]");
+
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private Committed fromSpark(CommittedJoin write, Dataset<Row> joined) {
+        return write.runFrom(SparkRowsWriteTest.rowsOf(joined), (stage, done) -> stages.add(stage));
+    }
+
     private Committed join(int refusals, String message) {
+        return write(
+                refusals,
+                message,
+                (write, joined) -> write.run(() -> PlannedJoin.of(joined), (stage, done) -> stages.add(stage)));
+    }
+
+    private Committed write(int refusals, String message, BiFunction<CommittedJoin, Dataset<Row>, Committed> run) {
         REFUSALS_LEFT.set(refusals);
         SparkSession spark = SparkSession.builder().master("local[2]").getOrCreate();
         spark.conf().set(Setting.TIMEOUT_SECONDS.key(), 2);
@@ -99,8 +127,7 @@ class RefusedWritesTest {
                                 commit,
                                 area -> area instanceof StagingArea real ? new RefusingStore(real, message) : area)
                         : begun);
-        return CommittedJoin.of(joined, output, request)
-                .run(() -> PlannedJoin.of(joined), (stage, done) -> stages.add(stage));
+        return run.apply(CommittedJoin.of(joined, output, request), joined);
     }
 
     private static <T> T wrapped(Class<T> type, T real, UnaryOperator<Object> results) {

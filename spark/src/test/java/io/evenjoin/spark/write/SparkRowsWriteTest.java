@@ -2,10 +2,26 @@ package io.evenjoin.spark.write;
 
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.size.Refusal;
+import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.SparkRowsProducer;
+import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.report.ReportPage;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.size.BoundedRows;
+import io.evenjoin.spark.size.FreeSpaceCheck;
+import io.evenjoin.storage.commit.Committed;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -17,8 +33,10 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Our join fails on a value, so Spark's join computes the rows that our writer and commit take. */
@@ -86,6 +104,52 @@ class SparkRowsWriteTest {
 
         assertThat(LOSES).as("the loss is yet to come").isFalse();
         assertThat(read.groupBy("k").count().collectAsList()).hasSize(120).allMatch(key -> key.getLong(1) == 5);
+    }
+
+    @Test
+    void refusesOneRowOverTheLimit() {
+        assertThatThrownBy(() -> writeAtMost(999)).hasMessageContainingAll("[RESULT_TOO_LARGE]", "999 rows");
+        assertThat(folder).isEmptyDirectory();
+
+        assertThat(writeAtMost(1000).manifest().rows()).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, RESULT_TOO_LARGE", "10, DISK_FULL"})
+    void isBlamedForAFullDiskOnlyIfItHasFilledIt(long writtenBytes, ErrorCode expected) {
+        BoundedRows rows = new BoundedRows(
+                spark.sparkContext(),
+                rowsOf(spark.range(10).toDF()),
+                ResultLimit.ofFreeSpace(1000),
+                new FreeSpaceCheck(wanted -> wanted == 0 ? 1000 : 0, () -> writtenBytes));
+        SinkFactory<String> full = (attempt, memoryBytes) -> {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+        };
+
+        assertThatThrownBy(() -> rows.run(full, JoinProgress.NONE))
+                .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(expected));
+    }
+
+    @Test
+    void itsReportClaimsNoMeasurement() throws IOException {
+        assertThat(new ReportPage("out", writeAtMost(1000).manifest(), false).html())
+                .contains("1,000 rows", "Spark computed them")
+                .doesNotContain("busiest worker", "left rows");
+    }
+
+    static SparkRowsProducer rowsOf(Dataset<Row> query) {
+        return new SparkRowsProducer(
+                query.schema(), () -> query.queryExecution().toRdd(), () -> {});
+    }
+
+    private Committed writeAtMost(long rows) {
+        Dataset<Row> joined = spark.sql(
+                "SELECT /*+ NO_EVENJOIN */ * FROM range(0, 1000, 1, 2) l(a) JOIN range(0, 1000, 1, 2) r(b) ON a = b");
+        SizeLimit limit = new SizeLimit(Optional.of(rows), Refusal.UNQUOTED);
+        WriteRequest request =
+                new WriteRequest(folder.resolve("out").toString(), false, "", "", Map.of(), limit, Partitioning.NONE);
+        return CommittedJoin.of(joined, CommittedJoin.folder(spark, request), request)
+                .runFrom(rowsOf(joined), JoinProgress.NONE);
     }
 
     private Dataset<Row> written(String query, String... partitionColumns) {
