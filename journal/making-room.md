@@ -72,6 +72,27 @@ the stage that writes, and the manifest's report has only the number of rows. Be
 The check is coarse: any loss of map output during the job repeats all its writing. That is acceptable for a rare fallback. Before ordinary statements
 take this way, a shuffle that is known to repeat should be exempt.
 
+### What the anti join had also provided
+
+An independent check found no wrong row, but four things that had left with the join and its `StageRunner`:
+
+| lost | effect | now |
+| --- | --- | --- |
+| `RetryPolicy.ForStage` | Two refused files failed the write with `WRITES_REFUSED`. The job's retries take that error as final, since they assume that the stage has waited. | The producer submits its unfinished tasks again, after the check for a mixture. |
+| The interrupt on cancellation | A cancelled task that waits for a lost machine would keep its core. This was read, and not reproduced. | It is set. |
+| `BoundedJoin` | A result that filled the disk gave `DISK_FULL`, and not `RESULT_TOO_LARGE`. A request's limit on rows was ignored too, but only `evenjoin join` sets one, and it never takes this way. | `BoundedRows` |
+| The report's figures | The page claimed a measured load of 1.00, and inputs of 0 rows. | It says that nothing was measured. |
+
+The coarse check was tried on three real executors, with speculation, 240,000 rows and at most 12 kills. Every result was exact. The machine was busy, so the times are rough.
+
+| an executor is killed | stock Spark | 4dc6c761 | `SparkRowsProducer` |
+| --- | --- | --- | --- |
+| whenever 18 new files have appeared | 1 kill, 11 s | 1 kill, 8 s | 12 kills, 6 attempts, 116 s |
+| 2 s after all three are up | 4 kills, 31 s | 12 kills, 126 s | not run |
+
+So both start over while Spark computes the rows, and the time of writing now counts too. Two ways to keep finished tasks were considered, and not built. Exempting a plan that is known to repeat would let
+a judgement switch off a check of the data. `ChecksumRowsExec` rounds sums of doubles and does not see where a row is sent, so it does not prove that two runs agree. An exact checksum of each row with its partition would.
+
 ## The hooks
 
 `Exchange` is a class and no interface, since it has one implementation. `StayingRows` is called twice for each batch, and has the loop that `Router` had.
