@@ -2,6 +2,7 @@ package io.evenjoin.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.placement.Patience.UnevenLoad;
 import io.evenjoin.core.placement.SimulatedCluster.Executor;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.DoublePredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -156,13 +158,27 @@ class ChangingClusterTest {
      */
     @Test
     void theBoundByTimeHoldsIfMostComeLateOrLeaveEarly() {
+        assertBoundByTime(random -> 2);
+    }
+
+    @Test
+    @KnownBug("R11")
+    void andIfTheOneThatStaysBehindHasAnySpeed() {
+        assertBoundByTime(ChangingClusterTest::anySpeed);
+    }
+
+    private static double anySpeed(Random random) {
+        return Math.pow(10, random.nextDouble()) / 5;
+    }
+
+    private static void assertBoundByTime(ToDoubleFunction<Random> survivorsSpeed) {
         for (int seed = 0; seed < CASES; seed++) {
             Random random = new Random(seed);
             int workers = 3 + random.nextInt(9);
             boolean late = random.nextBoolean();
             SimulatedCluster job = run(DEFAULT, 0, workers, 16 * workers, (number, executor) -> {
                 double change = 10 + random.nextDouble(late ? 150 : 200.0 / workers);
-                return executor.at(number == 0 && !late ? 2 : Math.pow(10, random.nextDouble()) / 5)
+                return executor.at(number == 0 && !late ? survivorsSpeed.applyAsDouble(random) : anySpeed(random))
                         .up(second -> number == 0 || second >= change == late);
             });
 
