@@ -47,18 +47,34 @@ The tests of the old rule keep their assertions under `acceptUnevenLoad=false`.
 
 ## What a second look found
 
-The simulation had eight tasks or more for each worker, or a number that the workers divide. Real stages have about two for each core. All three bugs are fixed, and each has a test that failed before.
+Where a minority was away, the simulation had eight tasks for each worker, or a number that the workers divide. Real stages have about two for each core. All three bugs are fixed, and each has a test that failed before.
 
 | bug | seen | fix |
 | --- | --- | --- |
-| A task that fitted on no worker still waited for executors that were down or held from the start. Nothing gave them up, so the stall lasted until the last limit, twice `placementWaitSeconds`. | With two tasks a worker, all stood idle for 123 s in 86 of 200 cases. With the command line's settings, it was two hours in 11 of 20. | They are awaited only when lost workers are. |
+| A task that fitted on no worker still waited for executors that were down or held from the start. Nothing gave them up, so the stall lasted until the last limit, twice `placementWaitSeconds`. | With two tasks a worker, all stood idle for 123 s in 86 of 200 cases. With the command line's settings, it was two hours in 11 of 20. On three real executors, of which one was held, a join took 130 s, and 4 s after the fix. | They are awaited only when lost workers are. |
 | A vacant place was merged with any executor of its host that had come after the start, even an older one. Under dynamic allocation that is all of them. One that was held from the start inherited a place too. | Of four executors, two idle ones left, and a ratio of 4 was reported as 2. | A successor must have come after its predecessor came, and after that one last finished a task. |
 | Workers whose tasks of this join had run for 40 minutes were given up, as if another job held them. | A fast worker took 2.67 times the average, without a fault. | They are awaited, as before the new rule. |
+
+Under `acceptUnevenLoad=false`, the wait of 10 s for executors that were asked for without a limit had also been halved for a minority. It is 10 s again.
+
+After the fixes, 2,440 simulated jobs had no standstill of over 1.8 s. In the 2,040 of them in which a minority was down or held, or all restarted in turn, the ratio was 1.66 at most. Their tasks were equal.
+
+| four real executors | the report: plain, by time | Spark's event log |
+| --- | --- | --- |
+| one is replaced at another address | 1.35, 1.27 | 1.35, 1.27 |
+| one is paused for 25 s | 1.39, 1.39 | 1.39, 1.39 |
+| three leave with notice | 1.92, 1.25 | 1.92, and 1.85 if their time runs until Spark removed them. The report ends it 23 s sooner, as they took no more tasks. |
+| three come late | 2.20, 1.27 | 2.20; the times were not compared |
+| three are held throughout | 1.00, 1.00, with one worker | the same rows, which make 4.00 over all four executors |
+
+**Are the changed tests as strict?** Their assertions and limits are the same, but those that moved to `acceptUnevenLoad=false` no longer test the default. That hid the first bug, so the random stages of `StagePlacementTest` now run under the default too.
+One unchanged test of `SharedClusterTest` no longer counted its held executors, and so had nothing to stall for; it now names a wait. Nothing tests the load of four writes at once under the default.
+With three workers, `EVEN_LOAD` cannot fail in any of the four new scenarios: it averages over the executors that were neither struck nor held, and skips dynamic allocation.
 
 ## What is left
 
 - **A wrong guess:** that the bound by time could always be held. With speeds that differ tenfold, 37 of 150 simulated cases missed it, by up to 5.75. In all of them workers had left. A slow survivor's long time alone shrinks the shares
-  of those that are gone, and only holding everyone to the slowest worker's pace could prevent that. The test now gives the survivor the highest speed. The report shows such a miss.
+  of those that are gone, and only holding everyone to the slowest worker's pace could prevent that. The test that passes gives the survivor the highest speed, and the one with any speed is an expected failure. The report shows such a miss.
 - A share by time treats all rows alike, but a product's rows are far cheaper than routed ones. A worker that is there only for a quick stage may exceed its share with its first task.
 - Joins of several clients that share executors under the fair scheduler no longer keep the plain bound by default. `placementWaitSeconds` brings that back.
 - An executor that leaves without finishing a task since a newcomer came to its host is taken for that one's predecessor, although the two may have been up together.

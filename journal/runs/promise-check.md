@@ -329,3 +329,24 @@ This commit has the last change of the code. Each run had three workers.
 | ours | 1537202 | 12 commands | 5: a killed and a frozen worker, lost power of a worker and of the coordinator, a paused driver | none |
 
 No committed result had a wrong or lost row, and the load ratio was 1.65 at most. A separate trial broke P103.
+
+## The check of the new placement rule and the one write path
+
+On 8 January 2027, with the fault harness and new seeds, each run once. The seed 810153 was picked beforehand, because its schedule freezes a driver twice and kills one.
+
+| commit | run | seed | requests | faults | highest load ratio | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7941da2a` | `faults run`, three workers | 680621 | 21 jobs, 11 faulted; 199 reads | power loss of every machine with one disk emptied, a cut, a killed majority, racing overwrites, a killed and a terminated driver, a worker's power loss | 1.50 | none |
+| `eea4a292` | `faults run`, five workers | 810153 | 22 jobs, 12 faulted; 161 reads | a driver frozen in its commit while another client raced it, one frozen while routing, a killed batch, a cut, two workers lost in turn, three slow workers | 1.60 | none |
+| `eea4a292` | `faults sql`, three workers, no control | 358976 | 7 statements, 4 faulted; 7 reads | three drivers killed between two renames and run again; every machine killed in turn | 1.12 | none |
+
+| promise | what it says | checks, all kept |
+| --- | --- | --- |
+| 1. Exact | A committed job holds every row of the true result once. | `EXACT` |
+| 2. All or nothing | Readers see nothing or the whole result. | `ALL_OR_NOTHING`, `ONE_WINNER` |
+| 3. Faults cost only time | A minority's faults only delay a job, and too few machines are an explicit error. | `SURVIVES_MINORITY`, `BOUNDED_DELAY`, `GOES_ON`, `EXPLICIT_FAILURE`. Without a majority, two jobs ended with exit code 4 after 65 and 72 s. |
+| 4. Durable | A result survives the crash and restart of any one machine. | `DURABLE` |
+| 5. Even | No worker has over twice the average load. | `EVEN_LOAD`. [Where most workers come and go](../workers-are-places.md#what-is-left), less is promised. |
+
+**The limits of this check.** The runs were short, on eight cores of a very busy machine. The statements met no frozen executor and had no slow reader. No overwrite was paused and woken after another had won, and no batch was paused.
+No run had three coordinators, Spark 3.5 or an object store. The run on `7941da2a` missed [a stall of two minutes](../workers-are-places.md#what-a-second-look-found) that this commit had, and that reading the code found.
