@@ -1,6 +1,6 @@
 # How long the tests take
 
-**Decision.** There are three sizes of run: `mvn -Dquick test` starts no Spark, `mvn verify` starts no cluster and tries an eighth of
+**Decision.** There are three sizes of run: `mvn -Dquick test` starts Spark only to check plans, `mvn verify` starts no cluster and tries an eighth of
 each property's cases, and the profile `all`, which CI runs, leaves nothing out. Maven and the tests that use Spark run without the
 JVM's optimising compiler. CI builds once, and then runs every module's tests side by side.
 
@@ -63,3 +63,6 @@ a module's tests by their package, and then fails if any test class has left no 
 `benchmarks/run` runs JMH on hashing and grouping keys, enumerating pairs, serialising batches, and the Parquet writer and reader.
 Every build compiles them, so that they cannot rot, but generates none of JMH's code. They replace a hand-made timer of the writer,
 which read a generated workload; so their figures cannot be compared with those in [the tile writer's entry](tile-writer.md).
+- **A wait for a dead executor's block manager.** On Spark 3.5 and a machine with a load of 120, two cases of `AwaitedWorkersTest` timed out in their set-up, before any join. It kills three of four executors,
+  and waited until Spark listed one executor and one block manager besides the driver's. The executors' logs show that only one was alive, so we infer that Spark had kept the block manager of a dead one. That test now
+  counts only the block managers of live executors.

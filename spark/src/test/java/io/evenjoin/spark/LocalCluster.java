@@ -73,6 +73,28 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Ignores the block managers of dead executors. Spark keeps one for good if it registers while its executor is killed. */
+    public void awaitLiveExecutors(int count) throws InterruptedException {
+        while (!hasLiveExecutors(count)) {
+            Thread.sleep(100);
+        }
+    }
+
+    private boolean hasLiveExecutors(int count) {
+        var executors = spark.sparkContext().getExecutorIds();
+        var managers = spark.sparkContext()
+                .env()
+                .blockManager()
+                .master()
+                .getMemoryStatus()
+                .keysIterator();
+        int registered = 0;
+        while (managers.hasNext()) {
+            registered += executors.contains(managers.next().executorId()) ? 1 : 0;
+        }
+        return executors.size() == count && registered == count;
+    }
+
     /** Returns once the driver has forgotten that executor, which may be seconds after its death. */
     public void killAnExecutor() throws InterruptedException {
         String victim = spark.sparkContext().getExecutorIds().head();
