@@ -1,5 +1,7 @@
 # Under the fair scheduler, a join of an indeterminate side waited until another job had ended
 
+**Overtaken in part.** By default, a join now [goes on with the workers that are there](workers-are-places.md). It waits as described here under `acceptUnevenLoad=false`.
+
 **How it showed.** Beside a long job of short tasks in another pool, a write whose side was an RDD after two calls of `repartition` made no progress. It would have failed with `WORKERS_BUSY` after an hour.
 Our fix of [R12](bug-r12-cap-lifted-beside-other-jobs.md) caused it, so no release had this bug.
 

@@ -10,9 +10,9 @@
 
 **Cost.** One listing for each level of the partition. `join` cannot keep `01` and `1` as two partitions of a text column.
 
-**The rest of the kind.** A later tester saw `p=1.5` committed beside `p=1.50`, and `p=2027-01-05` beside `p=2027-1-5`, which DuckDB takes for one date. Readers got 18 rows in place of 9. One batch also wrote both `p=01` and `p=1`.
+**The rest of the kind.** A later check saw `p=1.5` committed beside `p=1.50`, and `p=2027-01-05` beside `p=2027-1-5`, which DuckDB takes for one date. Readers got 18 rows in place of 9. One batch also wrote both `p=01` and `p=1`.
 
-`InferredPartitionValue` now gives one text to all texts that a reader may take for one value: numbers of any size, dates and timestamps, booleans, and DuckDB's `NULL`. A tester added that DuckDB also takes `null` for a null, and `0x10` for 16. Spark's own inference was not used,
+`InferredPartitionValue` now gives one text to all texts that a reader may take for one value: numbers of any size, dates and timestamps, booleans, and DuckDB's `NULL`. DuckDB also takes `null` for a null, and `0x10` for 16. Spark's own inference was not used,
 since it takes the shards `1f` and `1d` for one number. Nor was its cast alone, which takes `2027-01` for a date. Like `01` and `1`, the versions `1.1` and `1.10` cannot be two partitions.
 
 The batch's two lines had each looked at the folder before either wrote. `BatchValidator` now compares the lines with each other, and each job looks again just before its commit, which costs a second listing.

@@ -44,7 +44,7 @@ By the medians, writing INT96 takes 21% more CPU without skew, and 12% more with
 
 - INT96 was expected to be larger, since it has no delta encoding. These files are 5% smaller. Times that are in order were not measured, and should lose.
 - `verify` was expected to need no change. Outside UTC it made the same mistake as the user's DuckDB, and refused a right result. `Int96Columns` now makes instants of such columns, in inputs too.
-- Following was expected to change only the encoding. A tester compared appends with stock Spark's, and found that each encoding has its own rebase mode. With `datetimeRebaseModeInWrite=LEGACY`,
+- Following was expected to change only the encoding. We compared appends with stock Spark's, and found that each encoding has its own rebase mode. With `datetimeRebaseModeInWrite=LEGACY`,
   a write without a join to a folder of microseconds turned 1582-10-10 into 1582-10-15, and with `EXCEPTION` it failed. A setting of milliseconds no longer cut the times. A write without a join now follows only if
   none of that can happen, and is otherwise exactly Spark's. A write with a join still follows into `EXCEPTION`, since an explicit error on an old time is better than a mixture, but never into `LEGACY`.
   Giving the writer the other encoding's mode was no option, since the mode of INT64 also applies to dates.

@@ -64,7 +64,7 @@ A join and a union of one shared side of 4 million rows took 2.65, 2.73 and 2.48
 
 ## The third fix: sums of doubles, and two uses under one join
 
-A tester killed one of three real executors under PySpark 4.3, with Spark's checksums on. Each query should have 600 rows:
+We killed one of three real executors under PySpark 4.3, with Spark's checksums on. Each query should have 600 rows:
 
 | the two uses | our write committed | now |
 | --- | ---: | ---: |

@@ -1,5 +1,7 @@
 # R7: beside other jobs, a write never ended, or its last task starved
 
+**Overtaken in part.** By default, a join now [goes on with the workers that are there](workers-are-places.md). It waits as described here under `acceptUnevenLoad=false`.
+
 **How it showed.** On Spark 3.5, with half of the cores held and a side that Spark calls indeterminate, a write submitted the same stage for ever. Under the fair scheduler, beside a job of many short tasks,
 a stage's last task was declined for 309 s, where Spark's own join took 38.
 

@@ -1,5 +1,7 @@
 # R11: workers that started late or returned broke the load bound
 
+**Overtaken in part.** By default, a join now [goes on with the workers that are there](workers-are-places.md). It waits as described here under `acceptUnevenLoad=false`.
+
 **How it showed.** Load ratios of 2.1 to 3.6 when one executor was there before the others, or when all workers restarted and a majority came back first (seeds 773002 and 774005). The results were exact.
 
 **Cause.** The plan was for the workers that were there at the start, the cap averaged over those that were live, and the report over those that were up throughout. Map tasks that ran again had no cap.

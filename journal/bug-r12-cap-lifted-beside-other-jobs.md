@@ -1,5 +1,7 @@
 # R12: beside other jobs, the load cap was lifted after 3 s
 
+**Overtaken in part.** By default, a join now [goes on with the workers that are there](workers-are-places.md). It waits as described here under `acceptUnevenLoad=false`.
+
 **How it showed.** While another query held three of four workers, the fourth did a whole join: load ratios of 3.0 to 4.0. The results were exact.
 
 **Cause.** A stage that had stalled for `placementWaitSeconds` [gave up the bound](counted-load.md#what-is-left), so as not to wait for other jobs. Any stage that had admitted nothing for 20 minutes did so too.

@@ -50,7 +50,7 @@ The root was that no test had a file of an earlier release. Manifests, moves and
 
 ## Reruns on the same disk
 
-The archives cannot show that a digest of inputs is unchanged. So a tester killed 15 SQL writes and 3 batches of 4dc6c761 inside their commits, and ran them again in place with the new build. None doubled or lost a row.
+The archives cannot show that a digest of inputs is unchanged. So we killed 15 SQL writes and 3 batches of 4dc6c761 inside their commits, and ran them again in place with the new build. None doubled or lost a row.
 Ten appends and an overwrite gave stock Spark's rows. An append that reads its own target asked the user, as it does within one build.
 In a run of their own, two of three overwrites of their own input were completed. The third has `x > 5` on a double, which `RestateFilters` now rewrites, so it asked, and `complete` gave the right rows.
 That is left so: the old run may have lost NaNs under just such a filter. In the run of all 15, all three asked, and did so under 4dc6c761 too; the cause was not found.

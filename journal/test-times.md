@@ -57,12 +57,13 @@ a module's tests by their package, and then fails if any test class has left no 
   after a fetch failure a local Spark unregisters its own block manager, and cannot register it again. From then on every task result
   over 1 MB is lost, and our samples can be that large. The tests that delete map output now run last. A user of a local Spark can meet
   the same, with or without our jar, but only after losing shuffle files.
+- **A wait for a dead executor's block manager.** On Spark 3.5 and a machine with a load of 120, two cases of `AwaitedWorkersTest` timed out in their set-up, before any join. It kills three of four executors,
+  and waited until Spark listed one executor and one block manager besides the driver's. Each time, one executor was killed just after it had started, and the driver logged `Lost an executor 8 (already removed)` or the like.
+  We infer that the scheduler had never been offered that executor, and so did not remove its block manager. The second case fits that: its wait for four block managers ended before the fourth live one had registered.
+  That test now counts only the block managers of live executors, as `LiveWorkers` does. Its limits and assertions are unchanged.
 
 ## The kernels' benchmarks
 
 `benchmarks/run` runs JMH on hashing and grouping keys, enumerating pairs, serialising batches, and the Parquet writer and reader.
 Every build compiles them, so that they cannot rot, but generates none of JMH's code. They replace a hand-made timer of the writer,
 which read a generated workload; so their figures cannot be compared with those in [the tile writer's entry](tile-writer.md).
-- **A wait for a dead executor's block manager.** On Spark 3.5 and a machine with a load of 120, two cases of `AwaitedWorkersTest` timed out in their set-up, before any join. It kills three of four executors,
-  and waited until Spark listed one executor and one block manager besides the driver's. The executors' logs show that only one was alive, so we infer that Spark had kept the block manager of a dead one. That test now
-  counts only the block managers of live executors.
