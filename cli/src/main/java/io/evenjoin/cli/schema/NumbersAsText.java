@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
+import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinBy;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MetadataBuilder;
@@ -60,12 +61,15 @@ public final class NumbersAsText {
         List<Expression> operands = asJava(expression.children());
         if (expression instanceof Between between && between.lower().dataType().equals(DataTypes.StringType)) {
             requireUnmarked(between.input());
+        } else if (expression instanceof MaxMinBy extreme) {
+            requireUnmarked(extreme.orderingExpr());
         } else if (ORDERING.contains(expression.getClass())) {
             operands.forEach(NumbersAsText::requireUnmarked);
         }
         operands.forEach(NumbersAsText::requireUnorderedIn);
     }
 
+    /** Text that is computed from such a column, as by {@code trim}, has the same order. */
     private static void requireUnmarked(Expression operand) {
         if (operand instanceof Attribute column && column.metadata().contains(MARK)) {
             throw new EvenJoinException(
@@ -74,6 +78,10 @@ public final class NumbersAsText {
                             + "' looks like numbers or dates, but only text keeps all its values, and as text 10 is less than 9.",
                     "Give its type, as in --left-option 'schema=" + column.name()
                             + " DECIMAL(18, 2)', or STRING to order it as text. A placeholder needs nullValue=NA.");
+        }
+        if (operand.references().exists(column -> column.metadata().contains(MARK))
+                && operand.dataType().equals(DataTypes.StringType)) {
+            asJava(operand.children()).forEach(NumbersAsText::requireUnmarked);
         }
     }
 }

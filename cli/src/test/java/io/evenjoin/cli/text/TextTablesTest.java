@@ -170,10 +170,16 @@ class TextTablesTest {
                 table.where("v > '9'"),
                 table.where("v BETWEEN '1' AND '9'"),
                 table.selectExpr("max(v)"),
+                table.selectExpr("max_by(1, v)"),
+                table.selectExpr("min_by(1, v)"),
+                table.where("trim(coalesce(v, '0')) > '9'"),
                 table.sort("v"))) {
             assertThatThrownBy(() -> UnreadableColumns.checked(query)).hasMessageContaining("'v' looks like numbers");
         }
         assertThat(UnreadableColumns.checked(table.where("v <> '9'")).count()).isPositive();
+        assertThat(UnreadableColumns.checked(table.selectExpr("max_by(v, length(v))"))
+                        .count())
+                .isOne();
         assertThat(UnreadableColumns.checked(read(file, "schema=v STRING").sort("v"))
                         .count())
                 .isPositive();
