@@ -66,6 +66,9 @@ Surefire once did not end after `InterruptedAppendTest`. No dump was kept, it di
 
 The class took 466 s on those cores, and prints nothing meanwhile.
 
+A later hang, after `HdfsCommitTest` on a crowded machine, was dumped. The shell through which Surefire starts a fork had died, while the fork's JVM lived on. Maven had stopped reading the fork's events,
+so the fork waited forever for its next class. We did not find what ended the shell, nor whether the first hang had the same cause.
+
 **Why it was slow.** On Spark 4.1 and four busy cores it took 644 s, for 74 cases. The median case took 8 s and the longest 19 s. In its first 301 s the fork used 324 CPU seconds, and the collector 3.4 s. So it was working, and we saw no stall.
 The class makes a session for each write and each read, and in a third of 60 stack dumps it was inferring the schemas of the same two tables for one. `TestSessions` now infers them once. The class then took 317 s, in one run under another load.
 Surefire ended at once after both runs.

@@ -73,7 +73,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Ignores the block managers of dead executors. Spark keeps one for good if it registers while its executor is killed. */
+    /** Ignores the block managers of dead executors. Spark may keep one for good if its executor is killed just after it started. */
     public void awaitLiveExecutors(int count) throws InterruptedException {
         while (!hasLiveExecutors(count)) {
             Thread.sleep(100);
