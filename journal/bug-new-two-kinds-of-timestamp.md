@@ -40,9 +40,22 @@ The machine was busy, with a load of about 40 on its 32 cores, so the seconds of
 
 By the medians, writing INT96 takes 21% more CPU without skew, and 12% more with it. Reading it takes no more.
 
+[Later runs on 32 cores](runs/cost-since-4dc6c761.md) wrote full joins from a new session of Spark. Only one turn was undisturbed, so each figure here is of one run. The sizes repeated to within 0.4%.
+
+| workload | build and result | the statement's seconds | the command's CPU seconds | MB |
+| --- | --- | --- | --- | --- |
+| `uniform` 15, random times | 4dc6c761, microseconds | 13.95 | 359 | 8,303 |
+| | 0657f486, microseconds | 14.84 | 385 | 8,284 |
+| | 0657f486, INT96 | 14.86 | 395 | 7,983 |
+| `time-sorted` 4.5, inputs in the order of time | 4dc6c761, microseconds | 9.70 | 201 | 1,897 |
+| | 0657f486, microseconds | 9.86 | 188 | 1,896 |
+| | 0657f486, INT96 | 10.28 | 203 | 1,796 |
+
+Within one build, INT96 took 3% and 8% more CPU. In a disturbed turn it took 5% and 26% more.
+
 **Wrong guesses.**
 
-- INT96 was expected to be larger, since it has no delta encoding. These files are 5% smaller. Times that are in order were not measured, and should lose.
+- INT96 was expected to be larger, since it has no delta encoding. These files are 5% smaller. Inputs in the order of time were then expected to lose, and their result is 5% smaller too, probably because the join does not keep that order.
 - `verify` was expected to need no change. Outside UTC it made the same mistake as the user's DuckDB, and refused a right result. `Int96Columns` now makes instants of such columns, in inputs too.
 - Following was expected to change only the encoding. We compared appends with stock Spark's, and found that each encoding has its own rebase mode. With `datetimeRebaseModeInWrite=LEGACY`,
   a write without a join to a folder of microseconds turned 1582-10-10 into 1582-10-15, and with `EXCEPTION` it failed. A setting of milliseconds no longer cut the times. A write without a join now follows only if
