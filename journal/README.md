@@ -422,6 +422,7 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [The fault audits of 0.2](runs/audits-0.2.md): SQL statements beside a stock Spark, and the final audit.
 - [Trying 0.2 as a new user](runs/new-users-0.2.md): a notebook, a pipeline on YARN, a clone on two cores, and dbt.
 - [What the fixes after 0.2.0 cost](runs/cost-of-the-fixes.md): the main job, against 0.2.0.
+- [What the changes since `4dc6c761` cost](runs/cost-since-4dc6c761.md): the main job, INT96 and CSV.
 - [The seeds that had failed, and random batches with a metastore](runs/replays.md).
 - [The main job on other writers' tables](runs/other-writers.md): pyarrow, Polars and PyIceberg.
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.
