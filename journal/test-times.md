@@ -23,6 +23,8 @@ mended. A second run, with more tests, was in its last module when we stopped it
 
 On 32 idle cores, `mvn -Dquick test` took 34 s with nothing to compile and 59 s straight after a `mvn verify`. From a fresh clone, `mvn verify` took 5:01 minutes, with
 one test failing for a reason since mended, and `.ci/run` 13:35. Each is one run, and other work overlapped part of `.ci/run`. With the tests of 0.2, on a new and busy machine, `.ci/run` took 38 minutes.
+At `b2a6aaec` it took 42. With the plans and the local commit among the fast tests, `mvn -Dquick test` took 133 s in one run on eight idle cores, once built. The goal is 120.
+The modules run one after another: 46 s in `core`, 38 in `storage` and 30 in `spark`.
 
 Before that, the 32-core machine was shared with other work, so the comparisons below that come from it are in CPU seconds, user and system,
 and again of one run each.

@@ -350,3 +350,12 @@ On 8 January 2027, with the fault harness and new seeds, each run once. The seed
 
 **The limits of this check.** The runs were short, on eight cores of a very busy machine. The statements met no frozen executor and had no slow reader. No overwrite was paused and woken after another had won, and no batch was paused.
 No run had three coordinators, Spark 3.5 or an object store. The run on `7941da2a` missed [a stall of two minutes](../workers-are-places.md#what-a-second-look-found) that this commit had, and that reading the code found.
+
+## A short repeat on `56044954`
+
+Each run kept all 17 checks. They are small, and the faults of the first all struck while a job was starting.
+
+| run | seed | faults | highest load ratio |
+| --- | --- | --- | --- |
+| `faults run`, three workers | 771203 | two kills, a power loss and an emptied disk, in three jobs | 1.06 |
+| `faults sql`, no control | 550917 | four kills in five statements, while routing or halfway | 1.17 |
