@@ -1,10 +1,12 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,14 @@ public interface JoinInput {
      * @param dictionaries none, or what {@link #dictionaries} gave for these columns
      */
     RDD<Batch> scan(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage);
+
+    /** The rows of {@link #scan}, as one element for each partition, so that a task can select among them. */
+    default RDD<BatchSource> sources(
+            List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
+        return new MappedRdd<>(
+                scan(columns, dictionaries, tuning, coverage),
+                (batches, context) -> List.<BatchSource>of(() -> batches).iterator());
+    }
 
     /** Chooses dictionaries for those of the columns, by index, that gain from one and are not in the key. */
     Map<Integer, Dictionary> dictionaries(List<Attribute> columns, Key key, Tuning tuning);
