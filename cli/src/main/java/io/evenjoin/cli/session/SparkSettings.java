@@ -14,7 +14,6 @@ import io.evenjoin.resilience.ResiliencePlugin;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.compatibility.Compatibility;
 import io.evenjoin.spark.failure.Quorum;
-import io.evenjoin.spark.pruning.RestateFilters;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.warmup.WarmUpPlugin;
 import java.io.IOException;
@@ -50,7 +49,6 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.ui.enabled", "false"),
             // A fixed zone, so that a condition means the same on every machine that runs or verifies it.
             entry(TIME_ZONE, "UTC"),
-            entry(RestateFilters.InEveryQuery(), "true"),
             // Types that pandas and Polars write, and that Spark would otherwise refuse.
             entry("spark.sql.timestampNanosTypes.enabled", "true"),
             entry("spark.sql.timeType.enabled", "true"),

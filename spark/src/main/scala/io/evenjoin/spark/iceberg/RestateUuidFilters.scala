@@ -1,6 +1,6 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.pruning.{RestateFilters, SafeFilters}
+import io.evenjoin.spark.pruning.SafeFilters
 import org.apache.iceberg.spark.source.SparkTable
 import org.apache.iceberg.types.Type
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, GetStructField}
@@ -14,7 +14,7 @@ import scala.jdk.CollectionConverters._
  * orders their text, and Parquet and PyIceberg their bytes.
  */
 final class RestateUuidFilters extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = if (!RestateFilters.appliesTo(plan)) plan else plan.transformUp {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case filter: Filter =>
       val sources = filter.collect { case source: DataSourceV2Relation if source.table.isInstanceOf[SparkTable] => source }
       filter.mapExpressions(SafeFilters.hideAll(_, column => sources.exists(isUuid(column, _))))

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.pruning.RestateFilters
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation
@@ -11,11 +10,9 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation
  */
 private object RestoreDeletes extends Rule[LogicalPlan] {
   override def apply(query: LogicalPlan): LogicalPlan = {
-    if (RestateFilters.appliesTo(query)) {
-      query.collectWithSubqueries { case source: DataSourceV2ScanRelation => source.scan }
-        .filter(IcebergInternals.isTableScan(_) && IcebergInternals.isTestedVersion)
-        .foreach(IcebergInternals.addUnboundedDeletes)
-    }
+    query.collectWithSubqueries { case source: DataSourceV2ScanRelation => source.scan }
+      .filter(IcebergInternals.isTableScan(_) && IcebergInternals.isTestedVersion)
+      .foreach(IcebergInternals.addUnboundedDeletes)
     query
   }
 }

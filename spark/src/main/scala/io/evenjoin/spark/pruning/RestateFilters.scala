@@ -1,27 +1,23 @@
 package io.evenjoin.spark.pruning
 
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, EqualTo, Expression, Greatest, InSubquery}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, EqualTo, Expression, ExprId, Greatest, InSubquery}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{Max, Min}
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, Join, LogicalPlan, Project, Subquery}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{AS_OF_JOIN, IN_SUBQUERY, JOIN, PLAN_EXPRESSION}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{IN_SUBQUERY, JOIN}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, TextBasedFileFormat}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
 import org.apache.spark.sql.sources.CatalystScan
 
 /**
- * Applies [[SafeFilters]] before Spark, Delta or Iceberg has chosen files by a filter. It is not known by then whose
- * operator will join, and the rows must not depend on that, so this takes every query that has a join or a subquery.
+ * Applies [[SafeFilters]] before Spark, Delta or Iceberg has chosen files by a filter. It takes queries without a join
+ * too, since one may fill a cache, a checkpoint or an RDD that a join reads later.
  *
  * Spark derives further filters after this rule. So every condition is restated, and not only those on a table.
  */
 object RestateFilters extends Rule[LogicalPlan] {
-
-  /** The command line sets this, since it also answers for the queries that have no join. */
-  final val InEveryQuery = "spark.sql.evenjoin.restateEveryFilter"
-
-  override def apply(plan: LogicalPlan): LogicalPlan = if (!appliesTo(plan)) plan else withHiddenLists(plan).transformUp {
+  override def apply(plan: LogicalPlan): LogicalPlan = withHiddenLists(plan).transformUp {
     case filter: Filter => filter.mapExpressions(restate(_, filter))
     case join: Join => join.mapExpressions(restate(_, join))
     // Delta and Iceberg would answer these from their bounds.
@@ -34,14 +30,11 @@ object RestateFilters extends Rule[LogicalPlan] {
       }
   }
 
-  def appliesTo(plan: LogicalPlan): Boolean =
-    plan.isInstanceOf[Subquery] || plan.containsAnyPattern(JOIN, AS_OF_JOIN, PLAN_EXPRESSION) || conf.contains(InEveryQuery)
-
   /** Spark turns `0 IN (SELECT x ...)` into a filter on x only after this rule, so the subquery itself hides x. */
   private def withHiddenLists(plan: LogicalPlan): LogicalPlan = plan.transformAllExpressionsWithPruning(_.containsPattern(IN_SUBQUERY)) {
     case among: InSubquery =>
       val list = among.query.plan
-      val alreadyHidden = list.expressions.collect { case alias: Alias if alias.child.isInstanceOf[Greatest] => alias.exprId }
+      val alreadyHidden = hiddenBy(list)
       val exposed = among.values.zip(list.output).collect {
         case (value, column) if !alreadyHidden.contains(column.exprId) && restate(EqualTo(column, value), list) != EqualTo(column, value) => column
       }
@@ -50,6 +43,11 @@ object RestateFilters extends Rule[LogicalPlan] {
       val correlated = exposed.filter(column => among.query.joinCond.exists(_.references.contains(column)))
       if (exposed.isEmpty) among else among.copy(query = among.query.withNewPlan(Project(columns ++ correlated, list)))
   }
+
+  /** Each pass of the optimizer may find another constant, and add a projection. No column may be hidden twice, or it would never end. */
+  private def hiddenBy(list: LogicalPlan): Seq[ExprId] =
+    list.expressions.collect { case alias: Alias if alias.child.isInstanceOf[Greatest] => alias.exprId } ++
+      Seq(list).collect { case project: Project => hiddenBy(project.child) }.flatten
 
   private def restate(condition: Expression, node: LogicalPlan): Expression =
     SafeFilters.restate(condition, mayHaveStatistics(_, node), coversNaN = false)

@@ -4,7 +4,6 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.ByteArrayInputStream;
@@ -160,16 +159,38 @@ class UncoveredValuesTest {
                 .isEqualTo(passing(List.of("isnan(x)")));
     }
 
+    /** The second constant is folded one pass of the optimizer later than the first. */
     @Test
-    @KnownBug("filter-cached-before-the-join")
-    void aFilterThatWasCachedBeforeTheJoinHasKeptThem() {
-        Dataset<Row> cached =
-                spark.read().parquet(fileOf("pyarrow")).where("x > 20").cache();
-        try {
-            cached.createOrReplaceTempView("t");
-            assertThat(sorted(spark.sql("SELECT id FROM t JOIN r ON id = b"))).hasSize(8);
-        } finally {
-            cached.unpersist();
+    void eachColumnOfASubqueryIsHiddenOnce() {
+        spark.read().parquet(fileOf("pyarrow")).createOrReplaceTempView("t");
+        Dataset<Row> found = spark.sql(
+                "SELECT 0, b FROM r WHERE (b, 0D, float(if(b > 1 OR true, 0, 1))) IN (SELECT id, x, f FROM t)");
+
+        assertThat(found.queryExecution().optimizedPlan().toString())
+                .containsOnlyOnce("greatest(x")
+                .containsOnlyOnce("greatest(f");
+        assertThat(sorted(found)).isEqualTo(passing(List.of("x = 0")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cache", "checkpoint", "rdd"})
+    void aFilterThatWasCachedBeforeTheJoinHasKeptThem(String kind) {
+        for (String filter : List.of("x > 20", "x = 0")) {
+            Dataset<Row> filtered = spark.read().parquet(fileOf("pyarrow")).where(filter);
+            Dataset<Row> cached = switch (kind) {
+                case "cache" -> filtered.cache();
+                case "checkpoint" -> filtered.localCheckpoint();
+                case "rdd" -> spark.createDataFrame(filtered.rdd(), filtered.schema());
+                default -> throw new IllegalArgumentException(kind);
+            };
+            try {
+                cached.createOrReplaceTempView("t");
+                assertThat(sorted(spark.sql("SELECT id FROM t JOIN r ON id = b")))
+                        .as(filter)
+                        .hasSize(8);
+            } finally {
+                cached.unpersist();
+            }
         }
     }
 
@@ -182,7 +203,8 @@ class UncoveredValuesTest {
         assertThat(TestSessions.explain(spark, query + "x BETWEEN 1 AND 2 AND f = 3 AND t < timestamp_micros(1)"))
                 .contains(
                         "GreaterThanOrEqual(x,1.0)", "LessThanOrEqual(x,2.0)", "EqualTo(f,3.0)", "LessThanOrEqual(t,");
-        assertThat(TestSessions.explain(spark, "SELECT id FROM t WHERE x > 1")).contains("GreaterThan(x,1.0)");
+        assertThat(TestSessions.explain(spark, "SELECT id FROM t WHERE x < 1 AND id > 2"))
+                .contains("LessThan(x,1.0)", "GreaterThan(id,2)");
         spark.conf().set(Setting.MODE.key(), "never");
         assertThat(TestSessions.explain(spark, query + "x > 1")).contains("GreaterThan(x,1.0)");
     }
