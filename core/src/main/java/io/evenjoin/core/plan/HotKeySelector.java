@@ -86,7 +86,8 @@ record HotKeySelector(JoinSpec spec, BandPlanner band, TaskLimits limits, Both<L
         int cores = spec.tuning().cores();
         return switch (reason) {
             case ROWS -> Math.max(MIN_KEY_LIMIT, 2 * cores);
-            case PAIRS -> Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_BLOCKS / (2 * cores));
+            case PAIRS ->
+                Math.min(MIN_KEY_LIMIT, MAX_PRODUCT_BLOCKS / spec.tuning().blocksPerHotKey());
             case UNCERTAIN -> MAX_UNCERTAIN_KEYS;
             case NONE -> 0;
         };

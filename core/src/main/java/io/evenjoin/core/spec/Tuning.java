@@ -31,7 +31,8 @@ public record Tuning(
         int maxBuckets,
         boolean fixedOrder,
         int workers,
-        long maxTaskRows)
+        long maxTaskRows,
+        HostShuffle hostShuffle)
         implements Serializable {
     private static final int WIDE_ROW_BYTES = 128;
 
@@ -47,6 +48,32 @@ public record Tuning(
                 || maxBuckets < 1) {
             throw new IllegalArgumentException("sizes must be positive, and the fan-out at least 2");
         }
+    }
+
+    /** Does not shuffle by host. */
+    public Tuning(
+            int cores,
+            long taskMemoryBytes,
+            int batchRows,
+            int minTaskRows,
+            int maxFanOut,
+            int sampleStride,
+            int maxBuckets,
+            boolean fixedOrder,
+            int workers,
+            long maxTaskRows) {
+        this(
+                cores,
+                taskMemoryBytes,
+                batchRows,
+                minTaskRows,
+                maxFanOut,
+                sampleStride,
+                maxBuckets,
+                fixedOrder,
+                workers,
+                maxTaskRows,
+                HostShuffle.OFF);
     }
 
     /** Uses the default limit on buckets, and no fixed order. */
@@ -93,6 +120,20 @@ public record Tuning(
 
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
+        return with(count, maxBuckets, hostShuffle);
+    }
+
+    public Tuning with(HostShuffle other) {
+        return with(cores, maxBuckets, other);
+    }
+
+    /** Returns the sizes for planning the routes of a second pass. */
+    public Tuning forSecondPass() {
+        int buckets = hostShuffle.maxBuckets();
+        return with(cores, buckets, new HostShuffle(HostShuffle.Mode.ALWAYS, hostShuffle.hosts(), buckets));
+    }
+
+    private Tuning with(int count, int buckets, HostShuffle shuffle) {
         return new Tuning(
                 count,
                 taskMemoryBytes,
@@ -100,10 +141,16 @@ public record Tuning(
                 minTaskRows,
                 maxFanOut,
                 sampleStride,
-                maxBuckets,
+                buckets,
                 fixedOrder,
                 workers,
-                maxTaskRows);
+                maxTaskRows,
+                shuffle);
+    }
+
+    /** About how many shuffle blocks a hot key has at least, if its rows are in all parts of both tables. */
+    public int blocksPerHotKey() {
+        return 2 * (hostShuffle.mode() == HostShuffle.Mode.ALWAYS ? hostShuffle.hosts() : cores);
     }
 
     /** The size of the parts that a bucket is joined in: about half of a core's own cache. */
