@@ -55,8 +55,9 @@ import org.apache.spark.sql.SparkSessionExtensions
  *                  FillCaches, FillLateCaches            execution. The rules go from the leaves to the root: scans,
  *                  OrderPartialResults, ColumnarOutput   caches, the join's sides and output, and the write above it.
  *                  JoinBeforeOverwrite                   Spark runs their postColumnarTransitions in reverse order.
- *                  CheckCachedBlocks,                    So these two, which are injected before FillCaches, run last,
- *                  ChecksumSharedShuffles                and no other rule meets their operators.
+ *                  CheckCachedBlocks,                    So these three, which are injected before FillCaches, run last,
+ *                  ChecksumSharedShuffles,               and no other rule meets their operators.
+ *                  RecordWrittenShuffles
  * }}}
  */
 private object EvenJoinRules {

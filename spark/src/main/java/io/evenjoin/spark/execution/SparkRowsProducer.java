@@ -39,7 +39,8 @@ import scala.concurrent.duration.Duration;
  *
  * <p>It runs an ordinary Spark job, without the load cap, since our own stages would hide from Spark that a shuffle is
  * indeterminate. Spark does not know of every such shuffle, so the job also fails with {@code NOT_REPEATABLE} if a task is
- * older than what it has read. Otherwise finished tasks are kept while {@link RetryPolicy.ForStage} submits the others again.
+ * older than what it has read, unless that is among the {@link RepeatedShuffles}.
+ * Otherwise finished tasks are kept while {@link RetryPolicy.ForStage} submits the others again.
  *
  * @param rows is called once for each run
  * @param check runs before and after the job, and may fail it

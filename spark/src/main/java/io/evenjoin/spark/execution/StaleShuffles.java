@@ -33,6 +33,8 @@ import org.apache.spark.rdd.RDD;
  * </pre>
  *
  * <p>The ages do not say what a shuffle's readers get if it may have had {@link LateDuplicates}, so it is stale then too.
+ *
+ * <p>One of the {@link RepeatedShuffles} has no age: whatever has read it has got the same rows.
  */
 public final class StaleShuffles {
     private static final long INCOMPLETE = Long.MAX_VALUE;
@@ -94,14 +96,22 @@ public final class StaleShuffles {
     }
 
     private long check(ShuffleDependency<?, ?, ?> shuffle) {
-        long newestInput = Math.max(newestInput(shuffle.rdd()), LateDuplicates.firstSafeAttempt(shuffle));
+        long newestInput = newestInput(shuffle.rdd());
+        boolean hasOneContent = RepeatedShuffles.hasOneContent(shuffle);
+        long firstSafe = hasOneContent ? newestInput : Math.max(newestInput, LateDuplicates.firstSafeAttempt(shuffle));
         List<Long> outputs = MapOutputs.attempts(shuffle);
-        if (outputs.stream().anyMatch(attempt -> attempt < newestInput)) {
+        if (outputs.stream().anyMatch(attempt -> attempt < firstSafe)) {
+            RepeatedShuffles.doubt(shuffle);
             MapOutputs.discard(shuffle);
             found = true;
             return INCOMPLETE;
         }
-        return outputs.size() < shuffle.rdd().getNumPartitions() ? INCOMPLETE : Collections.max(outputs);
+        boolean isComplete = outputs.size() == shuffle.rdd().getNumPartitions();
+        // A missing output may have been older than its input, unless that has no age either.
+        if (hasOneContent && (isComplete || newestInput < 0)) {
+            return -1;
+        }
+        return isComplete ? Collections.max(outputs) : INCOMPLETE;
     }
 
     /**

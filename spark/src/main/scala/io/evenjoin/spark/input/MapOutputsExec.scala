@@ -1,6 +1,6 @@
 package io.evenjoin.spark.input
 
-import io.evenjoin.spark.rerun.ChecksumRowsExec
+import io.evenjoin.spark.rerun.{ChecksumRowsExec, RecordShuffleExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
@@ -29,6 +29,7 @@ final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
       case generated: WholeStageCodegenExec => generated.child
       case input: InputAdapter => input.child
       case checksum: ChecksumRowsExec => checksum.child
+      case record: RecordShuffleExec => record.child
     }
     if (plain.output == output) plain
     else ProjectExec(plain.output.zip(output).map { case (own, wanted) => Alias(own, wanted.name)(wanted.exprId) }, plain)

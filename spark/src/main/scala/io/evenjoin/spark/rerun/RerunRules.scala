@@ -8,6 +8,7 @@ private[spark] object RerunRules {
     extensions.injectPreCBORule(new ReplanFailedCaches(_))
 
   def checkRows(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectColumnar(_ => RecordWrittenShuffles)
     extensions.injectColumnar(_ => CheckCachedBlocks)
     extensions.injectColumnar(_ => ChecksumSharedShuffles)
   }

@@ -5,7 +5,7 @@ import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.execution.SparkRowsProducer
 import io.evenjoin.spark.input.SparkInput
 import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
-import io.evenjoin.spark.rerun.SparksRun
+import io.evenjoin.spark.rerun.{RecordWrittenShuffles, SparksRun}
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Baseline, Committed}
@@ -43,6 +43,7 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
    */
   def runInSparkAfter(failure: Throwable, spark: SparkSession): Committed = SessionScope.run(spark) {
     val columns = target.columns.map(column => Alias(column.transform { case alias: Alias => alias.child }, column.name)())
+    RecordWrittenShuffles.in(target.query)
     val plan = SparksRun.after(failure, spark, Project(columns, target.query), source.join)
     val rows = new SparkRowsProducer(schema, () => SparkInput.rowsOf(plan), () => SparksRun.requireNoUnseenLoss(plan))
     commit(spark)(_.runFrom(rows, JoinProgress.NONE))

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.write;
 
+import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,10 @@ import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.execution.SparkRowsProducer;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.plan.WithoutOurJoins;
 import io.evenjoin.spark.report.ReportPage;
+import io.evenjoin.spark.rerun.NewPlan;
+import io.evenjoin.spark.rerun.RecordWrittenShuffles;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.size.BoundedRows;
 import io.evenjoin.spark.size.FreeSpaceCheck;
@@ -22,6 +26,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -31,6 +37,8 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +53,7 @@ class SparkRowsWriteTest {
             "SELECT %s FROM (%s) l JOIN range(120) r ON l.k = r.id AND only_in_spark(l.k + r.id) >= 0";
     private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
     private static final AtomicBoolean LOSES = new AtomicBoolean();
+    private static final Set<Long> FIRST_TASKS = ConcurrentHashMap.newKeySet();
     private static SparkSession spark;
 
     @TempDir
@@ -65,6 +74,7 @@ class SparkRowsWriteTest {
                         "salt",
                         (UDF1<Long, Long>) any -> ThreadLocalRandom.current().nextLong(1000),
                         LongType);
+        spark.udf().register("drift", (UDF1<Long, Double>) k -> LOSES.get() ? k : Math.nextUp((double) k), DoubleType);
         spark.udf().register("only_in_spark", (UDF1<Long, Long>) SparkRowsWriteTest::onlyInSpark, LongType);
         spark.udf().register("losing", (UDF1<Long, Long>) SparkRowsWriteTest::losing, LongType);
     }
@@ -94,8 +104,7 @@ class SparkRowsWriteTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void commitsOneComputationAfterALoss(boolean checksums) {
-        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", checksums);
-        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", checksums);
+        useSparksChecksums(checksums);
         String salted =
                 "SELECT k, count(*) OVER (PARTITION BY salt) m FROM (SELECT id % 120 k, salt(id) salt FROM range(0, 600, 1, 6))";
         LOSES.set(true);
@@ -104,6 +113,23 @@ class SparkRowsWriteTest {
 
         assertThat(LOSES).as("the loss is yet to come").isFalse();
         assertThat(read.groupBy("k").count().collectAsList()).hasSize(120).allMatch(key -> key.getLong(1) == 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REPARTITION(6, k)", "REPARTITION(6)", "REPARTITION_BY_RANGE(6, n)", "REPARTITION(6, r)"})
+    void keepsFinishedTasksIfTheLostRowsComeOutTheSame(String hint) {
+        assertEachRowOnceAfterALoss("SELECT /*+ %s */ * FROM (%s)".formatted(hint, numbered("rand(7) r")));
+
+        assertThat(FIRST_TASKS).hasSize(1);
+    }
+
+    /** The first differs as a sum of doubles does, in the last bit. In the second only the partitions differ. */
+    @ParameterizedTest
+    @CsvSource({"drift(n) r, r", "0D r, salt(n)"})
+    void writesAgainIfTheLostRowsGoElsewhere(String column, String key) {
+        assertEachRowOnceAfterALoss("SELECT * FROM (%s) DISTRIBUTE BY %s".formatted(numbered(column), key));
+
+        assertThat(FIRST_TASKS).hasSize(2);
     }
 
     @Test
@@ -142,14 +168,49 @@ class SparkRowsWriteTest {
                 query.schema(), () -> query.queryExecution().toRdd(), () -> {});
     }
 
+    private static String numbered(String column) {
+        return JOIN.formatted("k, n, " + column, "SELECT id % 120 k, id n FROM range(0, 600, 1, 6)");
+    }
+
+    private void assertEachRowOnceAfterALoss(String shuffled) {
+        useSparksChecksums(false);
+        LOSES.set(true);
+        FIRST_TASKS.clear();
+        Dataset<Row> query = spark.sql("SELECT losing(n) n, k, r FROM (%s)".formatted(shuffled));
+        LogicalPlan plan = query.queryExecution().optimizedPlan();
+        RecordWrittenShuffles.in(plan);
+        SparkPlan rows =
+                WithoutOurJoins.apply(() -> NewPlan.of(query.queryExecution().sparkSession(), plan));
+        HAS_FAILED.set(true);
+
+        commit(new SparkRowsProducer(query.schema(), rows::execute, () -> {}), SizeLimit.FREE_SPACE);
+
+        assertThat(LOSES).as("the loss is yet to come").isFalse();
+        assertThat(spark.read().parquet(folder.resolve("out").toString()).collectAsList())
+                .map(row -> row.getLong(0))
+                .hasSize(600)
+                .doesNotHaveDuplicates();
+    }
+
+    private static void useSparksChecksums(boolean checksums) {
+        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enabled", checksums);
+        spark.conf().set("spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch", checksums);
+    }
+
     private Committed writeAtMost(long rows) {
-        Dataset<Row> joined = spark.sql(
+        return commit(rowsOf(plainJoin()), new SizeLimit(Optional.of(rows), Refusal.UNQUOTED));
+    }
+
+    private static Dataset<Row> plainJoin() {
+        return spark.sql(
                 "SELECT /*+ NO_EVENJOIN */ * FROM range(0, 1000, 1, 2) l(a) JOIN range(0, 1000, 1, 2) r(b) ON a = b");
-        SizeLimit limit = new SizeLimit(Optional.of(rows), Refusal.UNQUOTED);
+    }
+
+    private Committed commit(SparkRowsProducer rows, SizeLimit limit) {
         WriteRequest request =
                 new WriteRequest(folder.resolve("out").toString(), false, "", "", Map.of(), limit, Partitioning.NONE);
-        return CommittedJoin.of(joined, CommittedJoin.folder(spark, request), request)
-                .runFrom(rowsOf(joined), JoinProgress.NONE);
+        return CommittedJoin.of(plainJoin(), CommittedJoin.folder(spark, request), request)
+                .runFrom(rows, JoinProgress.NONE);
     }
 
     private Dataset<Row> written(String query, String... partitionColumns) {
@@ -172,6 +233,9 @@ class SparkRowsWriteTest {
 
     /** Loses all map output in the third task. One core runs the tasks in order, so two have written their files. */
     private static Long losing(Long value) {
+        if (TaskContext.getPartitionId() == 0) {
+            FIRST_TASKS.add(TaskContext.get().taskAttemptId());
+        }
         if (TaskContext.getPartitionId() == 2 && HAS_FAILED.get() && LOSES.getAndSet(false)) {
             MapOutputTrackerMaster tracker =
                     (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
