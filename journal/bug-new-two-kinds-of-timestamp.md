@@ -63,6 +63,10 @@ Within one build, INT96 took 3% and 8% more CPU. In a disturbed turn it took 5% 
   Giving the writer the other encoding's mode was no option, since the mode of INT64 also applies to dates.
 - Looking at a folder was expected to fail only with evenjoin's own errors. A local file with a colon in its name failed every append with Hadoop's `IllegalArgumentException`. Such a file is now passed over.
 
+**Every write now follows.** The exceptions above still gave a folder both encodings. Spark's writer reads its rebase modes once, while it is made, so `WritersWithSettings` makes it under the mode of the session's own encoding.
+That changes no value, unless the folder has INT64 and the write has dates, which share that mode. No one file can then store both as asked, so the mode is `EXCEPTION`: newer values are the same in every mode, and an old one is an error.
+A setting of milliseconds follows too, and keeps the digits that INT96 has room for. A file with a colon in its name is now opened without Hadoop's checksum file, and counts.
+
 **Other types.** `StoredTypesTest` compares the two writers' schemas, type by type. We had annotated variants whatever the setting; if it is off, the write is now Spark's. One difference stays: Spark marks a field as required
 where the query proves that, and we never do. DuckDB 2.0, pyarrow 27 and Polars 2.2 read such a mixture in either order.
 

@@ -86,6 +86,8 @@ private[spark] object FileSettings extends SQLConfHelper {
 
   def hasTimestamp(kind: DataType): Boolean = hasLeaf(kind, _ == TimestampType)
 
+  def hasDate(kind: DataType): Boolean = hasLeaf(kind, _.typeName == "date")
+
   private def hasLeaf(kind: DataType, matches: DataType => Boolean): Boolean = kind match {
     case struct: StructType => struct.exists(field => hasLeaf(field.dataType, matches))
     case array: ArrayType => hasLeaf(array.elementType, matches)

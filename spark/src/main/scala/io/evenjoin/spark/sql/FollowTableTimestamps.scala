@@ -7,12 +7,12 @@ import io.evenjoin.spark.shim.WriteCommands
 import io.evenjoin.storage.parquet.TimestampEncoding
 import io.evenjoin.storage.store.Location
 import io.evenjoin.storage.table.TableTimestamps
-import org.apache.hadoop.mapreduce.Job
+import org.apache.hadoop.mapreduce.{Job, TaskAttemptContext}
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.getPartitionPathString
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Union, WithCTE}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, OutputWriterFactory}
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, OutputWriter, OutputWriterFactory}
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.StructType
@@ -33,28 +33,13 @@ object FollowTableTimestamps extends Rule[LogicalPlan] {
   }
 
   def in(write: InsertIntoHadoopFsRelationCommand): InsertIntoHadoopFsRelationCommand =
-    ofTable(write).filter(_ != FileSettings.timestampsOf(conf)).filter(mayFollow(write, _)).fold(write) { encoding =>
+    ofTable(write).filter(_ != FileSettings.timestampsOf(conf)).fold(write) { encoding =>
       val format = new ParquetWithTimestamps(encoding)
       // All Parquet formats are equal, so only the option makes this another plan. EXPLAIN shows it too.
       val following = write.copy(fileFormat = format, options = write.options + (FileSettings.Timestamps -> format.setting))
       following.copyTagsFrom(write)
       following
     }
-
-  /**
-   * Each encoding has its own rebase mode, which may move or refuse an old time, and only INT64 is cut to milliseconds. A write
-   * without a join follows only if that changes nothing. One with a join follows unless a time could move.
-   */
-  private def mayFollow(write: InsertIntoHadoopFsRelationCommand, encoding: TimestampEncoding): Boolean = {
-    val sameRebase = rebaseMode(encoding) == rebaseMode(FileSettings.timestampsOf(conf))
-    if (LateJoins.mayJoin(write.query)) sameRebase || rebaseMode(encoding) != "LEGACY"
-    else sameRebase && conf.parquetOutputTimestampType != SQLConf.ParquetOutputTimestampType.TIMESTAMP_MILLIS
-  }
-
-  private def rebaseMode(encoding: TimestampEncoding): String = encoding match {
-    case TimestampEncoding.INT96 => conf.getConf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE).toString
-    case TimestampEncoding.INT64 => conf.getConf(SQLConf.PARQUET_REBASE_MODE_IN_WRITE).toString
-  }
 
   private def ofTable(write: InsertIntoHadoopFsRelationCommand): Option[TimestampEncoding] = {
     val stored = write.outputColumns.filterNot(column => write.partitionColumns.exists(_.exprId == column.exprId))
@@ -91,6 +76,35 @@ private[spark] final class ParquetWithTimestamps(val encoding: TimestampEncoding
   override def prepareWrite(spark: SparkSession, job: Job, options: Map[String, String], schema: StructType): OutputWriterFactory = {
     val writers = super.prepareWrite(spark, job, options, schema)
     job.getConfiguration.set(FileSettings.Timestamps, setting)
-    writers
+    val settings = spark.sessionState.conf
+    rebaseSetting(settings, schema).fold(writers) { case (key, mode) =>
+      job.getConfiguration.set(key, mode)
+      new WritersWithSettings(writers, settings.getAllConfs + (key -> mode))
+    }
+  }
+
+  /**
+   * Each encoding has its own rebase mode, which may move or refuse an old time, so this one gets that of the session's encoding.
+   * The mode of INT64 also governs dates. Where those need another, no file can store both as asked, and an old value is refused.
+   */
+  private def rebaseSetting(settings: SQLConf, schema: StructType): Option[(String, String)] = {
+    val ofInt96 = settings.getConf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE).toString
+    val ofInt64 = settings.getConf(SQLConf.PARQUET_REBASE_MODE_IN_WRITE).toString
+    Some(encoding).filter(_ => ofInt96 != ofInt64).map {
+      case TimestampEncoding.INT96 => SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE.key -> ofInt64
+      case TimestampEncoding.INT64 => SQLConf.PARQUET_REBASE_MODE_IN_WRITE.key -> (if (FileSettings.hasDate(schema)) "EXCEPTION" else ofInt96)
+    }
+  }
+}
+
+/** Spark's Parquet writer takes its rebase modes from the task's settings while it is being made. */
+private final class WritersWithSettings(writers: OutputWriterFactory, settings: Map[String, String]) extends OutputWriterFactory {
+
+  override def getFileExtension(context: TaskAttemptContext): String = writers.getFileExtension(context)
+
+  override def newInstance(path: String, schema: StructType, context: TaskAttemptContext): OutputWriter = {
+    val conf = new SQLConf
+    settings.foreach { case (key, value) => conf.setConfString(key, value) }
+    SQLConf.withExistingConf(conf)(writers.newInstance(path, schema, context))
   }
 }

@@ -2,9 +2,8 @@ package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -158,16 +157,16 @@ class StoredTypesTest {
     /** The Julian calendar of LEGACY lacks this day, and each encoding has a rebase mode of its own. */
     @ParameterizedTest
     @CsvSource({
-        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, false, 2",
-        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, true, 2",
-        "TIMESTAMP_MICROS, INT96, EXCEPTION, CORRECTED, false, 2",
-        "TIMESTAMP_MICROS, INT96, LEGACY, LEGACY, false, 1",
-        "INT96, TIMESTAMP_MICROS, CORRECTED, LEGACY, true, 2",
-        "INT96, TIMESTAMP_MICROS, CORRECTED, EXCEPTION, false, 2",
-        "INT96, TIMESTAMP_MILLIS, CORRECTED, CORRECTED, false, 2"
+        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, false",
+        "TIMESTAMP_MICROS, INT96, LEGACY, CORRECTED, true",
+        "TIMESTAMP_MICROS, INT96, EXCEPTION, CORRECTED, false",
+        "TIMESTAMP_MICROS, INT96, LEGACY, LEGACY, false",
+        "INT96, TIMESTAMP_MICROS, CORRECTED, LEGACY, true",
+        "INT96, TIMESTAMP_MICROS, CORRECTED, EXCEPTION, false",
+        "INT96, TIMESTAMP_MICROS, LEGACY, CORRECTED, false",
+        "TIMESTAMP_MICROS, INT96, EXCEPTION, CORRECTED, true"
     })
-    void followingChangesNoValue(
-            String stored, String set, String int64Rebase, String int96Rebase, boolean joins, int encodings)
+    void followingChangesNoValue(String stored, String set, String int64Rebase, String int96Rebase, boolean joins)
             throws IOException {
         writing(stored).sql("SELECT timestamp_micros(0) AS at").write().parquet(path("t/p=0"));
         for (String mode : List.of("always", "never")) {
@@ -181,23 +180,33 @@ class StoredTypesTest {
         }
 
         assertThat(texts("t/p=1")).isEqualTo(texts("sparks"));
-        assertThat(schemas("t")).hasSize(encodings);
+        assertThat(schemas("t")).hasSize(1);
     }
 
     @Test
-    @KnownBug("two-kinds-of-timestamp")
-    void aJoinMayAddAnOldTimeThatOnlyTheFoldersEncodingRefuses() {
-        writing("TIMESTAMP_MICROS")
-                .sql("SELECT timestamp_micros(0) AS at")
-                .write()
-                .parquet(path("t"));
+    void anOldTimeIsRefusedIfDatesInItsFileNeedAnotherCalendar() throws IOException {
+        String query = "SELECT TIMESTAMP '%s' AS at, DATE '2027-01-08' AS day" + SPARKS_ROWS;
+        writing("TIMESTAMP_MICROS").sql(query.formatted("2027-01-07")).write().parquet(path("t/p=0"));
         SparkSession spark = writing("INT96");
-        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "EXCEPTION");
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "LEGACY");
         spark.conf().set("spark.sql.parquet.int96RebaseModeInWrite", "CORRECTED");
-        String query = "SELECT TIMESTAMP '1800-01-01' AS at" + OUR_ROWS;
 
-        assertThatNoException()
-                .isThrownBy(() -> spark.sql(query).write().mode("append").parquet(path("t")));
+        spark.sql(query.formatted("2027-01-08")).write().parquet(path("t/p=1"));
+
+        assertThat(schemas("t")).hasSize(1);
+        assertThatThrownBy(
+                        () -> spark.sql(query.formatted("1582-10-10")).write().parquet(path("t/p=2")))
+                .hasStackTraceContaining("WRITE_ANCIENT_DATETIME");
+    }
+
+    @Test
+    void aSettingOfMillisecondsFollowsTooAndKeepsEveryDigit() throws IOException {
+        writing("INT96").sql(TIMES + SPARKS_ROWS).write().parquet(path("t/p=0"));
+
+        writing("TIMESTAMP_MILLIS").sql(TIMES + SPARKS_ROWS).write().parquet(path("t/p=1"));
+
+        assertThat(schemas("t")).hasSize(1);
+        assertThat(texts("t/p=1")).isEqualTo(texts("t/p=0"));
     }
 
     private static SparkSession session(String mode) {

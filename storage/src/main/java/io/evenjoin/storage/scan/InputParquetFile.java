@@ -19,7 +19,9 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.ChecksumFileSystem;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.Version;
 
@@ -45,7 +47,12 @@ public final class InputParquetFile implements AutoCloseable {
         this.hadoop = hadoop;
         path = new Path(file.path());
         try {
-            stream = path.getFileSystem(hadoop).open(path);
+            FileSystem files = path.getFileSystem(hadoop);
+            // Hadoop cannot name a checksum file if the name has a colon.
+            stream = files instanceof ChecksumFileSystem checked
+                            && path.getName().contains(":")
+                    ? checked.getRawFileSystem().open(path)
+                    : files.open(path);
         } catch (IOException failure) {
             throw explainOpening(failure);
         }

@@ -109,9 +109,6 @@ public record TableTimestamps(Configuration hadoop, List<String> columns, Timest
                     .min(Comparator.naturalOrder());
         } catch (EvenJoinException goneOrForbiddenOrNotParquet) {
             return Optional.empty();
-        } catch (IllegalArgumentException nameWithColon) {
-            // Hadoop cannot name such a file's checksum file.
-            return Optional.empty();
         } catch (UncheckedIOException failure) {
             // S3 refuses an archived object only once it is read.
             if (StorageFailure.deniedInput(file.getPath(), failure).isEmpty()) {

@@ -73,6 +73,14 @@ class TableTimestampsTest {
     }
 
     @Test
+    void aFileCountsThoughItsNameHasAColon() throws IOException {
+        write("t/a", MICROS);
+        Files.move(folder.resolve("t/a"), folder.resolve("t/2027-01-08T09:00.parquet"));
+
+        assertThat(preferring(INT96).forAddingTo(local("t"))).isEqualTo(INT64);
+    }
+
+    @Test
     void onlyTheWrittenInstantsOfVisibleFilesCount() throws IOException {
         write("t/_temporary/a", MICROS);
         write("t/b", "optional int64 at (TIMESTAMP(MICROS,false)); optional int64 other (TIMESTAMP(MICROS,true));");
