@@ -16,7 +16,8 @@
 since it takes the shards `1f` and `1d` for one number. Nor was its cast alone, which takes `2027-01` for a date. Like `01` and `1`, the versions `1.1` and `1.10` cannot be two partitions.
 
 The batch's two lines had each looked at the folder before either wrote. `BatchValidator` now compares the lines with each other, and each job looks again just before its commit, which costs a second listing.
-Two separate commands that commit two spellings in the same moment can still both succeed, since their folders share no lock.
+Two separate commands could still both pass that look, and then both commit. A lock on the table would make all its partitions take turns. But each job already holds a lease that names its output,
+from before its last look until after its commit. So the look now begins with the leases, and at least one job sees the other. Both may fail, with an explicit error (`refusesASpellingThatAnotherJobIsAboutToCommit`).
 
 The tests are `refusesAPartitionThatExistsAsAnotherTextOfItsFractionOrTime`, `UniformTableTest.refusesTwoSpellingsOfOnePartition` and `InferredPartitionValueTest`.
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.store.Store;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +111,20 @@ class UniformTableTest {
         work.join("--on=k", "--partition=p=1.5", "--left-filter", filter).failed(2, "OUTPUT_EXISTS", "p=1.50");
 
         assertThat(work.path("out/p=1.5")).doesNotExist();
+    }
+
+    @Test
+    void refusesASpellingThatAnotherJobIsAboutToCommit() throws IOException {
+        Store other = Store.at(work.path("out/p=01").toUri(), Configuration::new);
+        other.makeRoot();
+
+        Closeable lease = other.lease(".q=2.evenjoin-v2-0123456789abcdef.lease");
+        try (lease) {
+            work.join("--on=k", "--partition=p=1", "--partition=q=2").failed(2, "OUTPUT_EXISTS", "p=01/q=2");
+            work.join("--on=k", "--partition=p=1", "--partition=q=3").succeeded();
+        }
+
+        work.join("--on=k", "--partition=p=1", "--partition=q=2").succeeded();
     }
 
     /** Spark calls this for each row that it reads. */

@@ -1,7 +1,8 @@
 package io.evenjoin.spark.catalog
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.storage.store.{Concurrently, Location}
+import io.evenjoin.storage.commit.RunningJobs
+import io.evenjoin.storage.store.{Concurrently, Location, Store}
 import io.evenjoin.storage.table.{PartitionColumn, TableFiles}
 import java.io.FileNotFoundException
 import java.nio.file.AccessDeniedException
@@ -54,6 +55,21 @@ private[spark] final class PartitionSpellings(
       "Rename or drop that partition, or write its values in a type that has that spelling, such as STRING.")
   }
 
+  /** Each job looks for the others while it holds its own lease, so of two that commit at once, at least one sees the other. */
+  private def requireNoOtherUnderWay(folder: String): Unit = {
+    val wanted = levelsOf(folder)
+    def isMeant(levels: Seq[String]) = inSpark(wanted).startsWith(inSpark(levels))
+    for {
+      parent <- wanted.init.foldLeft(Seq(Seq.empty[String]))((parents, _) => foldersIn(parents).filter(isMeant))
+      entry <- list(parent).map(_.getPath)
+      other <- Option(RunningJobs.outputOf(entry.getName).orElse(null)).map(parent :+ _) if other != wanted && isMeant(other)
+      if RunningJobs.isAlive(Store.at(entry.getParent.toUri, () => files.getConf), entry.getName)
+    } throw new EvenJoinException(
+      ErrorCode.OUTPUT_EXISTS,
+      s"Another job is writing the partition ${other.mkString("/")} of $root, which readers take for $folder.",
+      "Give both jobs the same spelling, or stop one of them.")
+  }
+
   /** Spark reads either a partition's folder or the files that lie beside it, and says nothing of the others. */
   def requireNoFileBeside(folder: String): Unit =
     for {
@@ -97,6 +113,7 @@ object PartitionSpellings extends SQLConfHelper {
   def requireNoOtherOf(files: FileSystem, root: Path, columns: java.util.List[String], folder: String): Unit = {
     val texts = StructType(columns.asScala.toSeq.map(StructField(_, StringType)))
     val table = new PartitionSpellings(files, root, texts, (text, _) => InferredPartitionValue.of(text, conf.sessionLocalTimeZone))
+    table.requireNoOtherUnderWay(folder)
     table.requireNoOther(Seq(folder), None)
     table.requireNoFileBeside(folder)
   }
