@@ -40,3 +40,8 @@ Widened integers, decimals, floats, structs and maps. JSON by line and as an arr
 | `x > c` on 30 million sorted doubles of Parquet, which skips nothing | 9.3, 8.6 | the same filter on whole numbers, which skips: 6.8 |
 
 The CSV's time was not profiled. The survey, which has one core for each file, is the likely cause.
+
+## Figures that a subquery renames
+
+The mark on a CSV's column of figures was lost once a subquery named an expression over it, so `SELECT max(w) FROM (SELECT trim(v) AS w ...)` gave 9 for 10.
+`NumbersAsText` now follows text through aliases, unions, CTEs, generators and subqueries. A column that also holds words is simply text, as it is for Spark and DuckDB.

@@ -4,10 +4,15 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Between;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
@@ -15,12 +20,21 @@ import org.apache.spark.sql.catalyst.expressions.Greatest;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
+import org.apache.spark.sql.catalyst.expressions.OuterReference;
+import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
 import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinBy;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MetadataBuilder;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 
 /**
@@ -41,6 +55,9 @@ public final class NumbersAsText {
             Max.class,
             SortOrder.class);
 
+    /** The name of the input's column, for each column that a query has computed from it as text. */
+    private final Map<ExprId, String> sources = new HashMap<>();
+
     private NumbersAsText() {}
 
     public static StructField field(String name) {
@@ -56,32 +73,94 @@ public final class NumbersAsText {
         return field.metadata().contains(MARK);
     }
 
-    /** @param expression analysed, and not yet optimized */
-    static void requireUnorderedIn(Expression expression) {
+    /** @param operators all of one plan and its subqueries: analysed, and not yet optimized */
+    static void requireUnorderedIn(List<LogicalPlan> operators) {
+        NumbersAsText columns = new NumbersAsText();
+        int known;
+        do {
+            known = columns.sources.size();
+            operators.forEach(operator -> columns.follow(operator, operators));
+        } while (columns.sources.size() > known);
+        operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireUnorderedIn));
+    }
+
+    private void follow(LogicalPlan operator, List<LogicalPlan> all) {
+        asJava(operator.expressions()).forEach(this::followAliases);
+        if (operator instanceof Union) {
+            asJava(operator.children()).forEach(branch -> followByPosition(branch, operator));
+        } else if (operator instanceof CTERelationRef use) {
+            all.stream()
+                    .filter(other -> other instanceof CTERelationDef definition && definition.id() == use.cteId())
+                    .forEach(definition -> followByPosition(definition, use));
+        } else if (operator instanceof Generate generate) {
+            asJava(generate.generatorOutput()).forEach(column -> note(column, (Expression) generate.generator()));
+        }
+    }
+
+    private void followAliases(Expression expression) {
+        if (expression instanceof Alias alias) {
+            note(alias.toAttribute(), alias.child());
+        }
+        asJava(expression.children()).forEach(this::followAliases);
+    }
+
+    private void followByPosition(LogicalPlan from, LogicalPlan to) {
+        List<Attribute> values = List.copyOf(asJava(from.output()));
+        List<Attribute> columns = List.copyOf(asJava(to.output()));
+        for (int i = 0; i < columns.size(); i++) {
+            note(columns.get(i), values.get(i));
+        }
+    }
+
+    private void note(Attribute column, Expression value) {
+        sourceOf(value).ifPresent(source -> sources.put(column.exprId(), source));
+    }
+
+    /** Text that is computed from such a column, as by {@code trim}, has the same order. */
+    private Optional<String> sourceOf(Expression value) {
+        Optional<String> source;
+        if (value instanceof Attribute column) {
+            source = column.metadata().contains(MARK)
+                    ? Optional.of(column.name())
+                    : Optional.ofNullable(sources.get(column.exprId()));
+        } else {
+            source = partsOf(value).stream()
+                    .flatMap(part -> sourceOf(part).stream())
+                    .findFirst();
+        }
+        return source.filter(any -> value.dataType().existsRecursively(type -> type instanceof StringType));
+    }
+
+    private static List<? extends Expression> partsOf(Expression value) {
+        if (value instanceof ScalarSubquery subquery) {
+            return asJava(subquery.plan().output());
+        }
+        if (value instanceof WindowExpression window) {
+            return List.of(window.windowFunction());
+        }
+        return value instanceof OuterReference outer ? List.of(outer.toAttribute()) : asJava(value.children());
+    }
+
+    private void requireUnorderedIn(Expression expression) {
         List<Expression> operands = asJava(expression.children());
         if (expression instanceof Between between && between.lower().dataType().equals(DataTypes.StringType)) {
             requireUnmarked(between.input());
         } else if (expression instanceof MaxMinBy extreme) {
             requireUnmarked(extreme.orderingExpr());
         } else if (ORDERING.contains(expression.getClass())) {
-            operands.forEach(NumbersAsText::requireUnmarked);
+            operands.forEach(this::requireUnmarked);
         }
-        operands.forEach(NumbersAsText::requireUnorderedIn);
+        operands.forEach(this::requireUnorderedIn);
     }
 
-    /** Text that is computed from such a column, as by {@code trim}, has the same order. */
-    private static void requireUnmarked(Expression operand) {
-        if (operand instanceof Attribute column && column.metadata().contains(MARK)) {
+    private void requireUnmarked(Expression operand) {
+        sourceOf(operand).ifPresent(column -> {
             throw new EvenJoinException(
                     ErrorCode.UNREADABLE_COLUMN,
-                    "The column '" + column.name()
+                    "The column '" + column
                             + "' looks like numbers or dates, but only text keeps all its values, and as text 10 is less than 9.",
-                    "Give its type, as in --left-option 'schema=" + column.name()
+                    "Give its type, as in --left-option 'schema=" + column
                             + " DECIMAL(18, 2)', or STRING to order it as text. A placeholder needs nullValue=NA.");
-        }
-        if (operand.references().exists(column -> column.metadata().contains(MARK))
-                && operand.dataType().equals(DataTypes.StringType)) {
-            asJava(operand.children()).forEach(NumbersAsText::requireUnmarked);
-        }
+        });
     }
 }

@@ -75,9 +75,7 @@ public final class UnreadableColumns {
     }
 
     private static void requireNoNumbersOrderedAsText(LogicalPlan analyzed) {
-        operators(analyzed)
-                .flatMap(operator -> asJava(operator.expressions()).stream())
-                .forEach(NumbersAsText::requireUnorderedIn);
+        NumbersAsText.requireUnorderedIn(operators(analyzed).toList());
     }
 
     private static void requireNoneReferredTo(LogicalPlan plan) {

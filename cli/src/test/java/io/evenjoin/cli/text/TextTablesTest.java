@@ -165,6 +165,7 @@ class TextTablesTest {
     void numbersThatAreTextAreNotOrderedUnlessTheSchemaSaysSo(String values) throws IOException {
         Path file = Files.writeString(folder.resolve("t.csv"), "v\n" + values);
         Dataset<Row> table = read(file, "");
+        table.createOrReplaceTempView("figures");
 
         for (Dataset<Row> query : List.of(
                 table.where("v > '9'"),
@@ -173,9 +174,19 @@ class TextTablesTest {
                 table.selectExpr("max_by(1, v)"),
                 table.selectExpr("min_by(1, v)"),
                 table.where("trim(coalesce(v, '0')) > '9'"),
+                table.selectExpr("trim(v) AS w").selectExpr("w AS x").where("x > '9'"),
+                table.selectExpr("explode(array(v)) AS w").sort("w"),
+                table.selectExpr("'1' AS w").union(table).sort("w"),
+                table.sparkSession().sql("WITH c AS (SELECT trim(v) w FROM figures) SELECT max(b.w) FROM c a, c b"),
+                table.sparkSession().sql("SELECT (SELECT first(v) FROM figures) > '9'"),
+                table.sparkSession()
+                        .sql("SELECT 1 FROM figures WHERE EXISTS (SELECT 1 FROM range(9) WHERE string(id) < v)"),
                 table.sort("v"))) {
             assertThatThrownBy(() -> UnreadableColumns.checked(query)).hasMessageContaining("'v' looks like numbers");
         }
+        assertThat(UnreadableColumns.checked(table.selectExpr("length(v) AS n").sort("n"))
+                        .count())
+                .isPositive();
         assertThat(UnreadableColumns.checked(table.where("v <> '9'")).count()).isPositive();
         assertThat(UnreadableColumns.checked(table.selectExpr("max_by(v, length(v))"))
                         .count())
