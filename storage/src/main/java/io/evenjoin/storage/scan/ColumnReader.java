@@ -29,6 +29,9 @@ final class ColumnReader {
     private int windowRows;
     private long windowBytes;
 
+    /** The open chunk. It reads through {@link #pages}, and gives them the form of a flat column's. */
+    private Pages chunk;
+
     private Conversion conversion;
     private RleBitPackingDecoder levels;
     private Decoder values;
@@ -39,6 +42,7 @@ final class ColumnReader {
     ColumnReader(ScanColumn column, int windowRows, int columns, Decompressor decompressor) {
         holdsBytes = column.holdsBytes();
         pages = new PageReader(decompressor, column.dictionary(), columns);
+        chunk = pages;
         dictionary = column.dictionary();
         ids = new int[dictionary == null ? 0 : windowRows];
         window = new long[windowRows];
@@ -50,10 +54,7 @@ final class ColumnReader {
     /** Prepares to read some of a row group's rows. */
     void open(InputParquetFile file, Footer.Source source, RowGroup group, long firstRow, long rows) {
         conversion = source.conversion();
-        pages.open(
-                file,
-                source.element(),
-                group.getColumns().get(source.chunkIndex()).getMeta_data());
+        chunk = source.open(pages, file, group);
         nextPage(firstRow, rows);
     }
 
@@ -139,7 +140,7 @@ final class ColumnReader {
 
     long heldBytes() {
         long arrayBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
-        return pages.heldBytes() + arrayBytes + bytes.length;
+        return chunk.heldBytes() + arrayBytes + bytes.length;
     }
 
     void close() {
@@ -147,7 +148,7 @@ final class ColumnReader {
     }
 
     private void nextPage(long rowsAhead, long rowsWanted) {
-        PageReader.Page page = pages.next(rowsAhead);
+        PageReader.Page page = chunk.next(rowsAhead);
         levels = page.levels();
         values = conversion.decoder(page.values());
         leftInPage = page.rows();

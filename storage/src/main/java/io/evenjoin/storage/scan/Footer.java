@@ -40,7 +40,13 @@ public final class Footer {
     private record Field(SchemaElement element, int chunkIndex) {}
 
     /** Where a wanted column is in this file, and how to read it. */
-    record Source(SchemaElement element, int chunkIndex, Conversion conversion) {}
+    record Source(SchemaElement element, int chunkIndex, Conversion conversion) {
+        Pages open(PageReader pages, InputParquetFile file, RowGroup group) {
+            int maxDefinition = element.getRepetition_type() == FieldRepetitionType.OPTIONAL ? 1 : 0;
+            pages.open(file, element, group.getColumns().get(chunkIndex).getMeta_data(), 0, maxDefinition);
+            return pages;
+        }
+    }
 
     /**
      * @param pageBytes the size of its pages, uncompressed

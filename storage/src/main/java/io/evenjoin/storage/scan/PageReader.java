@@ -8,19 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32;
+import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
 /** Reads the pages of one column, a column chunk at a time. Its buffers are reused for the next page. */
-final class PageReader {
+final class PageReader implements Pages {
     /** Larger buffers are not reused: some writers make pages of 100 MB, and a table may have many columns. */
     static final int OVERSIZED_BYTES = 8 << 20;
 
@@ -30,6 +30,8 @@ final class PageReader {
     private SchemaElement column;
     private ColumnMetaData chunk;
     private DecodedDictionary dictionary;
+    private int repetitionBits;
+    private int definitionBits;
     private long rowsLeft;
     private byte[] buffer = new byte[0];
     private int oversizedPageBytes;
@@ -37,12 +39,16 @@ final class PageReader {
 
     /**
      * @param rowsSkipped the rows of the pages before this one that were not read
-     * @param levels 1 for each value and 0 for each null, or {@code null} in a column that allows no nulls
+     * @param rows within a list, these and {@code rowsSkipped} count entries
+     * @param repetitions null unless the column is within a list
+     * @param levels the definition levels, or {@code null} in a column that allows no nulls. In a flat column they are
+     *     1 for each value and 0 for each null.
      * @param hasIds whether its values may be ids in the job's dictionary
      */
     record Page(
             long rowsSkipped,
             int rows,
+            RleBitPackingDecoder repetitions,
             RleBitPackingDecoder levels,
             Decoder values,
             boolean oversized,
@@ -66,8 +72,15 @@ final class PageReader {
         return bytes > OVERSIZED_BYTES ? bytes : Math.min(OVERSIZED_BYTES, bytes + bytes / 8);
     }
 
+    /** Opens a chunk whose data pages will not be decoded. */
     void open(InputParquetFile file, SchemaElement column, ColumnMetaData chunk) {
+        open(file, column, chunk, 0, 0);
+    }
+
+    void open(InputParquetFile file, SchemaElement column, ColumnMetaData chunk, int maxRepetition, int maxDefinition) {
         close();
+        repetitionBits = BytesUtils.getWidthFromMaxInt(maxRepetition);
+        definitionBits = BytesUtils.getWidthFromMaxInt(maxDefinition);
         this.column = column;
         this.chunk = chunk;
         dictionary = DecodedDictionary.NONE;
@@ -78,7 +91,8 @@ final class PageReader {
     /**
      * Returns the page that holds the row this many rows ahead. The pages before it are skipped without being fetched.
      */
-    Page next(long rowsAhead) {
+    @Override
+    public Page next(long rowsAhead) {
         if (stream != null) {
             stream.skipRest();
             close();
@@ -127,7 +141,8 @@ final class PageReader {
     }
 
     /** The memory of its buffers, its dictionary and the latest page. */
-    long heldBytes() {
+    @Override
+    public long heldBytes() {
         return input.heldBytes()
                 + buffer.length
                 + (stream == null ? oversizedPageBytes : stream.bytes().length)
@@ -186,11 +201,15 @@ final class PageReader {
     private Page version1(PageHeader header, long rowsSkipped) {
         DataPageHeader data = header.getData_page_header();
         ByteCursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
-        MalformedFileException.check(
-                !allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE,
-                "its definition levels are not RLE-encoded");
+        MalformedFileException.check(hasRleLevels(data), "its repetition or definition levels are not RLE-encoded");
+        ByteCursor repetitions = isRepeated() ? page.copy(page.readInt()) : null;
         ByteCursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
-        return page(header, rowsSkipped, levels, data.getEncoding(), page);
+        return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), page);
+    }
+
+    private boolean hasRleLevels(DataPageHeader data) {
+        return (!allowsNulls() || data.getDefinition_level_encoding() == Encoding.RLE)
+                && (!isRepeated() || data.getRepetition_level_encoding() == Encoding.RLE);
     }
 
     /** A page with a checksum is read whole, since its values may be used only once that has been checked. */
@@ -201,33 +220,42 @@ final class PageReader {
                 && chunk.getCodec() == CompressionCodec.ZSTD
                 && column.getType() == Type.BYTE_ARRAY
                 && header.getData_page_header().getEncoding() == Encoding.PLAIN
-                && (!allowsNulls() || header.getData_page_header().getDefinition_level_encoding() == Encoding.RLE);
+                && hasRleLevels(header.getData_page_header());
     }
 
     private Page streamed(PageHeader header, long rowsSkipped) {
         stream = new StreamingDecoder(
                 column, input, header.getCompressed_page_size(), header.getUncompressed_page_size());
-        RleBitPackingDecoder levels = allowsNulls() ? new RleBitPackingDecoder(stream.levels(), 1) : null;
-        return new Page(rowsSkipped, rows(header), levels, stream, false, false);
+        RleBitPackingDecoder repetitions =
+                isRepeated() ? new RleBitPackingDecoder(stream.levels(), repetitionBits) : null;
+        RleBitPackingDecoder levels = allowsNulls() ? new RleBitPackingDecoder(stream.levels(), definitionBits) : null;
+        return new Page(rowsSkipped, rows(header), repetitions, levels, stream, false, false);
     }
 
     /** Reads a version 2 data page, whose levels come first and are not compressed. */
     private Page version2(PageHeader header, long rowsSkipped) {
         DataPageHeaderV2 data = header.getData_page_header_v2();
         ByteCursor body = body(header);
-        body.advance(data.getRepetition_levels_byte_length());
+        ByteCursor repetitions = body.copy(data.getRepetition_levels_byte_length());
         ByteCursor levels = body.copy(data.getDefinition_levels_byte_length());
         int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
         ByteCursor values =
                 decompress(data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, body, length);
-        return page(header, rowsSkipped, levels, data.getEncoding(), values);
+        return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), values);
     }
 
-    private Page page(PageHeader header, long rowsSkipped, ByteCursor levels, Encoding encoding, ByteCursor values) {
+    private Page page(
+            PageHeader header,
+            long rowsSkipped,
+            ByteCursor repetitions,
+            ByteCursor levels,
+            Encoding encoding,
+            ByteCursor values) {
         return new Page(
                 rowsSkipped,
                 rows(header),
-                allowsNulls() ? new RleBitPackingDecoder(levels, 1) : null,
+                isRepeated() ? new RleBitPackingDecoder(repetitions, repetitionBits) : null,
+                allowsNulls() ? new RleBitPackingDecoder(levels, definitionBits) : null,
                 // A page of nothing but nulls may leave out even its encoding's header.
                 values.remaining() == 0
                         ? new PlainDecoder(column, values)
@@ -258,6 +286,10 @@ final class PageReader {
     }
 
     private boolean allowsNulls() {
-        return column.getRepetition_type() == FieldRepetitionType.OPTIONAL;
+        return definitionBits > 0;
+    }
+
+    private boolean isRepeated() {
+        return repetitionBits > 0;
     }
 }
