@@ -1,7 +1,7 @@
 package io.evenjoin.core.placement;
 
+import io.evenjoin.core.placement.CappedStage.Activity;
 import io.evenjoin.core.placement.Patience.UnevenLoad;
-import io.evenjoin.core.placement.StagePlacement.Activity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +30,7 @@ public final class StallPolicy {
     private final WorkerPool pool;
     private final Patience patience;
     private final Cluster cluster;
-    private final List<StagePlacement> stages = new ArrayList<>();
+    private final List<CappedStage> stages = new ArrayList<>();
     private boolean hasStalled;
     private Duration lastLook = Duration.ZERO;
     private Duration renewed = Duration.ZERO;
@@ -60,14 +60,14 @@ public final class StallPolicy {
     }
 
     /** Begins a stage. Those before it are still placed, if their tasks run again. */
-    public void begin(StagePlacement stage) {
+    public void begin(CappedStage stage) {
         stages.add(stage);
         liftWhereAllowed();
     }
 
     /** Returns what has happened in all stages since the last call. A task that has finished ends a stall. */
     public Activity takeActivity() {
-        Activity activity = stages.stream().map(StagePlacement::takeActivity).reduce(Activity.NONE, Activity::plus);
+        Activity activity = stages.stream().map(CappedStage::takeActivity).reduce(Activity.NONE, Activity::plus);
         if (activity.succeeded() > 0) {
             lastLook = Duration.ZERO;
             renewed = Duration.ZERO;
@@ -128,14 +128,14 @@ public final class StallPolicy {
         } else if (awaitsHeld) {
             pool.giveUpAllBut(List.of());
         } else {
-            stages.forEach(StagePlacement::lift);
+            stages.forEach(CappedStage::lift);
         }
         return true;
     }
 
     private void expectNoMore() {
         pool.expectNoMore();
-        stages.forEach(StagePlacement::update);
+        stages.forEach(CappedStage::update);
     }
 
     private boolean awaitsOneOf(List<Worker> workers) {
@@ -146,7 +146,7 @@ public final class StallPolicy {
     /** Returns whether the newest stage has no cap now. */
     private boolean liftWhereAllowed() {
         boolean lifted = false;
-        for (StagePlacement stage : stages) {
+        for (CappedStage stage : stages) {
             lifted = hasStalled
                     && (patience.unevenLoad() == UnevenLoad.ACCEPTED || stage.needsNoCap(patience.smallJob()));
             if (lifted) {

@@ -1,6 +1,6 @@
 package io.evenjoin.core.placement;
 
-import io.evenjoin.core.placement.StagePlacement.Activity;
+import io.evenjoin.core.placement.CappedStage.Activity;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.broadcast.BroadcastPlan;
+import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCount;
@@ -13,6 +14,7 @@ import io.evenjoin.core.round.Stages.Finished;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskLimits;
 import io.evenjoin.core.task.TaskPacker;
@@ -24,6 +26,7 @@ import io.evenjoin.core.tiling.Tiler;
 import io.evenjoin.core.tiling.Tiling;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -235,11 +238,31 @@ final class Round {
         List<Task> placed = planner.spec().hasUnplannedOutput()
                 ? units.stream().map(Task::anywhere).toList()
                 : units;
-        runAll(
-                stages,
-                placed,
-                tasks -> stages.join(stage + " " + counts.routes().round(), tasks),
-                (worker, unit, outcome) -> listeners.forEach(each -> each.finished(worker, unit, outcome)));
+        String name = stage + " " + counts.routes().round();
+        UnitListener listener =
+                (worker, unit, outcome) -> listeners.forEach(each -> each.finished(worker, unit, outcome));
+        if (stages.takesClaims() && !placed.isEmpty()) {
+            runByClaims(stages, name, TaskPacker.forClaims(placed, limits, planner.spec()), listener);
+        } else {
+            runAll(stages, placed, tasks -> stages.join(name, tasks), listener);
+        }
+    }
+
+    /** Checks by the tasks' own reports that each unit is in exactly one of the files that count. */
+    private static void runByClaims(Stages stages, String name, ClaimableUnits units, UnitListener listener) {
+        List<Stages.Claimed> winners = stages.joinByClaims(name, units);
+        int[] times = new int[units.count()];
+        winners.forEach(winner -> winner.units().forEach(unit -> times[unit]++));
+        CountCheck.require(
+                Arrays.stream(times).filter(each -> each != 1).count(), "units were not joined exactly once");
+        for (Stages.Claimed winner : winners) {
+            List<TileOutcome> outcomes = winner.finished().outcomes();
+            CountCheck.require(winner.units().size() - outcomes.size(), "units had no outcome");
+            for (int index = 0; index < outcomes.size(); index++) {
+                listener.finished(
+                        winner.finished().worker(), units.unit(winner.units().get(index)), outcomes.get(index));
+            }
+        }
     }
 
     /** Runs a stage, and runs it again for the units that its tasks did not come to. */

@@ -5,6 +5,7 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.WorkUnit;
@@ -39,6 +40,9 @@ public interface Stages {
         public static final Finished NOTHING = new Finished("", List.of());
     }
 
+    /** An attempt whose files count, with the indexes of the units that it has claimed and joined. */
+    record Claimed(List<Integer> units, Finished finished) {}
+
     /**
      * A unit whose matches have stayed on its worker.
      *
@@ -67,6 +71,16 @@ public interface Stages {
 
     /** Runs tasks that join or pad, and returns one result for each, in order. */
     List<Finished> join(String stage, List<Task> tasks);
+
+    /** Whether {@link #joinByClaims} is to be used in place of {@link #join}. */
+    default boolean takesClaims() {
+        return false;
+    }
+
+    /** Runs tasks that claim these units, until each is in the files of one attempt that counts. */
+    default List<Claimed> joinByClaims(String stage, ClaimableUnits units) {
+        throw new UnsupportedOperationException("These stages give each task a list of units");
+    }
 
     /** Like {@link #join}, for tasks of {@link WorkUnit.DryRun dry runs}, which are no part of the output. */
     default List<Finished> estimate(List<Task> tasks) {

@@ -39,7 +39,11 @@ public record TaskCost(long rows, double pairs, double bytes, Volume certain, Li
         return tasks.stream().reduce(TaskCost::plus).orElse(new TaskCost(0, 0, List.of()));
     }
 
-    private TaskCost plus(TaskCost other) {
+    public TaskCost negated() {
+        return new TaskCost(-rows, -pairs, -bytes, certain.times(-1), locations);
+    }
+
+    public TaskCost plus(TaskCost other) {
         return new TaskCost(
                 rows + other.rows, pairs + other.pairs, bytes + other.bytes, certain.plus(other.certain), locations);
     }

@@ -104,18 +104,42 @@ public final class TaskPacker {
         return pack(new TaskPacker(units, spec.tuning(), true), units, limits, spec);
     }
 
+    /** Sizes the tasks of a stage that packs nothing, since its tasks claim their units. */
+    public static ClaimableUnits forClaims(List<Task> units, TaskLimits limits, JoinSpec spec) {
+        double tasks = Math.max(worthwhile(units, limits), fewestThatAreShort(units, spec));
+        return new ClaimableUnits(
+                units,
+                units.stream()
+                        .map(unit -> Math.max(unit.inputBytes() / TASK_INPUT_BYTES, inShortTasks(unit.cost(), spec)))
+                        .toList(),
+                (int) Math.min(units.size(), tasks));
+    }
+
     private static List<Task> pack(TaskPacker packer, List<Task> units, TaskLimits limits, JoinSpec spec) {
         return packer.pack(units, Math.max(packer.count(units, limits), fewestThatAreShort(units, spec)));
     }
 
     private static int fewestThatAreShort(List<Task> units, JoinSpec spec) {
         TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
-        double tasks = (double) all.rows() / (double) spec.tuning().maxTaskRows() + all.pairs() / spec.maxTaskPairs();
-        return (int) Math.min(units.size(), tasks);
+        return (int) Math.min(units.size(), inShortTasks(all, spec));
+    }
+
+    private static double inShortTasks(TaskCost cost, JoinSpec spec) {
+        return (double) cost.rows() / (double) spec.tuning().maxTaskRows() + cost.pairs() / spec.maxTaskPairs();
+    }
+
+    /** Returns the most tasks that these units are worth. */
+    private static double worthwhile(List<Task> units, TaskLimits limits) {
+        TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
+        double tasks = Math.max(
+                Math.max((double) all.rows() / (double) limits.taskRows(), all.pairs() / limits.taskPairs()),
+                Math.max(
+                        all.bytes() / limits.taskLoad().bytes(),
+                        units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
+        return Math.max(1, Math.ceil(tasks));
     }
 
     private int count(List<Task> units, TaskLimits limits) {
-        TaskCost all = TaskCost.sum(units.stream().map(Task::cost).toList());
         double inputBytes = units.stream().mapToDouble(Task::inputBytes).sum();
         // The size of a typical large unit, which limits the number of tasks. With more tasks than large units, some
         // would have only tiles, and be so short that one free worker could take them all.
@@ -123,14 +147,9 @@ public final class TaskPacker {
                         .mapToDouble(unit -> unit.inputBytes() * unit.inputBytes())
                         .sum()
                 / Math.max(1, inputBytes);
-        double worthwhile = Math.max(
-                Math.max((double) all.rows() / (double) limits.taskRows(), all.pairs() / limits.taskPairs()),
-                Math.max(
-                        all.bytes() / limits.taskLoad().bytes(),
-                        units.stream().mapToDouble(Task::blocks).sum() / TASK_BLOCKS));
         double wanted =
                 cores * Math.max(tasksPerCore, Math.floor(inputBytes / Math.max(TASK_INPUT_BYTES, unitBytes) / cores));
-        return (int) Math.min(units.size(), Math.min(wanted, Math.max(1, Math.ceil(worthwhile))));
+        return (int) Math.min(units.size(), Math.min(wanted, worthwhile(units, limits)));
     }
 
     /**

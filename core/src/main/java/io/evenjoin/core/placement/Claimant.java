@@ -1,0 +1,45 @@
+package io.evenjoin.core.placement;
+
+import java.util.Optional;
+
+/** What {@link StageClaims} knows of one attempt that has claimed. */
+final class Claimant {
+    final int task;
+    final TaskAttempt attempt;
+    final Worker executor;
+    final UnitLedger.Account account;
+    final long startNanos;
+
+    /** When it last got or finished a unit, or was told to finish. */
+    long sinceNanos;
+
+    /** When the scheduler last had it as running. */
+    long runningNanos;
+
+    int replies;
+    Claim.Reply lastReply;
+    Optional<Integer> joining = Optional.empty();
+    Optional<Integer> ahead = Optional.empty();
+
+    /** The planned load of its units, and how much of a full task they make. */
+    double load;
+
+    double size;
+
+    /** Whether another attempt of its task is waiting for it to end. */
+    boolean hasTwin;
+
+    Claimant(Claim first, TaskAttempt attempt, long nowNanos) {
+        task = first.task();
+        this.attempt = attempt;
+        executor = attempt.executor();
+        account = new UnitLedger.Account(first.attempt(), executor);
+        startNanos = nowNanos;
+        sinceNanos = nowNanos;
+        runningNanos = nowNanos;
+    }
+
+    boolean hasFailed() {
+        return !attempt.isRunning() && !attempt.hasSucceeded();
+    }
+}

@@ -1,0 +1,416 @@
+package io.evenjoin.core.placement;
+
+import io.evenjoin.core.placement.Claim.Reply;
+import io.evenjoin.core.task.ClaimableUnits;
+import io.evenjoin.core.task.TaskCost;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Answers the claims of one stage. Its tasks start without work, and each asks for one unit after another. A claim
+ * takes the same time however large the cluster is.
+ *
+ * <pre>
+ *   newTasks --> the scheduler starts an attempt --> claim --+--> Join    the worker has room for a unit
+ *                                                      ^     +--> Wait    it has none yet
+ *                                                      +-----+
+ *                                                            +--> Finish --> finished --> UnitLedger
+ * </pre>
+ *
+ * An attempt finishes when no unit is left, its file is full, its executor is leaving, or another job needs its core.
+ */
+public final class StageClaims extends CappedStage {
+    /** An attempt gives its core to another job only after this time, so that its file is worth having. */
+    private static final Duration LEAST_TURN = Duration.ofSeconds(3);
+
+    /** An attempt waits no longer with its files open, since they count only once it has ended. */
+    private static final Duration LONGEST_OPEN_WAIT = Duration.ofSeconds(1);
+
+    /** How long the result of a successful attempt may be on its way, once its task has been started again. */
+    private static final Duration RESULT_WAIT = Duration.ofSeconds(10);
+
+    private static final Duration LEAST_PAUSE = Duration.ofMillis(20);
+
+    /** The pause grows by this much for each attempt without a unit, which limits them to 5,000 claims a second. */
+    private static final Duration PAUSE_GROWTH = Duration.ofNanos(200_000);
+
+    /** Finding the workers of last resort takes a look at all of them, so it is done once in so many for each claim. */
+    private static final int WORKERS_PER_CLAIM = 16;
+
+    private static final Reply FINISH = new Claim.Finish();
+
+    private final ClaimableUnits units;
+    private final List<TaskCost> costs;
+    private final double leastTaskLoad;
+    private final LongSupplier nanoClock;
+    private final UnclaimedUnits unclaimed;
+    private final ClaimedLoads loads;
+    private final UnitLedger ledger;
+    private final Stragglers stragglers;
+    private final UnitPace pace = new UnitPace();
+    private final Map<Long, Claimant> byAttempt = new HashMap<>();
+
+    /** The tasks that have no result yet, and the one attempt of each that may have units. */
+    private final Set<Integer> openTasks = new HashSet<>();
+
+    private final Map<Integer, Claimant> byTask = new LinkedHashMap<>();
+    private final Set<Claimant> yielding = new HashSet<>();
+
+    /**
+     * A unit on which a second attempt has failed stays with that task. If the unit is the cause, the scheduler's limit
+     * on a task's failures then ends the stage.
+     */
+    private final Map<Integer, Integer> suspectByTask = new HashMap<>();
+
+    private final Set<Integer> failedOnce = new HashSet<>();
+    private final Map<Worker, Double> lastResortLoads = new HashMap<>();
+    private Cores cores;
+    private int refusalsSinceLastResort;
+    private int joining;
+    private int tasks;
+
+    /**
+     * The cluster at one moment.
+     *
+     * @param count how many tasks it can run at once, with the executors that it may yet get
+     * @param up the executors that get tasks
+     * @param areWanted whether another job has a task that waits for a core
+     * @param owed how many of this stage's cores the scheduler would give to other jobs, if they were free
+     */
+    public record Cores(int count, Set<Worker> up, boolean areWanted, int owed) {}
+
+    public StageClaims(ClaimableUnits units, WorkerPool pool, Cores cores, LongSupplier nanoClock) {
+        super(units.costs(), pool);
+        this.units = units;
+        this.cores = cores;
+        this.nanoClock = nanoClock;
+        costs = units.costs();
+        leastTaskLoad = units.mostTasks() < cores.count() ? TaskCost.sum(costs).load() / units.mostTasks() : 0;
+        unclaimed = new UnclaimedUnits(units, cores.up().size() > 1);
+        loads = new ClaimedLoads(pool);
+        ledger = new UnitLedger(units.count(), new UnitLedger.Listener() {
+            @Override
+            public void released(Worker executor, int unit) {
+                loads.remove(executor, costs.get(unit));
+            }
+
+            @Override
+            public void returned(int unit) {
+                unclaimed.addFirst(unit);
+            }
+        });
+        stragglers = new Stragglers(ledger);
+        update();
+    }
+
+    /** To be called several times a second. It finds the attempts that have failed, and those that are overdue. */
+    public synchronized void look(Cores now) {
+        cores = now;
+        yielding.removeIf(each -> !each.attempt.isRunning());
+        long nanos = nanoClock.getAsLong();
+        for (Claimant each : List.copyOf(byTask.values())) {
+            if (each.attempt.isRunning()) {
+                each.runningNanos = nanos;
+            } else if (each.hasFailed()) {
+                failed(each);
+            }
+        }
+        stragglers.set(
+                byTask.values().stream()
+                        .filter(each -> unclaimed.count() == 0 && !each.account.isEmpty())
+                        .filter(each -> pace.isOverdue(each.joining.map(costs::get), nanos - each.sinceNanos))
+                        .toList(),
+                now.up());
+    }
+
+    /** Returns the numbers of the tasks that must be submitted now, so that every core that could have a unit has a task. */
+    public synchronized List<Integer> newTasks() {
+        int work = unclaimed.count() + stragglers.unitsToCopy();
+        long occupied = byTask.values().stream()
+                .filter(each -> cores.up().contains(each.executor))
+                .count();
+        long worthwhile = (long) units.mostTasks() - joining + stragglers.unitsToCopy();
+        long needed = Math.min(work, Math.min(worthwhile, cores.count() - occupied));
+        int unstarted = openTasks.size() - byTask.size();
+        if (unstarted >= needed) {
+            return List.of();
+        }
+        long successors = fillsMoreFiles() ? (long) unclaimed.fullTasks() : 0;
+        int first = tasks;
+        tasks += (int) Math.min(work, needed + successors) - unstarted;
+        List<Integer> numbers = IntStream.range(first, tasks).boxed().toList();
+        openTasks.addAll(numbers);
+        return numbers;
+    }
+
+    /** @param attempt the scheduler's record of the attempt. It is needed only for the first claim. */
+    public synchronized Reply claim(Claim claim, Optional<TaskAttempt> attempt) {
+        if (!byAttempt.containsKey(claim.attempt())) {
+            if (attempt.isEmpty() || !openTasks.contains(claim.task())) {
+                return FINISH;
+            }
+            byAttempt.put(claim.attempt(), new Claimant(claim, attempt.get(), nanoClock.getAsLong()));
+        }
+        Claimant claimant = byAttempt.get(claim.attempt());
+        if (claim.replies() == claimant.replies && !FINISH.equals(claimant.lastReply)) {
+            claimant.replies++;
+            claimant.lastReply = answer(claimant, nanoClock.getAsLong());
+            if (claimant.lastReply.equals(FINISH)) {
+                claimant.sinceNanos = nanoClock.getAsLong();
+                returnAhead(claimant);
+            }
+        }
+        return claimant.lastReply;
+    }
+
+    /** Takes the one result that the scheduler has accepted for a task. */
+    public synchronized void finished(int task, long attempt, List<Integer> joined) {
+        Claimant claimant = byAttempt.get(attempt);
+        if (claimant != null && claimant.account.isOpen()) {
+            ledger.finish(claimant.account, joined);
+            pool.noteSuccess(claimant.executor);
+        }
+        ended(task);
+    }
+
+    /** Says that no further result of this task will arrive. */
+    public synchronized void ended(int task) {
+        openTasks.remove(task);
+        Optional.ofNullable(byTask.get(task)).ifPresent(this::forget);
+        Optional.ofNullable(suspectByTask.remove(task)).ifPresent(unclaimed::addFirst);
+    }
+
+    public synchronized int committedUnits() {
+        return ledger.committedUnits();
+    }
+
+    public synchronized boolean isComplete() {
+        return ledger.committedUnits() == units.count();
+    }
+
+    /** The attempts whose files count. */
+    public synchronized List<Long> winners() {
+        return ledger.winners();
+    }
+
+    @Override
+    public synchronized boolean hasRunningTasks() {
+        return byTask.values().stream().anyMatch(each -> !each.account.isEmpty());
+    }
+
+    @Override
+    public synchronized List<Worker> awaitedWorkers() {
+        Set<Worker> available = new HashSet<>(pool.available());
+        return unclaimed.candidates().stream()
+                .flatMap(unit -> lastResort(costs.get(unit), loads::taken).stream())
+                .filter(worker -> !available.contains(worker))
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    Done recount() {
+        Map<Worker, Double> finished = loads.regroup();
+        double begun = 0;
+        for (Claimant each : byTask.values()) {
+            double running = each.joining.map(unit -> costs.get(unit).load()).orElse(0.0);
+            if (each.account.isOpen()) {
+                finished.merge(
+                        loads.workerOf(each.executor), each.account.isBackup() ? -each.load : -running, Double::sum);
+                begun += each.account.isBackup() ? 0 : running;
+            }
+        }
+        return new Done(finished, begun);
+    }
+
+    private Reply answer(Claimant claimant, long now) {
+        claimant.joining.ifPresent(unit -> {
+            pace.add(costs.get(unit), now - claimant.sinceNanos);
+            note(Activity.SUCCEEDED);
+            claimant.sinceNanos = now;
+        });
+        stopJoining(claimant);
+        if (!openTasks.contains(claimant.task) || !claimant.account.isOpen() || claimant.hasFailed()) {
+            return FINISH;
+        }
+        if (!leadsItsTask(claimant, now)) {
+            boolean isInTheWay = cores.areWanted() || openTasks.size() > byTask.size();
+            return isInTheWay && claimant.attempt.isSpeculative() ? new Claim.Leave() : pause();
+        }
+        if (claimant.account.isEmpty() || cores.up().contains(claimant.executor)) {
+            pool.offer(claimant.executor);
+        }
+        if (suspectByTask.containsKey(claimant.task)) {
+            return give(claimant, suspectByTask.remove(claimant.task), now);
+        }
+        if (claimant.account.isBackup()) {
+            return copy(claimant, ledger.nextToCopy(claimant.account.original()), now)
+                    .orElse(FINISH);
+        }
+        if (!claimant.account.isEmpty() && mustEnd(claimant, now)) {
+            return FINISH;
+        }
+        if (unclaimed.count() > 0) {
+            return next(claimant, now).orElseGet(() -> refuse(claimant, now));
+        }
+        // Copies go into files of their own, which are dropped if the slow attempt finishes first.
+        if (!claimant.account.isEmpty() || stragglers.nextToCopy().isEmpty()) {
+            return FINISH;
+        }
+        return copy(claimant, stragglers.nextToCopy(), now).orElseGet(() -> refuse(claimant, now));
+    }
+
+    /**
+     * The scheduler accepts one result for each task. So a second attempt must not end before the first, whose files
+     * would be lost.
+     */
+    private boolean leadsItsTask(Claimant claimant, long now) {
+        Claimant first = byTask.get(claimant.task);
+        if (first != null && first != claimant) {
+            boolean isLost = !first.attempt.isRunning() && now - first.runningNanos > RESULT_WAIT.toNanos();
+            if (first.account.isOpen() && !first.hasFailed() && !isLost) {
+                first.hasTwin |= !claimant.attempt.isSpeculative();
+                return false;
+            }
+            failed(first);
+        }
+        byTask.put(claimant.task, claimant);
+        return true;
+    }
+
+    private boolean mustEnd(Claimant claimant, long now) {
+        if (claimant.hasTwin
+                || claimant.account.hasBackups()
+                || claimant.size >= (fillsMoreFiles() ? 1 : 2)
+                || (!cores.up().contains(claimant.executor) && claimant.runningNanos > claimant.startNanos)) {
+            return true;
+        }
+        return now - claimant.startNanos >= LEAST_TURN.toNanos()
+                && yielding.size() < cores.owed()
+                && yielding.add(claimant);
+    }
+
+    /** Whether enough is left for half a file on each core. If not, the open files grow beyond their size. */
+    private boolean fillsMoreFiles() {
+        return 2 * unclaimed.fullTasks() >= cores.count();
+    }
+
+    private Optional<Reply> next(Claimant claimant, long now) {
+        List<Integer> candidates = claimant.ahead
+                .filter(unclaimed::isSetAside)
+                .map(List::of)
+                .orElseGet(() -> unclaimed.candidates(claimant.executor, loads.ofExecutor(claimant.executor)));
+        Worker worker = loads.workerOf(claimant.executor);
+        // A stage that is worth only a few tasks is not spread any further.
+        boolean isTooSmall = !claimant.account.isEmpty() && claimant.load < leastTaskLoad;
+        Optional<Integer> chosen = candidates.stream()
+                .filter(unit ->
+                        isTooSmall || fits(worker, loads.taken(worker), costs.get(unit), () -> pool.idleShare(joining)))
+                .findFirst()
+                .or(() -> asLastResort(worker, candidates));
+        chosen.ifPresent(unclaimed::remove);
+        return chosen.map(unit -> give(claimant, unit, now));
+    }
+
+    /** Each worker of last resort may take one unit, up to the size for which it was found. */
+    private Optional<Integer> asLastResort(Worker worker, List<Integer> candidates) {
+        TaskCost first = costs.get(candidates.get(0));
+        if (++refusalsSinceLastResort * WORKERS_PER_CLAIM >= cores.up().size()) {
+            refusalsSinceLastResort = 0;
+            lastResortLoads.clear();
+            lastResort(first, loads::taken).forEach(each -> lastResortLoads.put(each, first.load()));
+        }
+        Double allowed = lastResortLoads.remove(worker);
+        return Optional.of(candidates.get(0)).filter(unit -> allowed != null && first.load() <= allowed);
+    }
+
+    private Reply give(Claimant claimant, int unit, long now) {
+        ledger.give(claimant.account, unit);
+        begin(claimant, unit, now);
+        claimant.ahead = claimant.ahead.filter(unclaimed::isSetAside);
+        // One executor has nothing to fetch, and a core that has no unit yet comes first.
+        if (claimant.ahead.isEmpty()
+                && cores.up().size() > 1
+                && claimant.size < 1
+                && unclaimed.count() - unclaimed.fetchedAhead() > cores.count() - joining) {
+            claimant.ahead = unclaimed.setAside(claimant.executor, loads.ofExecutor(claimant.executor));
+        }
+        return new Claim.Join(unit, claimant.ahead.stream().toList());
+    }
+
+    private Optional<Reply> copy(Claimant claimant, OptionalInt unit, long now) {
+        if (unit.isEmpty() || stragglers.isSlow(claimant.executor)) {
+            return Optional.empty();
+        }
+        Worker worker = loads.workerOf(claimant.executor);
+        TaskCost cost = costs.get(unit.getAsInt());
+        if (!fits(worker, loads.taken(worker), cost, () -> 1) && !keepsBound(worker, loads.taken(worker), cost)) {
+            return Optional.empty();
+        }
+        ledger.copy(claimant.account, unit.getAsInt());
+        begin(claimant, unit.getAsInt(), now);
+        return Optional.of(new Claim.Join(unit.getAsInt(), List.of()));
+    }
+
+    private void begin(Claimant claimant, int unit, long now) {
+        note(Activity.ADMITTED);
+        loads.add(claimant.executor, costs.get(unit));
+        lastResortLoads.remove(loads.workerOf(claimant.executor));
+        claimant.joining = Optional.of(unit);
+        claimant.sinceNanos = now;
+        claimant.load += costs.get(unit).load();
+        claimant.size += units.sizes().get(unit);
+        joining++;
+    }
+
+    /** A waiting attempt keeps its core unless that is wanted, since the scheduler would only start another there. */
+    private Reply refuse(Claimant claimant, long now) {
+        note(Activity.DECLINED);
+        boolean holdsFilesBack = !claimant.account.isEmpty() && now - claimant.sinceNanos > LONGEST_OPEN_WAIT.toNanos();
+        return cores.areWanted() || holdsFilesBack || claimant.hasTwin ? FINISH : pause();
+    }
+
+    private Reply pause() {
+        return new Claim.Wait(LEAST_PAUSE.plus(PAUSE_GROWTH.multipliedBy(byTask.size() - joining)));
+    }
+
+    private void failed(Claimant claimant) {
+        Optional<Integer> last = claimant.joining.filter(
+                unit -> claimant.account.isOpen() && !claimant.account.isBackup() && !claimant.account.hasBackups());
+        forget(claimant);
+        last.filter(unit -> !failedOnce.add(unit)).ifPresent(unit -> {
+            unclaimed.remove(unit);
+            suspectByTask.put(claimant.task, unit);
+        });
+    }
+
+    private void forget(Claimant claimant) {
+        stopJoining(claimant);
+        returnAhead(claimant);
+        ledger.fail(claimant.account);
+
+        byTask.remove(claimant.task);
+    }
+
+    private void stopJoining(Claimant claimant) {
+        joining -= claimant.joining.isPresent() ? 1 : 0;
+        claimant.joining = Optional.empty();
+    }
+
+    private void returnAhead(Claimant claimant) {
+        claimant.ahead.filter(unclaimed::isSetAside).ifPresent(unit -> {
+            unclaimed.remove(unit);
+            unclaimed.addFirst(unit);
+        });
+        claimant.ahead = Optional.empty();
+    }
+}

@@ -1,0 +1,42 @@
+package io.evenjoin.core.placement;
+
+import io.evenjoin.core.task.TaskCost;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Learns from a stage's finished units how long one should take. */
+final class UnitPace {
+    /** Shorter delays are common on a healthy machine, and a backup would hardly be done sooner. */
+    private static final Duration LEAST_DELAY = Duration.ofSeconds(2);
+
+    private static final double TOLERATED_FACTOR = 2;
+
+    private final Sum products = new Sum();
+    private final Sum others = new Sum();
+    private int units;
+
+    private static final class Sum {
+        private double nanos;
+        private double load;
+    }
+
+    void add(TaskCost unit, long nanos) {
+        sumOf(unit).nanos += (double) nanos;
+        sumOf(unit).load += unit.load();
+        units++;
+    }
+
+    /** @param unit empty for an attempt that is closing its files, which may take as long as an average unit */
+    boolean isOverdue(Optional<TaskCost> unit, long nanos) {
+        if (units == 0 || nanos < LEAST_DELAY.toNanos()) {
+            return false;
+        }
+        double byLoad = unit.map(cost -> cost.load() * sumOf(cost).nanos / Math.max(1, sumOf(cost).load))
+                .orElse(0.0);
+        return (double) nanos > TOLERATED_FACTOR * Math.max(byLoad, (products.nanos + others.nanos) / units);
+    }
+
+    private Sum sumOf(TaskCost unit) {
+        return unit.isProduct() ? products : others;
+    }
+}
