@@ -103,7 +103,7 @@ record CommitterStaging(URI root, String constantFolder, String jobId, Map<Strin
             if (number == 0) {
                 task.committer().setupTask(task.context());
             }
-            String name = kind.name(attemptName + "-" + number + "-" + staging.jobId());
+            String name = kind.name(FileKind.numbered(attemptName, number) + "-" + staging.jobId());
             Path file = Location.child(Location.child(task.committer().getWorkPath(), folder), name);
             return new NewFile(
                     name, file.getFileSystem(task.context().getConfiguration()).create(file, false));

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import java.util.Locale;
+
 /**
  * The kinds of file in a result. The files of a packed result are Parquet too, but are named so that a plain reader
  * skips them: Spark and Arrow skip the leading underscore, and {@code *.parquet} does not match the suffix.
@@ -36,6 +38,11 @@ public enum FileKind {
 
     static boolean isPacked(String name) {
         return FLAT.matches(name) || LEFT_CHUNKS.matches(name) || RIGHT_CHUNKS.matches(name);
+    }
+
+    /** Joins an attempt's name and the number of one of its files, so that the files' names sort in the order of their rows. */
+    public static String numbered(String attemptName, int file) {
+        return String.format(Locale.ROOT, "%s-%05d", attemptName, file);
     }
 
     public String name(String middle) {

@@ -45,7 +45,7 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
         AtomicInteger files = new AtomicInteger();
         return () -> {
             // With the job's id in every name, a reader that listed an overwritten result can open no file of the new.
-            return create(kind.name(attemptName + "-" + files.getAndIncrement() + "-" + jobId));
+            return create(kind.name(FileKind.numbered(attemptName, files.getAndIncrement()) + "-" + jobId));
         };
     }
 

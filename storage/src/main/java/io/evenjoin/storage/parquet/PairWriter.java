@@ -100,12 +100,14 @@ final class PairWriter {
 
     /**
      * Whether a side of a row is padding. Padding that has computed columns comes as a batch of one row of nulls.
-     * Mistaking a real single row for that does no harm.
+     * Mistaking a real single row for that only changes its place. It is ruled out for rows that have no other side, so
+     * that those stay in their order.
      */
     private static boolean isPadding(RowPairs pairs, Side side, int row) {
         Batch batch = pairs.batch(side);
         return pairs.positions(side)[row] == RowPairs.PADDING
                 || (batch.rows() == 1
+                        && pairs.positions(side.other())[row] != RowPairs.PADDING
                         && !batch.columns().isEmpty()
                         && batch.column(0).isNull(0));
     }

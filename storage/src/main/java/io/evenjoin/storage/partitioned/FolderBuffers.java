@@ -8,6 +8,8 @@ import io.evenjoin.core.join.SpillFile;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.Tile.Chunk;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,11 +100,19 @@ public final class FolderBuffers implements AutoCloseable {
         return latestLinks.keySet();
     }
 
+    /** Gives the folder's pairs in the order in which they were added. The links lead the other way. */
     void replay(int folder, Consumer<OutputBatch> reader) {
-        for (long at = latestLinks.get(folder); at != NO_LINK; ) {
-            ByteBuffer record = ByteBuffer.wrap(file.read(at));
-            at = record.getLong();
-            reader.accept(scratch.deserialize(record));
+        Deque<Long> later = new ArrayDeque<>();
+        long at = latestLinks.get(folder);
+        ByteBuffer record = ByteBuffer.wrap(file.read(at));
+        for (long before = record.getLong(); before != NO_LINK; before = record.getLong()) {
+            later.push(at);
+            at = before;
+            record = ByteBuffer.wrap(file.read(at));
+        }
+        reader.accept(scratch.deserialize(record));
+        for (long next : later) {
+            reader.accept(scratch.deserialize(ByteBuffer.wrap(file.read(next)).position(Long.BYTES)));
         }
     }
 

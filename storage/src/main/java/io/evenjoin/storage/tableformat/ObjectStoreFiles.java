@@ -44,7 +44,7 @@ record ObjectStoreFiles(ObjectStore store, String folder) implements JobFiles, S
     public FileSource filesOf(FileKind kind, String attemptName) {
         AtomicInteger files = new AtomicInteger();
         return () -> {
-            String name = kind.name(attemptName + "-" + files.getAndIncrement());
+            String name = kind.name(FileKind.numbered(attemptName, files.getAndIncrement()));
             return new NewFile(name, new Upload(store.create(location(name)), this, name));
         };
     }
