@@ -23,6 +23,24 @@ public enum Setting {
             "minPairs",
             "20000000",
             "Under auto, no skewed key or product with fewer pairs makes a join ours. An input row counts as 16 pairs."),
+    /**
+     * Gains an atomic commit for any plan over a large join, and the speed in journal/any-plan-under-the-write.md. It is
+     * off until an independent check under faults has passed. Turn it on where such statements must not leave a part.
+     */
+    WHOLE_STATEMENTS(
+            "wholeStatements",
+            "false",
+            "Whether a write uses evenjoin's writer and commit even if aggregates, windows, sorts"
+                    + " or other operators follow its large join, and evenjoin runs every large join under a write."),
+    /**
+     * With fail, no statement loses promises 2 and 4 unnoticed. It is not the default because it refuses writes that work
+     * in a stock Spark, such as those of CSV. Set it in jobs that rely on the commit. See journal/any-plan-under-the-write.md.
+     */
+    ON_WRITE_FALLBACK(
+            "onWriteFallback",
+            "warn",
+            "What a statement does if it writes a query with a join, and cannot use evenjoin's"
+                    + " writer and commit: warn in the log if the join is large, or fail before it runs."),
     SHOWN_KEYS(
             "shownKeys",
             "5",
