@@ -28,8 +28,15 @@ that a narrower file cannot hold, text that is not UTF-8, and `IS DISTINCT FROM`
   Spark's cache and both formats. `greatest(x, x)` is Spark's own expression and takes any ordered type, so other extensions can still run the plan. Should a later Spark simplify it,
   `UncoveredValuesTest` fails. The rule runs among the operator rules, because Delta's rule may precede ours in any later batch.
 
-**Which queries.** Whose operator joins is decided later, from evidence, and the rows must not depend on that. So the rule takes each query with a join or a subquery, unless the mode
-is `never`. It thus changes answers that stock Spark gets wrong. Other queries keep Spark's plan and speed, except on the command line, which restates all.
+**Which queries.** All, unless the mode is `never`. The rule thus changes answers that stock Spark gets wrong.
+At first it took only queries with a join or a subquery, so that others kept Spark's plan and speed. But a DataFrame that is filtered and then cached, checkpointed or made an RDD is such a query, and its rows were gone before any join was known.
+The optimizer cannot tell what will become of a query's rows, and the true answer counts for more than Spark's. See `aFilterThatWasCachedBeforeTheJoinHasKeptThem`. The rules for Iceberg's UUIDs and deletes follow.
+
+A query without a join keeps every safe filter, and loses only the skipping by those that `SafeFilters` lists. The common one is `>` on floats, which now reads the whole column.
+Over 20 million sorted doubles of which 0.5% pass, that took 0.96 s against 0.89 s with f7e19290, on a machine so busy that an unchanged query took 0.92 s against 0.67 s. On a large sorted table the cost is that of a full scan.
+
+**The optimizer's fixed point.** `withHiddenLists` looked for hidden columns only in a subquery's top projection. If a second constant was folded one pass later, each new projection exposed the other column again, up to the limit of iterations.
+It now looks through all the projections on top. See `eachColumnOfASubqueryIsHiddenOnce`.
 
 **What still skips.** On floats: `<`, `<=`, `=`, `IN`, `BETWEEN` and tests for null, unless the constant is NaN or a zero that would pass. Our scan of a plain folder also skips by `>` and `<>`
 in the files of evenjoin and of parquet-java 1.10 to 1.17. Elsewhere such a filter now reads everything; that cost was not measured.
@@ -55,8 +62,6 @@ count with and without pushdown for 30 filters on each of two results with those
 
 **What is left.** These come from reading, and were not run.
 
-- A DataFrame that is filtered and then cached or checkpointed, without a join, is a query of Spark's, and has Spark's rows. The rows are gone before any join is known.
-  The only fix is to restate the filters of every query. We rejected it, since the jar would then change the answers of queries without a join, and stop their skipping of row groups.
 - `0 IN (SELECT x ...)` missed a -0.0 until [a later fix](check-of-inputs.md).
 - Statistics that are simply false are believed.
 - Delta was tested only on files of its own Spark writer, and that test passes without the fix. Tables of delta-rs go through the same rule.

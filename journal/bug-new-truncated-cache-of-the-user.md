@@ -24,7 +24,27 @@ Over a local checkpoint of 4 million it took 0.31, 0.32 and 0.34 s, against 0.30
 **What failed.** The first version skipped a plan that was only the scan, in the belief that adaptive execution would bring it back inside a stage. But Spark applies no columnar rule when it makes that stage, and such a plan is often not adaptive at all.
 So `collect`, `toPandas`, PySpark's `rdd` and a join over `localCheckpoint` gave 1,000 rows of 2,000. The check also changed plans under the mode `never`, where it now needs evenjoin's hint.
 
-**Not covered.** Changed bytes in a file of the right length, since Spark records no checksum of a cache. Under `spark.rdd.compress`, LZ4's own checksum shows them. Nor a block that the user's own RDD code reads, ahead of an RDD's shuffle or in a job of its own: no plan has that stage.
-`ChangedCacheBlockTest.itIsNoticedInAnUncompressedBlockToo` and `DamagedUserCacheTest.aBlockUnderTheShuffleOfAnRddIsCheckedToo` are expected failures.
-
 **Found by** a tester, who truncated one worker's files under load.
+
+## A block that the user's RDD code reads ahead of a shuffle
+
+No plan has that stage, so no operator of ours is in its tasks. But the lineage of the scanned RDD shows the cache. So here we took the audit that we had dropped above, and answered its two objections.
+`BlocksUnderShuffles` sends a task to each executor that holds such a block, and asks again if Spark ran the task on another host. It does so before the RDD's stages run, and again before a join releases its rows.
+It also discards the shuffles over a truncated block, which would keep their short rows after the cache is unpersisted.
+
+**Test.** `aBlockUnderTheShuffleOfAnRddIsCheckedToo` and `alsoIfItIsCutWhileThatShuffleIsWritten` in `DamagedUserCacheTest`, and `TwoHostsTest`.
+
+**Cost.** A few jobs of one task for each such executor, and none for a query without such an RDD.
+
+**Limit.** A host on which Spark runs none of five such tasks stays unchecked, with a warning. An error would fail sound queries beside a long job.
+
+## What has no fix
+
+A check can only compare what it reads with something that was recorded before the damage.
+
+- **A changed byte without `spark.rdd.compress`.** By default Spark records only a block's size. So a cache of the word `sound` whose first byte has changed is, in its file and in Spark's records, a sound cache of `wound`.
+  Computing it again decides nothing: a cache need not repeat, and a checkpoint has no lineage. An extension cannot add a record either. A persisted RDD is written by the user's own job, in which no code of ours runs.
+  A DataFrame's batches are written by the serializer of a static setting. And Spark reads `spark.rdd.compress` when it starts, before it loads any extension.
+  A checksum of a DataFrame's rows, taken while it is filled, could be compared only by a scan that reads every column and batch, and would leave RDDs and checkpoints as they are.
+  `ChangedCacheBlockTest.itIsNoticedInAnUncompressedBlockToo` stays an expected failure. With that setting, LZ4's own checksum shows the change.
+- **A truncated block that the user's code has read, and that is gone before we look,** since it was unpersisted or its executor has died. All that remains is a shuffle with fewer rows, which a filter in that code would have written too.

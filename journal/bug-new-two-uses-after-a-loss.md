@@ -76,11 +76,45 @@ We killed one of three real executors under PySpark 4.3, with Spark's checksums 
 The price is `NOT_REPEATABLE` after a loss, or a write that starts over, even where nothing compares the sums. Following each sum to its comparisons would save that, but a mistake there would switch the check off.
 Comparing partial sums exactly too would fail the sound query of `soDoesASharedSumOfDoublesOverAUdf`.
 
-**Still open.** Two uses may share only the partial sums, and each then adds them in the order of its fetches. No check of reruns can fix that: without any fault, Spark's own join on such a sum gave 492 and 405 rows, and ours 292.
-`soDoTwoUsesThatShareOnlyThePartialSums` is an expected failure.
+**What it left.** Two uses may share only the partial sums, and each then adds them in the order of its fetches. No check of reruns can fix that: without any fault, Spark's own join on such a sum gave 492 and 405 rows, and ours 292.
+The fourth fix is for that.
 
 **Under one join.** The checksums counted only if a use lay outside the join. But a broadcast or a subquery under it keeps the old rows too. `StaleBroadcasts` looks only when an attempt begins.
 Without Spark's checksums the loss made the join start over, so the first version of the test passed without a fix. With them, Spark runs the stage again by itself.
 `SideReruns` now also compares a shuffle that such a result and something else under the join both read, and the join is planned anew.
 
 **Test.** `twoUsesOfASumOfDoublesAgreeInEveryDigit`, `aSumThatIsUsedOnceSurvivesALossOverASharedPart` and `alsoIfBothUsesAreInOneSideOfTheJoin`.
+
+## The fourth fix: the order of fetches
+
+Two uses of one aggregate can differ for three reasons, and each has its own fix.
+
+| cause | fix |
+| --- | --- |
+| Each use merges the same partial results as their blocks arrive. | `FetchInOrder` reads the shuffles under such an operator in the order of their map tasks. That covers any function, and windows with ties. |
+| The optimizer has pruned or filtered the uses differently, so each has its own shuffles, and perhaps other partitions. | The same, as long as the partitions agree. Where the query compares a sum, an average or a moment with itself, `MakeComparedSumsExact` makes it independent of any order. |
+| A shared shuffle of partial sums runs again with other last digits. | Its checksum now counts every digit, unless the aggregate rounds its sums at once. |
+
+**Options that were dropped.**
+
+- *Share the finished aggregate.* That needs identical plans, so a barrier ahead of the optimizer. It would stop the pruning of both uses, and keep a plan from matching the user's cache.
+- *Sort the partial results by their content,* as `OrderPartialResults` does. A use with one more column sorts in another order, and `first` or `collect_list` would lose the order of a file.
+  That rule now leaves such an aggregate alone, since it sorted only the use under our join.
+- *Make every shared sum exact.* That is slower, and an aggregate over a join could no longer be computed without its pairs.
+- *Leave the join to Spark.* Its own join loses the rows too.
+
+**A wrong guess.** We took `soDoesASharedSumOfDoublesOverAUdf` to share the finished aggregate, by its repartition. But it repartitions as the aggregate already does, which Spark can drop. We told it from the failing query by its `round` instead.
+
+**Test.** `soDoTwoUsesThatShareOnlyThePartialSums`, `ComparedSumsTest`, and `TwoHostsTest.twoUsesGetTheirRowsInOneOrder` on two real executors.
+
+**Cost.** A self-join of 100,000 sums over 20 million rows, on two executors of three cores of a very busy machine. Each figure is the better of two runs.
+
+| | f7e19290 | now |
+| --- | --- | --- |
+| joined on the key, with ordered fetches | 2.12 s | 3.27 s |
+| also joined on the sum, which is then exact | 2.55 s | 5.42 s |
+
+An ordered fetch makes one request for each map task, five at a time. It was not measured with thousands of map tasks. Both rules act before it is known whose join runs, so they also change plans whose joins stay Spark's.
+
+**Limits.** These come from reading. Where Spark computes the uses apart and divides their rows differently, or spills only one, `first` or a tie may pick another row in each. Each is a valid answer of its own subquery, as with [`rand` in such uses](bug-q17-side-computed-twice.md).
+There a sum may also differ in its last digits if the query does not compare it, or does so only inside a UDF.

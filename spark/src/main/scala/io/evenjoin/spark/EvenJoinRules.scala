@@ -38,7 +38,8 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   once           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
- *      |         3 CopySubquery and the Tag rules        A strategy cannot see above its join. JoinPolicy needs these tags,
+ *      |         3 CopySubquery, MakeComparedSumsExact,  Sums are exact before a rule splits them.
+ *      |           and the Tag rules                     A strategy cannot see above its join. JoinPolicy needs these tags,
  *      |         4 FindAsOfJoins, AggregateBeforeJoin    and these two ask it. An as-of join may look like an aggregate.
  *      |         5 KeepRerunOurs, PinInputVersions,      The query has its final shape, so it is known whose write it is.
  *      |           and the table formats' rules          Only the inputs of evenjoin's write are pinned.
@@ -54,7 +55,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   columnar     7 the formats' inputs, VersionedScans   Only this phase sees the final plan, with or without adaptive
  *                  FillCaches, FillLateCaches            execution. The rules go from the leaves to the root: scans,
  *                  OrderPartialResults, ColumnarOutput   caches, the join's sides and output, and the write above it.
- *                  JoinBeforeOverwrite                   Spark runs their postColumnarTransitions in reverse order.
+ *                  FetchInOrder, JoinBeforeOverwrite     Spark runs their postColumnarTransitions in reverse order.
  *                  CheckCachedBlocks,                    So these three, which are injected before FillCaches, run last,
  *                  ChecksumSharedShuffles,               and no other rule meets their operators.
  *                  RecordWrittenShuffles

@@ -18,6 +18,11 @@ public final class BlockFiles {
         return cache.cacheBuilder().storageLevel().useDisk();
     }
 
+    /** The host whose files this executor can see. */
+    public static String host() {
+        return SparkEnv.get().blockManager().blockManagerId().host();
+    }
+
     /**
      * Whether the file from which this executor would read the block is shorter than it was written. That is its own, or
      * else that of another executor on its host. A transfer from another host checks the size by itself.
@@ -39,7 +44,7 @@ public final class BlockFiles {
     }
 
     private static boolean isTruncatedNextDoor(BlockManager store, BlockId block) {
-        String host = store.blockManagerId().host();
+        String host = host();
         var found = store.master().getLocationsAndStatus(block, host);
         if (found.isEmpty() || found.get().localDirs().isEmpty()) {
             return false;

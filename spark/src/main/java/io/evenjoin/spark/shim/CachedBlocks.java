@@ -17,15 +17,20 @@ public final class CachedBlocks {
 
     /** For each partition, the executors that have it. */
     public static List<Set<String>> holders(RDD<?> cache) {
+        return places(cache).stream()
+                .map(places -> places.stream().map(BlockManagerId::executorId).collect(Collectors.toSet()))
+                .toList();
+    }
+
+    /** The same, with their hosts. */
+    public static List<List<BlockManagerId>> places(RDD<?> cache) {
         BlockId[] blocks = IntStream.range(0, cache.getNumPartitions())
                 .mapToObj(partition -> new RDDBlockId(cache.id(), partition))
                 .toArray(BlockId[]::new);
         return CollectionConverters.asJava(
                         SparkEnv.get().blockManager().master().getLocations(blocks))
                 .stream()
-                .map(places -> CollectionConverters.asJava(places).stream()
-                        .map(BlockManagerId::executorId)
-                        .collect(Collectors.toSet()))
+                .map(places -> CollectionConverters.asJava(places))
                 .toList();
     }
 

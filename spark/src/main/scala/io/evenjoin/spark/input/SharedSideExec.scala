@@ -1,5 +1,6 @@
 package io.evenjoin.spark.input
 
+import io.evenjoin.spark.rerun.FetchInOrderExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -31,6 +32,7 @@ final case class SharedSideExec(keys: Seq[Expression], child: SparkPlan) extends
     case stage: ShuffleQueryStageExec => Some(stage.shuffle)
     case reused: ReusedExchangeExec => shuffleOf(reused.child)
     case read: AQEShuffleReadExec => shuffleOf(read.child)
+    case read: FetchInOrderExec => shuffleOf(read.child)
     case _ => None
   }
 

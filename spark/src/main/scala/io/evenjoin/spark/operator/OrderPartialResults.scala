@@ -1,6 +1,7 @@
 package io.evenjoin.spark.operator
 
 import io.evenjoin.spark.input.{MapOutputsExec, SharedSideExec}
+import io.evenjoin.spark.plan.TagOrderedFetches
 import org.apache.spark.sql.catalyst.expressions.{Ascending, Attribute, RowNumber, RowOrdering, SortOrder, XxHash64}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{DeclarativeAggregate, Final, First, Last, MaxMinBy}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -35,6 +36,8 @@ object OrderPartialResults extends ColumnarRule with AdaptiveSparkPlanHelper {
   }
 
   private def ordered(side: SparkPlan): SparkPlan = side match {
+    // Its other use would not be sorted. Both get their order from FetchInOrder.
+    case _ if TagOrderedFetches.isTagged(side).contains(true) => side
     case _: ProjectExec | _: WindowExec | _: UnionExec | _: SharedSideExec => side.mapChildren(ordered)
     case shuffled: MapOutputsExec => Some(ordered(shuffled.mapTasks)).filterNot(_.fastEquals(shuffled.mapTasks)).getOrElse(side)
     case filter: FilterExec if !filter.references.exists(isDouble) => side.mapChildren(ordered)

@@ -8,6 +8,7 @@ private[spark] object PlanRules {
     extensions.injectResolutionRule(_ => ResolveHints)
     extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
     extensions.injectPreCBORule(_ => CopySubquery)
+    extensions.injectPreCBORule(_ => UnlessOff(MakeComparedSumsExact))
     extensions.injectPreCBORule(_ => UnlessOff(TagLimitedPlans))
     extensions.injectPreCBORule(_ => UnlessOff(TagInputFileReads))
     extensions.injectPreCBORule(_ => UnlessOff(TagMultipleWrites))

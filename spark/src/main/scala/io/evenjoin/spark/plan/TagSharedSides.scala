@@ -59,6 +59,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
     if (LateJoins.mayJoin(query) && !query.exists(_.isInstanceOf[LogicalQueryStage])) {
       if (query.containsAnyPattern(LEFT_SEMI_OR_ANTI_JOIN, SCALAR_SUBQUERY)) UnlessOff(this)(query): Unit
       UnlessOff(CountUses)(query): Unit
+      UnlessOff(TagOrderedFetches)(query): Unit
     }
 
   /** The count is on the operators themselves, since several rules make a join anew. A subquery is also planned by itself. */
@@ -70,7 +71,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
   }
 
   /** A join without keys may yet prove to be an as-of join. */
-  private def mayBecomeOurs(node: LogicalPlan): Boolean = node match {
+  private[plan] def mayBecomeOurs(node: LogicalPlan): Boolean = node match {
     case join: Join => JoinPolicy.mayTake(join) || JoinEligibility.clauseOf(join).exists(clause => !clause.hasKeys && clause.hasBand)
     case _ => node.isInstanceOf[AsOfJoin]
   }
@@ -86,7 +87,9 @@ object TagSharedSides extends Rule[LogicalPlan] {
 
   /** Whether a shuffle of this plan's rows may have several readers, and may come out differently. */
   private[spark] def mayDifferBetweenUses(plan: LogicalPlan): Boolean =
-    plan.exists(_.getTagValue(Uses).exists(_ > 1)) && !plan.exists(drawsForOneUse)
+    plan.exists(isUsedAgain) && !plan.exists(drawsForOneUse)
+
+  private[spark] def isUsedAgain(node: LogicalPlan): Boolean = node.getTagValue(Uses).exists(_ > 1)
 
   private[spark] def isUsedOnce(node: LogicalPlan): Boolean = node.getTagValue(Uses).contains(1)
 
@@ -157,6 +160,9 @@ object TagSharedSides extends Rule[LogicalPlan] {
 
   /** False only for what is known to repeat its rows. A side that is wrongly suspected costs only a shuffle. */
   def mayDiffer(side: LogicalPlan): Boolean = side.exists(differsItself)
+
+  private[plan] def dependsOnOrder(node: LogicalPlan): Boolean =
+    node.children.nonEmpty && (!repeats(node) || node.expressions.exists(!_.deterministic))
 
   private def differsItself(node: LogicalPlan): Boolean =
     !repeats(node) || node.expressions.exists(each => !each.deterministic || Expressions.callsUdf(each))

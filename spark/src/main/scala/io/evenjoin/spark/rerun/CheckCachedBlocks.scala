@@ -62,7 +62,7 @@ object CheckCachedBlocks extends ColumnarRule {
 
 /** It discards no block. One that is computed again may have other rows, and a task that is still reading would miss the damage. */
 final case class CheckCachedBlocksExec(child: SparkPlan) extends RowCheckExec with CodegenSupport {
-  import CheckCachedBlocksExec.checked
+  @transient @volatile private var scanned: RDD[_] = _
 
   override def supportsColumnar: Boolean = child.supportsColumnar
 
@@ -83,13 +83,23 @@ final case class CheckCachedBlocksExec(child: SparkPlan) extends RowCheckExec wi
 
   override def doConsume(context: CodegenContext, input: Seq[ExprCode], row: ExprCode): String = consume(context, input)
 
+  /** A join looks again before it releases its rows, since a block may have been cut while the stage ahead of the shuffle read it. */
+  private[rerun] def checkUnderShuffles(): Unit = if (scanned != null) BlocksUnderShuffles.requireWhole(scanned)
+
+  private def checked[T: ClassTag](scan: RDD[T]): RDD[T] = {
+    // The plan that fills a cache has checks of its own.
+    if (child.isInstanceOf[RDDScanExec] || child.isInstanceOf[ExternalRDDScanExec[_]]) scanned = scan
+    checkUnderShuffles()
+    CheckCachedBlocksExec.checkedInTasks(scan)
+  }
+
   private def generated = child.asInstanceOf[CodegenSupport]
 
   override protected def withNewChildInternal(newChild: SparkPlan): CheckCachedBlocksExec = copy(child = newChild)
 }
 
 object CheckCachedBlocksExec {
-  private def checked[T: ClassTag](scan: RDD[T]): RDD[T] = {
+  private def checkedInTasks[T: ClassTag](scan: RDD[T]): RDD[T] = {
     val blocks = Array.tabulate(scan.getNumPartitions)(blocksOf(scan, _))
     scan.mapPartitionsWithIndex(
       (partition, rows) => {
@@ -116,10 +126,12 @@ object CheckCachedBlocksExec {
     seen.iterator.filter(_._1.getStorageLevel.useDisk).map(each => RDDBlockId(each._1.id, each._2)).toArray
   }
 
-  private def requireWhole(blocks: Array[RDDBlockId]): Unit = blocks.find(BlockFiles.isTruncated).foreach { block =>
-    throw new EvenJoinException(
+  private def requireWhole(blocks: Array[RDDBlockId]): Unit = blocks.find(BlockFiles.isTruncated).foreach(block => throw truncated(block))
+
+  private[rerun] def truncated(block: RDDBlockId): EvenJoinException =
+    new EvenJoinException(
       ErrorCode.CORRUPT_INPUT,
       s"The cached block $block is shorter on disk than when it was written, so it lacks rows.",
-      s"Unpersist that cache, which is RDD ${block.rddId} in Spark's Storage tab, or make that checkpoint again. Then run the query again.")
-  }
+      s"Unpersist that cache, which is RDD ${block.rddId} in Spark's Storage tab, and any that was filled from it, or make that checkpoint again. " +
+        "Then run the query again.")
 }

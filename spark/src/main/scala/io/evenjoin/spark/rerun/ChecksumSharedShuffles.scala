@@ -1,11 +1,11 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.plan.TagSharedSides
+import io.evenjoin.spark.plan.{ExactAggregate, TagSharedSides}
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeSet, Cast, UnsafeProjection, UnsafeRow, XXH64}
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateFunction, Average, CentralMomentAgg, Covariance, PearsonCorrelation, Sum}
+import org.apache.spark.sql.catalyst.expressions.{Alias, AttributeSet, Cast, Expression, RoundBase, UnsafeProjection, UnsafeRow, XXH64}
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
@@ -47,27 +47,32 @@ final case class ChecksumRowsExec(child: SparkPlan) extends RowCheckExec {
 
   /**
    * The columns that count only as floats, since their last digits depend on the order in which this stage gets its rows.
-   * A finished sum that the query uses twice is not among them: a join on it would lose rows.
+   * A sum that the query uses twice is not among them, and its partial sums only if it is rounded at once.
    */
   private def sumsOfDoubles: AttributeSet = {
     var found = AttributeSet.empty
     child.foreachUp { node =>
       val sums = Seq(node).collect { case aggregate: BaseAggregateExec => aggregate.aggregateExpressions }.flatten
-        .filter(each => adds(each.aggregateFunction))
-      found ++= AttributeSet(sums.flatMap(_.aggregateFunction.inputAggBufferAttributes))
+        .filter(each => ExactAggregate.addsDoubles(each.aggregateFunction))
+      if (sums.nonEmpty && (!logical(node).exists(TagSharedSides.isUsedAgain) || roundsItsSums(node)))
+        found ++= AttributeSet(sums.flatMap(_.aggregateFunction.inputAggBufferAttributes))
       if (sums.nonEmpty && isUsedOnce(node)) found ++= AttributeSet(sums.map(_.resultAttribute))
       found ++= AttributeSet(node.expressions.collect { case alias: Alias if alias.references.exists(found.contains) => alias.toAttribute })
     }
     found.filter(_.dataType == DoubleType)
   }
 
-  private def isUsedOnce(aggregate: SparkPlan): Boolean =
-    aggregate.logicalLink.map(ScannedFiles.withoutStages).exists(TagSharedSides.isUsedOnce)
+  private def isUsedOnce(aggregate: SparkPlan): Boolean = logical(aggregate).exists(TagSharedSides.isUsedOnce)
 
-  private def adds(function: AggregateFunction): Boolean = function match {
-    case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => function.dataType == DoubleType
-    case _ => false
+  private def roundsItsSums(aggregate: SparkPlan): Boolean = logical(aggregate).exists(_.expressions.forall(hidesLastDigits))
+
+  private def hidesLastDigits(value: Expression): Boolean = value match {
+    case _: RoundBase => true
+    case function: AggregateFunction => !ExactAggregate.addsDoubles(function)
+    case _ => value.children.forall(hidesLastDigits)
   }
+
+  private def logical(aggregate: SparkPlan) = aggregate.logicalLink.map(ScannedFiles.withoutStages)
 
   override protected def withNewChildInternal(newChild: SparkPlan): ChecksumRowsExec = copy(child = newChild)
 }

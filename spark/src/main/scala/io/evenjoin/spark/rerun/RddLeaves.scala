@@ -4,7 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.execution.{LateDuplicates, StaleShuffles, UnwatchedCaches}
 import io.evenjoin.spark.plan.{LateJoins, UnlessOff}
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.shim.{LazyCheckpoints, MapOutputs}
+import io.evenjoin.spark.shim.{LazyCheckpoints, MapOutputs, MapperOrderRdd}
 import java.util.{Collections, WeakHashMap}
 import org.apache.spark.{Dependency, ShuffleDependency}
 import org.apache.spark.rdd.RDD
@@ -119,5 +119,5 @@ object RddLeaves extends Rule[LogicalPlan] {
 
   /** None under an RDD of ours, whose rows are checked where they are read. Asking a packed result would run its join. */
   private[rerun] def inputsOf(rdd: RDD[_]): Seq[Dependency[_]] =
-    if (rdd.getClass.getName.startsWith("io.evenjoin.")) Nil else rdd.dependencies
+    if (rdd.getClass.getName.startsWith("io.evenjoin.") && !rdd.isInstanceOf[MapperOrderRdd]) Nil else rdd.dependencies
 }

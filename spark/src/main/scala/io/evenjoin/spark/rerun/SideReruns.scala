@@ -22,6 +22,7 @@ private[spark] final class SideReruns(join: JoinOperator) {
     if (StaleBroadcasts.nodes(join).collect { case each: JoinOperator => each.reruns.shared }.flatten.exists(_.freeze()))
       throw MapChecksums.changed()
     if (alsoCollected.exists(_.freeze())) throw StaleBroadcasts.lossUnderResult
+    StaleBroadcasts.nodes(join).collect { case scan: CheckCachedBlocksExec => scan }.foreach(_.checkUnderShuffles())
     if (!MapOutputs.areNamedByAttempt) StaleBroadcasts.requireNoLossWithoutAges(join)
   }
 

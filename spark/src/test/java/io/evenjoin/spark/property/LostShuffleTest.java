@@ -660,7 +660,6 @@ class LostShuffleTest {
     }
 
     @Test
-    @KnownBug("two-uses-after-a-loss")
     void soDoTwoUsesThatShareOnlyThePartialSums() {
         assertThat(equalSumsOfBothUses("")).isEqualTo(600);
     }

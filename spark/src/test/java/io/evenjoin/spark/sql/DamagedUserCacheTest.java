@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -129,7 +129,6 @@ class DamagedUserCacheTest {
     }
 
     @Test
-    @KnownBug("truncated-cache-of-the-user")
     void aBlockUnderTheShuffleOfAnRddIsCheckedToo() throws IOException {
         Dataset<Row> ids = spark.range(0, 2000, 1, 2).toDF();
         JavaRDD<Row> rows = ids.javaRDD().persist(StorageLevel.DISK_ONLY());
@@ -139,6 +138,32 @@ class DamagedUserCacheTest {
         if (catchThrowable(() -> write(spark.createDataFrame(rows.repartition(3), ids.schema()))) == null) {
             assertThat(spark.read().parquet(out().toString()).count()).isEqualTo(2000);
         }
+    }
+
+    /** One task reads both blocks, and cuts the second while it reads the first. */
+    @Test
+    void alsoIfItIsCutWhileThatShuffleIsWritten() {
+        Dataset<Row> ids = spark.range(0, 2000, 1, 2).toDF();
+        JavaRDD<Row> rows = ids.javaRDD().persist(StorageLevel.DISK_ONLY());
+        rows.count();
+        String second = SparkEnv.get()
+                .blockManager()
+                .diskBlockManager()
+                .getFile(new RDDBlockId(rows.id(), 1))
+                .getPath();
+        JavaRDD<Row> cutting = rows.coalesce(1).map(row -> {
+            if (row.getLong(0) == 0 && Files.exists(Path.of(second))) {
+                Files.write(Path.of(second), new byte[0]);
+            }
+            return row;
+        });
+        Dataset<Row> side = spark.createDataFrame(cutting.repartition(3), ids.schema());
+
+        assertThatThrownBy(() -> write(side)).hasStackTraceContaining("[CORRUPT_INPUT]");
+
+        rows.unpersist(true);
+        write(side);
+        assertThat(spark.read().parquet(out().toString()).count()).isEqualTo(2000);
     }
 
     private Dataset<Row> stored(String kind) {

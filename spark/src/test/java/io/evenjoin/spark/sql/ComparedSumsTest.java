@@ -1,0 +1,113 @@
+package io.evenjoin.spark.sql;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sum of doubles equals another use of itself. Each use is computed apart here, and gets its rows in another order. */
+class ComparedSumsTest {
+    private static final int GROUPS = 30;
+    private static final List<String> FUNCTIONS = List.of(
+            "sum(x)",
+            "sum(float(x))",
+            "sum(x) FILTER (WHERE y > 0)",
+            "avg(x)",
+            "avg(k)",
+            "stddev(x)",
+            "var_pop(x)",
+            "skewness(x)",
+            "kurtosis(x)",
+            "covar_samp(x, y)",
+            "corr(x, y)");
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    /** The first four groups have only nulls, an infinity, both infinities, and a NaN. */
+    @BeforeEach
+    void declareRows() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set("spark.sql.exchange.reuse", false);
+        spark.sql("""
+                SELECT id %% %d k, cos(id) y, CASE WHEN id %% %1$d = 0 THEN NULL WHEN id < 3 THEN double('inf')
+                  WHEN id = %1$d + 2 THEN double('-inf') WHEN id = 3 THEN double('NaN') ELSE tan(id) END x
+                FROM (SELECT explode(array_sort(transform(sequence(0, 899), id -> (java_method('java.lang.Math', 'random'), id))).id) id
+                      FROM range(1))""".formatted(GROUPS)).createOrReplaceTempView("drawn");
+        spark.createDataFrame(spark.table("drawn").rdd(), spark.table("drawn").schema())
+                .createOrReplaceTempView("t");
+        spark.sql("SELECT k, sum(x) s, sum(y) other FROM t GROUP BY k").createOrReplaceTempView("sums");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.other FROM sums a JOIN sums b ON a.k = b.k AND a.s <=> b.s",
+                "SELECT a.s FROM sums a JOIN sums b USING (k) WHERE a.other - b.other = 0",
+                "SELECT s FROM sums WHERE other IN (SELECT other FROM sums)",
+                "SELECT k, s FROM sums INTERSECT SELECT k, s FROM sums",
+                "SELECT k, s FROM sums UNION SELECT k, s FROM sums JOIN range(99) ON k = id",
+                "SELECT id FROM sums JOIN range(30) ON k = 7 + id DIV 30 WHERE s = (SELECT max(s) FROM sums WHERE k = 7)",
+                "SELECT DISTINCT k FROM (SELECT k, sum(y) OVER (PARTITION BY k) other FROM t) JOIN sums USING (k, other)",
+                "WITH c AS (SELECT k, sum(DISTINCT y) s FROM t GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)",
+                "WITH c AS (SELECT k, sum(y) s FROM t WHERE rand() < k + 1 GROUP BY k) SELECT k FROM c JOIN c d USING (k, s)"
+            })
+    void noGroupIsLost(String query) {
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+    }
+
+    @Test
+    void eachFunctionAgreesWithItselfAndNearlyWithSparks() {
+        String all = IntStream.range(0, FUNCTIONS.size())
+                .mapToObj(i -> FUNCTIONS.get(i) + " f" + i)
+                .collect(joining(", ", "SELECT ", ", k FROM t GROUP BY k"));
+        List<Row> sparks = spark.sql(all + " ORDER BY k").collectAsList();
+
+        List<Row> exact =
+                spark.sql("(%s) INTERSECT (%1$s) ORDER BY k".formatted(all)).collectAsList();
+
+        assertThat(exact).hasSize(GROUPS);
+        for (int group = 0; group < GROUPS; group++) {
+            for (int i = 0; i < FUNCTIONS.size(); i++) {
+                Double expected = sparks.get(group).getAs(i);
+                var found = assertThat(exact.get(group).<Double>getAs(i)).as("%s of group %d", FUNCTIONS.get(i), group);
+                if (expected != null && Double.isFinite(expected)) {
+                    found.isCloseTo(expected, withinPercentage(1e-8));
+                } else {
+                    found.isEqualTo(expected);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.s, b.s FROM sums a JOIN sums b USING (k) WHERE a.s > 0",
+                "SELECT k FROM sums a JOIN sums b USING (k) WHERE a.s > b.other",
+                "SELECT k FROM sums JOIN t USING (k) WHERE s > (SELECT sum(x) FROM t)"
+            })
+    void otherSumsStaySparks(String query) {
+        assertThat(TestSessions.explain(spark, query)).contains("sum(").doesNotContain("exact_sum");
+    }
+}
