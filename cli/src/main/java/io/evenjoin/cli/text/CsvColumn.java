@@ -28,6 +28,7 @@ final class CsvColumn {
     private static final Pattern PLACEHOLDER =
             Pattern.compile("(?i) *(#[A-Z/0]+[!?]?|N/?A|NULL|None|NaN|-?Inf(inity)?|\\\\N|[-.?])?");
 
+    private final Matcher number = NUMBER.matcher("");
     private final NumberRange numbers = new NumberRange();
 
     /** DOUBLE stands for any number. */
@@ -52,7 +53,7 @@ final class CsvColumn {
         if (kind instanceof StringType && hasWords) {
             return;
         }
-        if (NUMBER.matcher(value).matches()) {
+        if (isWholeNumber(value) || number.reset(value).matches()) {
             numbers.add(value);
             hasFigures = true;
             include(DataTypes.DoubleType);
@@ -91,9 +92,22 @@ final class CsvColumn {
         }
     }
 
+    /** The commonest case of {@link #NUMBER}, at a fraction of its cost. */
+    private static boolean isWholeNumber(String value) {
+        for (int i = 0; i < value.length(); i++) {
+            if (value.charAt(i) < (i == 0 ? '1' : '0') || value.charAt(i) > '9') {
+                return false;
+            }
+        }
+        return !value.isEmpty() && value.length() <= 100;
+    }
+
     private static Optional<LocalDate> day(String text) {
         try {
-            return Optional.of(LocalDate.parse(text));
+            return Optional.of(LocalDate.of(
+                    Integer.parseInt(text, 0, 4, 10),
+                    Integer.parseInt(text, 5, 7, 10),
+                    Integer.parseInt(text, 8, 10, 10)));
         } catch (DateTimeException noSuchDay) {
             return Optional.empty();
         }

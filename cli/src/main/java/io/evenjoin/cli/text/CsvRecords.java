@@ -25,6 +25,12 @@ final class CsvRecords implements Closeable {
     private long line;
 
     CsvRecords(Path file, ReadOptions options, Configuration hadoop) throws IOException {
+        this(InputText.open(file, options, hadoop), options, 0);
+    }
+
+    /** @param width how many fields the record before this text has, or 0 at the start of a file */
+    CsvRecords(BufferedReader text, ReadOptions options, int width) throws IOException {
+        this.width = width;
         String separator = options.find("sep").orElseThrow();
         char quote = options.find("quote").orElseThrow().charAt(0);
         char escape = options.find("escape").orElseThrow().charAt(0);
@@ -37,7 +43,6 @@ final class CsvRecords implements Closeable {
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .setIgnoreSurroundingSpaces(trims)
                 .get();
-        BufferedReader text = InputText.open(file, options, hadoop);
         parser = format.parse(escape == quote ? text : new DoubledQuotes(text, separator, quote, escape));
         records = parser.iterator();
     }

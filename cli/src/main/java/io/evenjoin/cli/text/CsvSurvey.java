@@ -4,11 +4,18 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.ReadOptions;
+import io.evenjoin.storage.store.Concurrently;
+import io.evenjoin.storage.table.InputText;
 import io.evenjoin.storage.table.TableFiles;
 import io.evenjoin.storage.text.TextFile;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +27,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.io.compress.CompressionCodecFactory;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 
 /** Checks every record of a CSV file, and notes what its columns hold. */
 public final class CsvSurvey {
     static final String IF_TITLED = "If a title comes before the header, skip its lines with --option skipRows=N.";
+
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final long RANGE_BYTES = 4 << 20;
 
     private final Path file;
     private final ReadOptions options;
@@ -51,8 +64,19 @@ public final class CsvSurvey {
         ReadOptions options = TextErrors.read(
                 table.files().get(0).getPath(), given.encoding(), file -> CsvDialect.complete(given, file, hadoop));
         DeclaredTypes declared = new DeclaredTypes(options);
+        Map<Path, CsvSurvey> large = new HashMap<>();
+        long shareOfACore = table.files().stream().mapToLong(FileStatus::getLen).sum() / CORES;
+        for (FileStatus file : table.files()) {
+            if (file.getLen() > Math.max(RANGE_BYTES, shareOfACore) && isCutAtLines(file.getPath(), options, hadoop)) {
+                inRanges(file, options, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
+            }
+        }
         List<CsvSurvey> files = TextErrors.readAll(
-                table, options.encoding(), file -> new CsvSurvey(file, options, declared).read(hadoop));
+                table,
+                options.encoding(),
+                file -> large.containsKey(file)
+                        ? large.get(file)
+                        : new CsvSurvey(file, options, declared).read(hadoop));
         CsvSurvey all = files.stream()
                 .filter(each -> !each.names.isEmpty())
                 .reduce(CsvSurvey::add)
@@ -73,33 +97,92 @@ public final class CsvSurvey {
                         .values());
     }
 
-    private CsvSurvey read(Configuration hadoop) throws IOException {
-        boolean hasHeader = options.flag("header", true);
-        try (CsvRecords records = new CsvRecords(file, options, hadoop)) {
-            String[] first = records.next();
-            long firstLine = records.line();
-            isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first, quote);
+    private static boolean isCutAtLines(Path file, ReadOptions options, Configuration hadoop) {
+        return options.encoding().equals(StandardCharsets.UTF_8)
+                && new CompressionCodecFactory(hadoop).getCodec(file) == null;
+    }
+
+    /**
+     * Reads one file on all cores. A range that begins with a record and has no error also ends with one, and so the
+     * next range begins with one.
+     *
+     * @return empty if a range fails. Only a reading from the start can tell whether it was cut inside a quoted field,
+     *     or else on which line the error is.
+     */
+    private static Optional<CsvSurvey> inRanges(
+            FileStatus file, ReadOptions options, DeclaredTypes declared, Configuration hadoop)
+            throws InterruptedIOException {
+        try (CsvRecords start = new CsvRecords(file.getPath(), options, hadoop)) {
+            String[] first = start.next();
             if (first == null) {
-                return this;
+                return Optional.empty();
             }
-            nameColumns(first, hasHeader, firstLine);
-            for (String[] fields = hasHeader ? records.next() : first; fields != null; fields = records.next()) {
-                if (fields.length != first.length) {
-                    throw TextErrors.atLine(
-                            file,
-                            records.line(),
-                            "has %d fields, but line %d has %d.".formatted(fields.length, firstLine, first.length),
-                            "Give each row all its fields, and quote those that hold the separator. " + IF_TITLED);
-                }
-                if (hasHeader && first.length > 1 && Arrays.equals(fields, first)) {
-                    throw TextErrors.atLine(
-                            file,
-                            records.line(),
-                            "repeats the header.",
-                            "Delete it. To read several files as one table, give their folder.");
-                }
-                addRecord(fields, records.line());
+            return Concurrently.map(
+                            LineRange.of(file, RANGE_BYTES, hadoop),
+                            CORES,
+                            range -> new CsvSurvey(range.file(), options, declared).read(range, first, hadoop))
+                    .stream()
+                    .reduce((earlier, later) -> {
+                        earlier.isPlain &= later.isPlain;
+                        return earlier.add(later);
+                    });
+        } catch (InterruptedIOException interrupted) {
+            throw interrupted;
+        } catch (IOException | UncheckedIOException | EvenJoinException inSomeRange) {
+            return Optional.empty();
+        }
+    }
+
+    private CsvSurvey read(Configuration hadoop) throws IOException {
+        try (CsvRecords records = new CsvRecords(file, options, hadoop)) {
+            return readFromStart(records);
+        }
+    }
+
+    private CsvSurvey read(LineRange range, String[] first, Configuration hadoop) throws IOException {
+        try (FSDataInputStream stored = file.getFileSystem(hadoop).open(file)) {
+            BufferedReader text = range.textIn(stored);
+            if (range.start() == 0) {
+                return readFromStart(new CsvRecords(InputText.afterTitle(text, options), options, 0));
             }
+            nameColumns(first, options.flag("header", true), 1);
+            return readRest(new CsvRecords(text, options, first.length), first, 1);
+        }
+    }
+
+    private CsvSurvey readFromStart(CsvRecords records) {
+        boolean hasHeader = options.flag("header", true);
+        String[] first = records.next();
+        long firstLine = records.line();
+        isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first, quote);
+        if (first == null) {
+            return this;
+        }
+        nameColumns(first, hasHeader, firstLine);
+        if (!hasHeader) {
+            addRecord(first, firstLine);
+        }
+        return readRest(records, first, firstLine);
+    }
+
+    private CsvSurvey readRest(CsvRecords records, String[] first, long firstLine) {
+        boolean hasHeader = options.flag("header", true);
+        for (String[] fields = records.next(); fields != null; fields = records.next()) {
+            if (fields.length != first.length) {
+                throw TextErrors.atLine(
+                        file,
+                        records.line(),
+                        "has %d fields, but line %d has %d.".formatted(fields.length, firstLine, first.length),
+                        "Give each row all its fields, and quote those that hold the separator. " + IF_TITLED);
+            }
+            if (hasHeader && first.length > 1 && Arrays.equals(fields, first)) {
+                throw TextErrors.atLine(
+                        file,
+                        records.line(),
+                        "repeats the header.",
+                        "Delete it. To read several files as one table, give their folder.");
+            }
+            addRecord(fields, records.line());
         }
         return this;
     }

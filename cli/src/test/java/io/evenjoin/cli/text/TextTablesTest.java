@@ -196,6 +196,27 @@ class TextTablesTest {
                 .isPositive();
     }
 
+    /** Such a file is surveyed in several ranges. */
+    @Test
+    void everyLineOfALargeFileCounts() throws IOException {
+        Path file = folder.resolve("t.csv");
+        String rows = ("1," + "x".repeat(1000) + "\r\n").repeat(9000);
+
+        Files.writeString(file, "\uFEFFv,w\r\n" + rows + "1.5,\"\"\r\n");
+        assertThat(read(file, "").where("v = 1.5 AND w = ''").count()).isOne();
+
+        Files.writeString(file, "v,w\n" + rows + "1,2,3\n");
+        assertThatThrownBy(() -> read(file, "")).hasMessageContaining("Line 9002");
+
+        Files.writeString(file, "v,w\n" + rows + "v,w\n");
+        assertThatThrownBy(() -> read(file, "")).hasMessageContaining("repeats the header");
+
+        Files.writeString(file, "v,w\n1,\"" + rows.replace("1,", "a,") + "\"\n");
+        assertThat(read(file, "").select("v").collectAsList())
+                .extracting(row -> row.get(0))
+                .containsExactly(1L);
+    }
+
     @Test
     void needsTheEncodingUnlessItIsUtf8() throws IOException {
         Path file = folder.resolve("t.csv");

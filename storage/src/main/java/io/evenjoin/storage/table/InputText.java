@@ -19,20 +19,26 @@ public final class InputText {
         CompressionCodec codec = new CompressionCodecFactory(hadoop).getCodec(file);
         InputStream stored = file.getFileSystem(hadoop).open(file);
         try {
-            BufferedReader text = new BufferedReader(new InputStreamReader(
-                    codec == null ? stored : codec.createInputStream(stored),
-                    options.encoding().newDecoder()));
-            text.mark(1);
-            if (text.read() != '\uFEFF') {
-                text.reset();
-            }
-            for (int left = options.skippedLines(); left > 0; left--) {
-                text.readLine();
-            }
-            return text;
+            return afterTitle(
+                    new BufferedReader(new InputStreamReader(
+                            codec == null ? stored : codec.createInputStream(stored),
+                            options.encoding().newDecoder())),
+                    options);
         } catch (IOException | RuntimeException failure) {
             stored.close();
             throw failure;
         }
+    }
+
+    /** Moves from the start of a file past its byte-order mark and the skipped lines. */
+    public static BufferedReader afterTitle(BufferedReader text, ReadOptions options) throws IOException {
+        text.mark(1);
+        if (text.read() != '\uFEFF') {
+            text.reset();
+        }
+        for (int left = options.skippedLines(); left > 0; left--) {
+            text.readLine();
+        }
+        return text;
     }
 }
