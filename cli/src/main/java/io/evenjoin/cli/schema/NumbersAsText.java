@@ -32,10 +32,14 @@ import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 
 /**
  * A column that was inferred as text, though a person would take it for numbers or dates. A query may copy it and test
@@ -128,7 +132,14 @@ public final class NumbersAsText {
                     .flatMap(part -> sourceOf(part).stream())
                     .findFirst();
         }
-        return source.filter(any -> value.dataType().existsRecursively(type -> type instanceof StringType));
+        return source.filter(any -> mayHoldText(value.dataType()));
+    }
+
+    private static boolean mayHoldText(DataType type) {
+        return type instanceof StringType
+                || type instanceof ArrayType
+                || type instanceof MapType
+                || type instanceof StructType;
     }
 
     private static List<? extends Expression> partsOf(Expression value) {

@@ -49,6 +49,14 @@ public final class CatalystRules {
         return keysOf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE());
     }
 
+    public static String dateRebaseMode(SQLConf settings) {
+        return String.valueOf(settings.getConf(SQLConf.PARQUET_REBASE_MODE_IN_WRITE()));
+    }
+
+    public static String int96RebaseMode(SQLConf settings) {
+        return String.valueOf(settings.getConf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE()));
+    }
+
     private static Seq<String> keysOf(ConfigEntry<?> setting) {
         return setting.alternatives().$colon$colon(setting.key());
     }

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.plan.LateJoins
-import io.evenjoin.spark.shim.WriteCommands
+import io.evenjoin.spark.shim.{CatalystRules, WriteCommands}
 import io.evenjoin.storage.parquet.TimestampEncoding
 import io.evenjoin.storage.store.Location
 import io.evenjoin.storage.table.TableTimestamps
@@ -88,11 +88,11 @@ private[spark] final class ParquetWithTimestamps(val encoding: TimestampEncoding
    * The mode of INT64 also governs dates. Where those need another, no file can store both as asked, and an old value is refused.
    */
   private def rebaseSetting(settings: SQLConf, schema: StructType): Option[(String, String)] = {
-    val ofInt96 = settings.getConf(SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE).toString
-    val ofInt64 = settings.getConf(SQLConf.PARQUET_REBASE_MODE_IN_WRITE).toString
+    val ofInt96 = CatalystRules.int96RebaseMode(settings)
+    val ofInt64 = CatalystRules.dateRebaseMode(settings)
     Some(encoding).filter(_ => ofInt96 != ofInt64).map {
-      case TimestampEncoding.INT96 => SQLConf.PARQUET_INT96_REBASE_MODE_IN_WRITE.key -> ofInt64
-      case TimestampEncoding.INT64 => SQLConf.PARQUET_REBASE_MODE_IN_WRITE.key -> (if (FileSettings.hasDate(schema)) "EXCEPTION" else ofInt96)
+      case TimestampEncoding.INT96 => CatalystRules.int96RebaseKeys.head -> ofInt64
+      case TimestampEncoding.INT64 => CatalystRules.dateRebaseKeys.head -> (if (FileSettings.hasDate(schema)) "EXCEPTION" else ofInt96)
     }
   }
 }
