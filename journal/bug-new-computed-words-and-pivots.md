@@ -17,3 +17,6 @@ And it replaced the word `current_date` in the whole text of a pivot, though the
 and a call that is wrongly taken for an alias would silently read the real clock.
 
 **Found by** a tester.
+
+**Spark's lexer.** `FixedTime` now takes its tokens from Spark's lexer, in place of a regular expression. It thus knows the whole token before a word, so an alias after `true`, `null`, `END` or an interval's unit needs no `AS`.
+`thatNameNeedsNoAsAfterAKeyword` was an expected failure, and passes.

@@ -5,7 +5,6 @@ import static io.evenjoin.cli.batch.Night.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
-import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -369,7 +368,6 @@ class SecondRunTest {
     }
 
     @Test
-    @KnownBug("computed-words-and-pivots")
     void thatNameNeedsNoAsAfterAKeyword() throws Exception {
         beginAt("2020-11-01T12:00:00Z");
         night.run("""

@@ -1,6 +1,5 @@
 package io.evenjoin.spark.write
 
-import io.evenjoin.storage.definition.SqlText
 import java.time.{Instant, LocalDate, LocalDateTime, ZoneOffset}
 import java.util.Locale
 import org.apache.spark.sql.catalyst.expressions._
@@ -8,8 +7,8 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types.{DateType, Metadata, MetadataBuilder, StringType, TimestampNTZType, TimestampType}
+import scala.jdk.CollectionConverters._
 import scala.util.Try
-import scala.util.matching.Regex
 
 /**
  * Gives an analysed query the time that its session names, if it names one, so that all lines of a batch agree. Spark
@@ -22,16 +21,13 @@ object FixedTime extends Rule[LogicalPlan] {
 
   private val DaysAhead = Map("yesterday" -> -1L, "today" -> 0L, "tomorrow" -> 1L)
 
-  private val Gap = """(?:\s|""" + SqlText.COMMENT + ")*+"
+  private val Kinds = Set("DATE", "TIMESTAMP", "TIMESTAMP_LTZ", "TIMESTAMP_NTZ")
 
-  /** A literal such as `DATE 'today'`, a call that reads the clock, a parenthesis, or else a string, a name or a comment, in which none is looked for. */
-  private val Token = ("""(?i)\b(?<kind>date|timestamp(?:_[ln]tz)?)\b""" + Gap + "(?<value>" + SqlText.QUOTED + ")" +
-    """|(?<![.\w])(?<clock>(?:now|curdate|localtimestamp|unix_timestamp|current_date|current_timestamp)(?=\s*\(\s*\))|current_(?:date|timestamp)\b)(?:\s*\(\s*\))?""" +
-    """|(?:\b(?<keyword>identifier|range|pivot|in)""" + Gap + """)?(?<opening>\()|\)|""" +
-    SqlText.QUOTED + "|(?<comment>" + SqlText.COMMENT + ")").r
+  private val ClocksWithoutParentheses = Set("CURRENT_DATE", "CURRENT_TIMESTAMP")
 
-  /** The end of a text after which a word is an alias. */
-  private val BeforeAlias = """(?i)(?:\bas|[\d'")])\z""".r
+  /** A token after which a word is an alias: `AS`, or the last one of a constant. */
+  private val BeforeAlias =
+    """(?s)AS|TRUE|FALSE|NULL|END|CURRENT_\w+|(YEAR|MONTH|WEEK|DAY|HOUR|MINUTE|\w*SECOND)S?|\.?\d.*|.*['")\]]"""
 
   /** Stands for a parenthesis in which calls are replaced. Elsewhere that would rename a column. */
   private val Early = "early"
@@ -55,36 +51,39 @@ object FixedTime extends Rule[LogicalPlan] {
   /** @param within the open parentheses, innermost first */
   private def inText(sql: String, within: List[String]): String = named.fold(sql) { now =>
     val local = LocalDateTime.ofInstant(now, DateTimeUtils.getZoneId(conf.sessionLocalTimeZone))
-    var open = within
-    var previous = ""
-    var end = 0
-    def valueOf(clock: String) = clock.toLowerCase(Locale.ROOT) match {
-      case "curdate" | "current_date" => s"DATE '${local.toLocalDate}'"
-      case "localtimestamp" => s"TIMESTAMP_NTZ '$local'"
-      case "unix_timestamp" => s"${now.getEpochSecond}L"
-      case _ => s"TIMESTAMP_LTZ '$now'"
-    }
+    val clocks = Map(
+      "CURDATE" -> s"DATE '${local.toLocalDate}'",
+      "CURRENT_DATE" -> s"DATE '${local.toLocalDate}'",
+      "LOCALTIMESTAMP" -> s"TIMESTAMP_NTZ '$local'",
+      "UNIX_TIMESTAMP" -> s"${now.getEpochSecond}L",
+      "NOW" -> s"TIMESTAMP_LTZ '$now'",
+      "CURRENT_TIMESTAMP" -> s"TIMESTAMP_LTZ '$now'")
     def literal(kind: String, word: String) = {
       // Once a year, a local time stands for two instants.
       val isInstant = kind.equalsIgnoreCase("timestamp_ltz") || (kind.equalsIgnoreCase("timestamp") && conf.timestampType == TimestampType)
-      s"$kind '${DaysAhead.get(word).map(days => local.toLocalDate.plusDays(days)).getOrElse(if (isInstant) now else local)}'"
+      s"'${DaysAhead.get(word).map(days => local.toLocalDate.plusDays(days)).getOrElse(if (isInstant) now else local)}'"
     }
-    Token.replaceAllIn(sql, token => Regex.quoteReplacement {
-      previous = Some(sql.substring(end, token.start).trim).filter(_.nonEmpty).getOrElse(previous)
-      val isCall = token.group("clock") != null && open.contains(Early) &&
-        (token.matched.endsWith(")") || BeforeAlias.findFirstIn(previous).isEmpty)
-      if (token.group("comment") == null) previous = token.matched
-      end = token.end
-      if (token.group("opening") != null) open = opened(token.group("keyword"), open)
-      else if (token.matched == ")") open = open.drop(1)
-      if (token.group("kind") != null) stringIn(token.group("value")).flatMap(wordIn).fold(token.matched)(literal(token.group("kind"), _))
-      else if (isCall) valueOf(token.group("clock"))
-      else token.matched
-    })
+    val tokens = SqlToken.of(sql).asScala.toIndexedSeq
+    val texts = tokens.map(_.text).toArray
+    val shown = tokens.indices.filterNot(tokens(_).isHidden)
+    def word(at: Int) = shown.lift(at).fold("")(tokens(_).word)
+    var open = within
+    for (at <- shown.indices) word(at) match {
+      case "(" => open = opened(word(at - 1), open)
+      case ")" => open = open.drop(1)
+      case kind if Kinds(kind) =>
+        for (next <- shown.lift(at + 1); value <- stringIn(texts(next)).flatMap(wordIn)) texts(next) = literal(kind, value)
+      case clock if clocks.contains(clock) && open.contains(Early) && word(at - 1) != "." =>
+        val isCalled = word(at + 1) == "(" && word(at + 2) == ")"
+        if (isCalled) Seq(at + 1, at + 2).foreach(parenthesis => texts(shown(parenthesis)) = "")
+        if (isCalled || (ClocksWithoutParentheses(clock) && !word(at - 1).matches(BeforeAlias))) texts(shown(at)) = clocks(clock)
+      case _ =>
+    }
+    texts.mkString
   }
 
-  /** @param keyword the one before the new parenthesis, or null */
-  private def opened(keyword: String, open: List[String]): List[String] = Option(keyword).fold("")(_.toLowerCase(Locale.ROOT)) match {
+  /** @param keyword the token before the new parenthesis */
+  private def opened(keyword: String, open: List[String]): List[String] = keyword.toLowerCase(Locale.ROOT) match {
     case "identifier" | "range" => Early :: open
     case "in" if open.headOption.contains("pivot") => Early :: open
     case other => other :: open
@@ -92,7 +91,7 @@ object FixedTime extends Rule[LogicalPlan] {
 
   /** The text between the quotes, unless they hold a name, as they may in `SELECT date "today"`. */
   private def stringIn(quoted: String): Option[String] =
-    if (quoted.startsWith("`") || (quoted.startsWith("\"") && conf.doubleQuotedIdentifiers)) None
+    if (quoted.length < 2 || !"'\"".contains(quoted.last) || (quoted.startsWith("\"") && conf.doubleQuotedIdentifiers)) None
     else Some(quoted.dropWhile(_.isLetter).drop(1).dropRight(1))
 
   /** The word by which the text depends on the clock. Spark ignores a time zone after it. */
