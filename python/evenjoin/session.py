@@ -8,12 +8,13 @@ from pathlib import Path
 
 PACKAGE = Path(__file__).parent
 EXTENSION = "io.evenjoin.spark.EvenJoinExtensions"
+PLUGIN = "io.evenjoin.resilience.ResiliencePlugin"
 
 
-def configure(builder):
-    """Returns the builder with evenjoin's jar and extension added to those that it, or the site, has named.
+def configure(builder, quick_recovery: bool = False):
+    """Returns the builder with evenjoin's jar, extension and plugin added to those that it, or the site, has named.
 
-    Call it after the builder's other settings, and before any session exists.
+    Call it after the builder's other settings, and before any session exists. Without quick_recovery, it leaves the plugin out.
     """
     from pyspark import SparkContext
 
@@ -23,6 +24,8 @@ def configure(builder):
     if running is not None and EXTENSION not in running.getConf().get("spark.sql.extensions", ""):
         warnings.warn("Spark is running without evenjoin. Call spark.stop() first, since extensions load only at the start.", stacklevel=2)
     ours = {"spark.jars": jar().as_uri(), "spark.sql.extensions": EXTENSION}
+    if quick_recovery:
+        ours["spark.plugins"] = PLUGIN
     has_jvm = SparkContext._gateway is not None or "PYSPARK_GATEWAY_PORT" in os.environ
     site = _join_jvm(builder) if has_jvm else _spark_defaults()
     for key, value in ours.items():

@@ -50,6 +50,9 @@ final class DriverAgent implements DriverPlugin {
     public Map<String, String> init(SparkContext spark, PluginContext context) {
         this.spark = spark;
         hasShuffleService = context.conf().getBoolean("spark.shuffle.service.enabled", false);
+        if (!spark.isLocal()) {
+            FaultSettings.addTo(context.conf());
+        }
         if (!spark.isLocal() && !spark.version().startsWith("3.")) {
             context.conf().setIfMissing("spark.shuffle.manager", ResilientShuffleManager.class.getName());
         }

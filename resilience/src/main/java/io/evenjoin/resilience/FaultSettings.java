@@ -4,18 +4,26 @@ import static java.util.Map.entry;
 
 import io.evenjoin.resilience.hdfs.ResilientFileSystem;
 import java.util.Map;
+import org.apache.spark.SparkConf;
 
 /**
  * The Spark settings with which a job outlives failing machines in good time. They must be set before Spark starts; the
  * command line does so on any cluster. With the defaults, one frozen worker holds a job up for ten minutes.
  */
 public final class FaultSettings {
+    private static final String NETWORK_TIMEOUT = "spark.network.timeout";
+    private static final String SILENCE = "30s";
+
+    /** These are the application's to choose, since Spark reads them before it loads a plugin. */
     public static final Map<String, String> OF_CLUSTER = Map.ofEntries(
             entry("spark.plugins", ResiliencePlugin.class.getName()),
             // The failure detector acts first. These only clean up after it, and so can be generous.
             entry("spark.executor.heartbeatInterval", "5s"),
-            entry("spark.network.timeout", "30s"),
-            entry("spark.network.timeoutInterval", "5s"),
+            entry(NETWORK_TIMEOUT, SILENCE),
+            entry("spark.network.timeoutInterval", "5s"));
+
+    /** The plugin sets these itself, which is in time for the scheduler and the executors, but not for the driver's own fetches. */
+    public static final Map<String, String> OF_PLUGIN = Map.ofEntries(
             entry("spark.shuffle.io.connectionCreationTimeout", "5s"),
             entry("spark.shuffle.io.retryWait", "1s"),
             // A task fetches a broadcast from a random executor that has it, even an excluded one, before it tries the
@@ -51,6 +59,14 @@ public final class FaultSettings {
             hadoop("ipc.client.rpc-timeout.ms", 15_000));
 
     private FaultSettings() {}
+
+    /** Adds the plugin's settings where the application has made none. */
+    static void addTo(SparkConf application) {
+        OF_PLUGIN.forEach(application::setIfMissing);
+        if (!application.contains(NETWORK_TIMEOUT)) {
+            application.setIfMissing("spark.shuffle.io.connectionTimeout", SILENCE);
+        }
+    }
 
     private static Map.Entry<String, String> hadoop(String key, Object value) {
         return entry("spark.hadoop." + key, value.toString());

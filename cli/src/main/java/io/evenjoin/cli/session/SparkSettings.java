@@ -134,7 +134,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         if (isEmbedded(master)) {
             return settings.with(EMBEDDED);
         }
-        SparkSettings onCluster = settings.with(FaultSettings.OF_CLUSTER).with(PLUGINS);
+        SparkSettings onCluster = settings.with(FaultSettings.OF_CLUSTER)
+                .with(FaultSettings.OF_PLUGIN)
+                .with(PLUGINS);
         if (master.startsWith(LOCAL_CLUSTER)) {
             // Its master and workers run in this process, but Spark makes up no secret for them.
             onCluster = onCluster.with(Map.of(
@@ -168,6 +170,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         return new SparkSettings(EVERYWHERE, Optional.of(cluster))
                 .with(FaultSettings.OF_HDFS_CLIENT)
                 .with(FaultSettings.OF_CLUSTER)
+                .with(FaultSettings.OF_PLUGIN)
                 .with(PLUGINS);
     }
 
