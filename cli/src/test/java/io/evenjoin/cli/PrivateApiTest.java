@@ -58,6 +58,7 @@ class PrivateApiTest {
                         "isZombie",
                         "nextTaskId",
                         "numTasks",
+                        "parent",
                         "partitionToIndex",
                         "rootPool",
                         "shuffleStatuses",
@@ -66,6 +67,7 @@ class PrivateApiTest {
                         "runningTasks",
                         "runningTasksSet",
                         "taskAttempts",
+                        "taskIdToTaskSetManager",
                         "taskInfos",
                         "taskSet",
                         "tasksSuccessful");

@@ -6,6 +6,7 @@ import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.shim.TaskMemory;
+import io.evenjoin.spark.stage.ClaimingTask;
 import io.evenjoin.spark.stage.MappedRdd;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -36,6 +37,14 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
         return new SinkOutput<>(before(
                         sinks, projection, firstTask, work.spec().tuning().batchRows()))
                 .attempts(tasks, work);
+    }
+
+    /** A projection that asks for its task's number needs a fixed order, and is never given claimed units. */
+    @Override
+    public ClaimingTask<Attempt<Projected<R>>> claiming(TaskWork work) {
+        return new SinkOutput<>(
+                        before(sinks, projection, 0, work.spec().tuning().batchRows()))
+                .claiming(work);
     }
 
     @Override

@@ -7,11 +7,13 @@ import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.shim.ShuffleRange;
 import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.stage.ClaimingTask;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
@@ -27,7 +29,19 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
     public MappedRdd<WorkUnit, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         return new MappedRdd<>(
                 tasks,
-                (units, context) -> List.of(attempt(work, units, context)).iterator());
+                (units, context) -> List.of(attempt(work, outcomes -> work.join(units, outcomes, context), context))
+                        .iterator());
+    }
+
+    @Override
+    public ClaimingTask<Attempt<R>> claiming(TaskWork work) {
+        return (units, context) -> {
+            try (UnitInputs inputs = work.inputs(units, context)) {
+                Attempt<R> ended = attempt(work, outcomes -> work.joinInputs(inputs, outcomes, context), context);
+                return new ClaimingTask.Result<>(
+                        units.first(ended.finished().outcomes().size()), ended);
+            }
+        };
     }
 
     @Override
@@ -39,9 +53,10 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
         return "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
     }
 
-    private Attempt<R> attempt(TaskWork work, Iterator<WorkUnit> units, TaskContext context) {
+    private Attempt<R> attempt(
+            TaskWork work, Function<Consumer<TileOutcome>, OutputBatches> join, TaskContext context) {
         List<TileOutcome> outcomes = new ArrayList<>();
-        OutputBatches outputs = work.join(units, outcomes::add, context);
+        OutputBatches outputs = join.apply(outcomes::add);
         try (OutputSink<R> sink = sinks.open(attemptName(context), work.sinkMemoryBytes())) {
             int begun = 0;
             try {

@@ -5,11 +5,14 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.execution.TaskOutput.Attempt;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shuffle.MatchStore;
+import io.evenjoin.spark.stage.ClaimingStage;
+import io.evenjoin.spark.stage.ClaimingTask;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.io.Serializable;
@@ -86,6 +89,37 @@ final class SparkStages<R extends Serializable> implements Stages {
     }
 
     @Override
+    public boolean takesClaims() {
+        return runner.takesClaims()
+                && setup.taskOutput().mayRepack()
+                && !tables.spec().tuning().fixedOrder();
+    }
+
+    @Override
+    public List<Claimed> joinByClaims(String stage, ClaimableUnits units) {
+        if (stage.startsWith("join")) {
+            logTiles(units.units());
+        }
+        ClaimingTask<Attempt<R>> joining = setup.taskOutput().claiming(tables.work());
+        long maxBytes = reportedBytesOfEach(units.units());
+        MatchStore store = tables.matchStore();
+        ClaimingTask<Attempt<R>> task = (claimed, context) -> {
+            ClaimingTask.Result<Attempt<R>> ended = joining.run(claimed, context);
+            return new ClaimingTask.Result<>(
+                    ended.units(), ended.value().map(outcome -> store.keepAbove(maxBytes, outcome)));
+        };
+        var winners = runner.collectByClaims(
+                stage,
+                units,
+                new ClaimingStage.Tasks<>(
+                        tables::tasks, task, tables.spec().tuning().cores()));
+        winners.forEach(winner -> count(winner.value(), setup.taskOutput(), taskResults::add));
+        return winners.stream()
+                .map(winner -> new Claimed(winner.units(), winner.value().finished()))
+                .toList();
+    }
+
+    @Override
     public List<Finished> estimate(List<Task> tasks) {
         return run("estimate", tasks, new SinkOutput<>(DiscardSink.FACTORY), discarded -> {});
     }
@@ -103,11 +137,7 @@ final class SparkStages<R extends Serializable> implements Stages {
                 keepingMatches(attempts, tasks),
                 tasks.stream().map(Task::cost).toList(),
                 repacks);
-        winners.stream().flatMap(Optional::stream).forEach(winner -> {
-            output.count(winner);
-            results.accept(winner.result());
-            shuffledBytes += winner.fetchedBytes();
-        });
+        winners.stream().flatMap(Optional::stream).forEach(winner -> count(winner, output, results));
         advanced = winners.stream().anyMatch(Optional::isPresent);
         return winners.stream()
                 .map(winner -> winner.map(Attempt::finished).orElse(Finished.NOTHING))
@@ -121,16 +151,23 @@ final class SparkStages<R extends Serializable> implements Stages {
         return gathered;
     }
 
+    private <T> void count(Attempt<T> winner, TaskOutput<T> output, Consumer<T> results) {
+        output.count(winner);
+        results.accept(winner.result());
+        shuffledBytes += winner.fetchedBytes();
+    }
+
     /** Gives each unit that reports matches an equal part of what the driver takes. Any that has more keeps them all. */
-    private <T> RDD<Attempt<T>> keepingMatches(RDD<Attempt<T>> attempts, List<Task> tasks) {
+    private long reportedBytesOfEach(List<Task> tasks) {
         long reporting = tasks.stream()
                 .flatMap(task -> task.units().stream())
                 .filter(unit -> unit.reportsMatches(tables.spec().type()))
                 .count();
-        if (reporting == 0) {
-            return attempts;
-        }
-        long maxBytes = setup.reportedMatchBytes() / reporting;
+        return setup.reportedMatchBytes() / Math.max(1, reporting);
+    }
+
+    private <T> RDD<Attempt<T>> keepingMatches(RDD<Attempt<T>> attempts, List<Task> tasks) {
+        long maxBytes = reportedBytesOfEach(tasks);
         MatchStore store = tables.matchStore();
         return new MappedRdd<>(
                 attempts,

@@ -4,6 +4,7 @@ import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.round.Stages.Finished;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.stage.ClaimingTask;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.List;
@@ -22,6 +23,11 @@ interface TaskOutput<R> {
      */
     default boolean mayRepack() {
         return false;
+    }
+
+    /** What a task does that claims its units, which it can only if they {@link #mayRepack may be repacked}. */
+    default ClaimingTask<Attempt<R>> claiming(TaskWork work) {
+        throw new UnsupportedOperationException("This output needs a fixed list of units for each task");
     }
 
     /** Called on the driver for each attempt that won, before the next stage is planned. */

@@ -34,6 +34,7 @@ import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
 import io.evenjoin.spark.shuffle.ShuffleBlockReader;
 import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.stage.ClaimedUnits;
 import io.evenjoin.spark.stage.TaskClock;
 import io.evenjoin.spark.stage.TaskSettings;
 import java.io.Serializable;
@@ -130,19 +131,24 @@ record TaskWork(
 
     /** Joins the units one after another, as their output is read. That may be in a task of Spark's own. */
     OutputBatches join(Iterator<WorkUnit> ofTask, Consumer<TileOutcome> outcomes, TaskContext context) {
-        OutputBatches outputs = settings.applyTo(() -> open(ofTask, outcomes, context));
+        return joinInputs(UnitInputs.ofList(ofTask, shuffles, context), outcomes, context);
+    }
+
+    UnitInputs inputs(ClaimedUnits units, TaskContext context) {
+        return UnitInputs.ofClaims(units, shuffles, spec.tuning().joinMemoryBytes(), context);
+    }
+
+    OutputBatches joinInputs(Iterator<UnitInputs.Input> inputs, Consumer<TileOutcome> outcomes, TaskContext context) {
+        OutputBatches outputs = settings.applyTo(() -> open(inputs, outcomes, context));
         return () -> settings.applyTo(outputs::next);
     }
 
-    private OutputBatches open(Iterator<WorkUnit> ofTask, Consumer<TileOutcome> outcomes, TaskContext context) {
+    private OutputBatches open(Iterator<UnitInputs.Input> inputs, Consumer<TileOutcome> outcomes, TaskContext context) {
         PairFilter condition = operands.filter();
-        List<WorkUnit> units = new ArrayList<>();
-        ofTask.forEachRemaining(units::add);
-        ShuffleBlockReader reader =
-                shuffles.read(units.stream().map(WorkUnit::fetch).toList(), context);
         long kept = keepMinimum(context);
         ReusedArrays arrays = new ReusedArrays();
-        return OutputBatches.ofEach(units, unit -> {
+        return OutputBatches.<UnitInputs.Input>ofEach(() -> inputs, input -> {
+            WorkUnit unit = input.unit();
             long wantedBytes = TaskResources.memoryFor(
                     (long) unit.held().rows(), (long) unit.held().bytes());
             TaskMemory memory = TaskMemory.reserve(
@@ -150,7 +156,7 @@ record TaskWork(
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
             WorkUnit complete = unit instanceof WorkUnit.Padding padding ? withAllMatches(padding, context) : unit;
             TileJoin join = new TileJoin(spec, counting(condition, unit), complete, resources);
-            Iterator<Frame> frames = reader.next();
+            Iterator<Frame> frames = input.frames().apply(kept + memory.getUsed());
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()

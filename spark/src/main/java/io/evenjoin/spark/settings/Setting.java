@@ -90,6 +90,14 @@ public enum Setting {
             "0",
             "About the most rows for one task, so that other users of the application get its core soon; 0 is no limit."
                     + " It makes more and smaller files."),
+    /**
+     * True keeps the cores busy to a stage's end, uses new executors at once, and runs a slow worker's units again. It is off
+     * until fault runs have tried it. Turn it on for shared or elastic clusters. See journal/workers-claim-units.md.
+     */
+    CLAIM_UNITS(
+            "claimUnits",
+            "false",
+            "Whether the tasks of a write ask the driver for one unit of work after another. If not, each gets a fixed list."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
             "maxBuckets",

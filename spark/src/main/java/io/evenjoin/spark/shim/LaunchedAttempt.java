@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskLocality;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSetManager;
 import scala.Option;
 
@@ -40,6 +41,19 @@ public final class LaunchedAttempt implements TaskAttempt {
                 .map(TaskAttempt.class::cast);
     }
 
+    /** Returns the attempt with this id, unless it has ended. */
+    public static Optional<TaskAttempt> running(SparkContext spark, long id) {
+        TaskSchedulerImpl scheduler = (TaskSchedulerImpl) spark.taskScheduler();
+        synchronized (scheduler) {
+            return Optional.ofNullable(scheduler.taskIdToTaskSetManager().get(id))
+                    .map(stage -> {
+                        TaskInfo info = stage.taskInfos().apply(id);
+                        return new LaunchedAttempt(
+                                info.partitionId(), info, stage.taskSet().stageAttemptId());
+                    });
+        }
+    }
+
     private static Stream<LaunchedAttempt> newest(TaskSetManager stage, int partition) {
         Option<Object> index = stage.partitionToIndex().get(partition);
         return index.isEmpty() || stage.taskAttempts()[(Integer) index.get()].isEmpty()
@@ -62,7 +76,8 @@ public final class LaunchedAttempt implements TaskAttempt {
 
     @Override
     public Worker executor() {
-        return new Worker(info.executorId(), info.host());
+        // Under a local master, the scheduler may know the executor by another host name than its blocks have.
+        return info.executorId().equals("driver") ? ExecutorState.self() : new Worker(info.executorId(), info.host());
     }
 
     @Override

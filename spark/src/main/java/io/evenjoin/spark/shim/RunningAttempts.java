@@ -50,8 +50,7 @@ public final class RunningAttempts {
             List<TaskSetManager> own = stagesWith(spark, property).toList();
             return stagesIn(spark.taskScheduler().rootPool())
                     .filter(stage -> !own.contains(stage) && !stage.isZombie())
-                    .anyMatch(stage -> stage.runningTasks() + stage.tasksSuccessful() < stage.numTasks()
-                            || hasPrefix(stage, prefix));
+                    .anyMatch(stage -> OtherJobs.unstarted(stage) > 0 || hasPrefix(stage, prefix));
         }
     }
 
@@ -107,7 +106,7 @@ public final class RunningAttempts {
     }
 
     /** All stages in a pool. Spark's own list leaves out those that have no task left to start. */
-    private static Stream<TaskSetManager> stagesIn(Schedulable pool) {
+    static Stream<TaskSetManager> stagesIn(Schedulable pool) {
         return pool instanceof TaskSetManager stage
                 ? Stream.of(stage)
                 : pool.schedulableQueue().stream().flatMap(RunningAttempts::stagesIn);

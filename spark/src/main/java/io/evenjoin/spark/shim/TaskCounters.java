@@ -44,6 +44,11 @@ public final class TaskCounters {
         metrics.setBytesWritten(metrics.bytesWritten() + bytes);
     }
 
+    public static void addFetchWait(TaskContext task, long millis) {
+        task.taskMetrics().createTempShuffleReadMetrics().incFetchWaitTime(millis);
+        task.taskMetrics().mergeShuffleReadMetrics();
+    }
+
     public static void addShuffledRows(TaskContext task, long rows) {
         task.taskMetrics().shuffleWriteMetrics().incRecordsWritten(rows);
     }

@@ -95,7 +95,7 @@ public final class ShuffleBlockReader {
     /**
      * Opens spans up to Spark's limit on a reader's bytes in flight. A single larger one keeps to that limit by itself.
      */
-    private void openAhead() {
+    void openAhead() {
         try {
             while (!unopened.isEmpty() && open.size() < MAX_OPEN_SPANS) {
                 long bytes =

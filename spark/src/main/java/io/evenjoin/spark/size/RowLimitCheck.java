@@ -9,6 +9,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.stage.ClaimedUnits;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
@@ -89,14 +90,20 @@ final class RowLimitCheck extends SparkListener implements AutoCloseable {
         public OutputSink<R> open(String attemptName, long memoryBytes) {
             OutputSink<R> sink = sinks.open(attemptName, memoryBytes);
             RowsByTask.Task task = new RowsByTask.Task(TaskContext.get().stageId(), TaskContext.getPartitionId());
+            Optional<ClaimedUnits> claimed = ClaimedUnits.ofThisTask();
             return new OutputSink<>() {
+                private RowsByTask.Task part = task;
+                private long rowsBeforePart;
                 private long rows;
 
                 @Override
                 public void accept(OutputBatch output) {
+                    RowsByTask.Task now = claimed.map(RowsByTask.Task::ofUnit).orElse(task);
+                    rowsBeforePart = now.equals(part) ? rowsBeforePart : rows;
+                    part = now;
                     rows += output instanceof Candidates ? 0 : output.rows();
                     requireWithin(maxRows, rows);
-                    rowsByTask.add(new RowsByTask.Count(task, rows));
+                    rowsByTask.add(new RowsByTask.Count(part, rows - rowsBeforePart));
                     sink.accept(output);
                 }
 

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.size;
 
+import io.evenjoin.spark.stage.ClaimedUnits;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +16,12 @@ final class RowsByTask extends AccumulatorV2<RowsByTask.Count, RowsByTask> {
 
     private final ConcurrentHashMap<Task, Long> rows = new ConcurrentHashMap<>();
 
-    record Task(int stage, int partition) implements Serializable {}
+    record Task(int stage, int partition) implements Serializable {
+        /** A claimed unit may run again in any task, so it is counted as a task of its own. */
+        static Task ofUnit(ClaimedUnits units) {
+            return new Task(-units.stage(), units.current());
+        }
+    }
 
     record Count(Task task, long rows) {}
 

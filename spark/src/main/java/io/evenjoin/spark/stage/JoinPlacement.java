@@ -2,8 +2,10 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.placement.CappedStage;
 import io.evenjoin.core.placement.Patience;
 import io.evenjoin.core.placement.StallPolicy;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.placement.WorkerPool;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.spark.failure.Quorum;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -27,7 +30,9 @@ final class JoinPlacement {
     private final int plannedWorkers;
     private final Patience patience;
     private final StallPolicy stalls;
-    private final List<PlacedRdd<?>> stages = new ArrayList<>();
+    private final List<CappedStage> stages = new ArrayList<>();
+    private final List<PlacedRdd<?>> declining = new ArrayList<>();
+    private Set<Worker> executorsUp = Set.of();
 
     JoinPlacement(
             SparkContext spark,
@@ -61,18 +66,23 @@ final class JoinPlacement {
 
     /** Begins a stage. Those before it are still placed, if their tasks run again. */
     void begin(PlacedRdd<?> stage) {
+        declining.add(stage);
+        begin(stage.placement());
+    }
+
+    void begin(CappedStage stage) {
         stages.add(stage);
         int expected = ExpectedWorkers.of(spark);
         // The limit of dynamic allocation is a ceiling, and no promise.
         int ofDynamic = patience.awaitsMissing() ? Math.min(plannedWorkers, expected) : 0;
         pool.beginStage(ExecutorState.isDynamic(spark) ? ofDynamic : expected);
         update();
-        stalls.begin(stage.placement());
+        stalls.begin(stage);
     }
 
     /** Takes note of the workers that are up. Throws if they have been too few for the timeout. */
     void update() {
-        workers.now();
+        executorsUp = Set.copyOf(workers.now());
         quorum.ifPresent(needed -> {
             needed.check(spark, () -> LiveWorkers.count(spark)).ifPresent(tooFew -> {
                 throw tooFew;
@@ -80,11 +90,11 @@ final class JoinPlacement {
             pool.noteQuorum(needed.isMetBy(spark, () -> LiveWorkers.count(spark)));
         });
         pool.update(ExecutorState.cores(spark));
-        for (PlacedRdd<?> stage : stages) {
+        for (CappedStage stage : stages) {
             if (stage == stages.get(stages.size() - 1)) {
-                stage.placement().follow(loads.volumes());
+                stage.follow(loads.volumes());
             } else {
-                stage.placement().update();
+                stage.update();
             }
         }
     }
@@ -96,7 +106,20 @@ final class JoinPlacement {
     boolean shouldResubmit() {
         return (waiting().stream().anyMatch(PlacedRdd::prefersHosts)
                         || RunningAttempts.othersWantCores(spark, jobProperty(), LiveWorkers.JOB_PROPERTY_PREFIX))
-                && stages.stream().noneMatch(stage -> stage.placement().hasRunningTasks());
+                && !hasRunningTasks();
+    }
+
+    boolean hasRunningTasks() {
+        return stages.stream().anyMatch(CappedStage::hasRunningTasks);
+    }
+
+    boolean hasDeclinedTasks() {
+        return !waiting().isEmpty();
+    }
+
+    /** As of the last {@link #update}. */
+    Set<Worker> executorsUp() {
+        return executorsUp;
     }
 
     /** For the next submission. A task's own hosts may be among those that have no room. */
@@ -112,7 +135,7 @@ final class JoinPlacement {
     }
 
     private List<PlacedRdd<?>> waiting() {
-        return stages.stream()
+        return declining.stream()
                 .filter(stage -> stage.placement().hasWaitingTasks())
                 .toList();
     }

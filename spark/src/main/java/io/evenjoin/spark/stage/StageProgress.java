@@ -25,13 +25,18 @@ public final class StageProgress {
     private final List<TaskCost> costs;
     private final double pairsPerRow;
     private final boolean visitsAllPairs;
+    private final boolean isClaimed;
     private final double plannedWork;
     private final Set<Integer> completed = ConcurrentHashMap.newKeySet();
 
     private final Map<Integer, Double> workByTask = new ConcurrentHashMap<>();
 
-    /** @param pairsPerRow how many pairs take as long as one row takes to be read */
-    StageProgress(List<TaskCost> costs, double pairsPerRow, boolean visitsAllPairs) {
+    /**
+     * @param pairsPerRow how many pairs take as long as one row takes to be read
+     * @param isClaimed whether the costs are those of units, which any task may claim
+     */
+    StageProgress(List<TaskCost> costs, double pairsPerRow, boolean visitsAllPairs, boolean isClaimed) {
+        this.isClaimed = isClaimed;
 
         this.visitsAllPairs = visitsAllPairs;
         this.costs = costs;
@@ -46,6 +51,13 @@ public final class StageProgress {
 
     /** The share of the stage that is done, from 0 to 1. It changes whenever a task does any work, and only then. */
     double share() {
+        if (isClaimed) {
+            return 1
+                    - shareLeft(workByTask.values().stream()
+                                    .mapToDouble(Double::doubleValue)
+                                    .sum()
+                            / plannedWork);
+        }
         double left = 0;
         for (int task = 0; task < costs.size(); task++) {
             double planned = work(costs.get(task));
@@ -62,7 +74,7 @@ public final class StageProgress {
     void succeeded(int task, List<AccumulableInfo> metrics) {
         advanced(task, metrics);
         // A tile that proves too heavy is deferred to a later stage, with all its pairs.
-        if (!visitsAllPairs || !costs.get(task).isProduct() || work(metrics) > work(costs.get(task)) / 2) {
+        if (isClaimed || !visitsAllPairs || !costs.get(task).isProduct() || work(metrics) > work(costs.get(task)) / 2) {
             completed.add(task);
         }
     }

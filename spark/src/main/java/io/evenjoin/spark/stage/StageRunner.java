@@ -5,10 +5,12 @@ import io.evenjoin.core.placement.StagePlacement;
 import io.evenjoin.core.placement.StallTimer;
 import io.evenjoin.core.placement.StallTimer.Watched;
 import io.evenjoin.core.round.WorkerLoads;
+import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.RunningAttempts;
@@ -51,8 +53,9 @@ public final class StageRunner {
     private final TaskSettings settings;
     private final Optional<Quorum> quorum;
     private final Duration inputTimeout;
+    private final boolean takesClaims;
     private final long joinStartNanos = System.nanoTime();
-    private CompletableFuture<Void> lastJobEnded = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> allJobsEnded = CompletableFuture.completedFuture(null);
 
     public StageRunner(
             SparkContext spark,
@@ -68,6 +71,11 @@ public final class StageRunner {
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
         placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
+        takesClaims = Boolean.parseBoolean(Setting.CLAIM_UNITS.choice(conf, "true", "false"));
+    }
+
+    public boolean takesClaims() {
+        return takesClaims;
     }
 
     public TaskClock clock() {
@@ -116,6 +124,12 @@ public final class StageRunner {
                 .toList();
     }
 
+    /** Runs a stage whose tasks claim its units under the load cap, and returns the results that count. */
+    public <T> List<ClaimingTask.Result<T>> collectByClaims(
+            String name, ClaimableUnits units, ClaimingStage.Tasks<T> tasks) {
+        return new ClaimingStage<>(name, units, tasks, this, spark, placement).run(timeline);
+    }
+
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
@@ -133,7 +147,7 @@ public final class StageRunner {
      * cancellation it acts on its fetch failures, and Spark 3.5 stops altogether if their shuffle is gone.
      */
     public void removeShuffles(List<Integer> shuffleIds) {
-        var unused = lastJobEnded.thenRun(() -> ShuffleFiles.remove(spark, shuffleIds));
+        var unused = allJobsEnded.thenRun(() -> ShuffleFiles.remove(spark, shuffleIds));
     }
 
     private <T> TaskResults<T> collect(String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough) {
@@ -147,8 +161,43 @@ public final class StageRunner {
                 tasks, new StagePlacement(costs, placement.pool()), placement.jobProperty(), clock(), settings);
     }
 
-    private <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
+    <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
         return new PlacedRdd<>(tasks, null, placement.jobProperty(), clock(), settings);
+    }
+
+    RetryPolicy.ForStage retries(String stage) {
+        return new RetryPolicy.ForStage(stage, inputTimeout, joinStartNanos);
+    }
+
+    /**
+     * Submits a job, and has Spark interrupt the tasks that it cancels. One may be waiting for a machine that is gone,
+     * and must give up its core.
+     */
+    SimpleFutureAction<?> submit(Supplier<SimpleFutureAction<?>> job) {
+        awaitQuorum();
+        placement.update();
+        String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
+        spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
+        spark.setLocalProperty(placement.jobProperty(), spark.isLocal() ? null : "true");
+        try {
+            return job.get();
+        } finally {
+            spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
+            spark.setLocalProperty(placement.jobProperty(), null);
+        }
+    }
+
+    /** To be called for each job that is submitted. The action runs on another thread. */
+    void whenEnded(SimpleFutureAction<?> job, Runnable action) {
+        CompletableFuture<Void> forgotten = new CompletableFuture<>();
+        allJobsEnded = CompletableFuture.allOf(allJobsEnded, forgotten);
+        job.onComplete(
+                outcome -> {
+                    forgotten.complete(null);
+                    action.run();
+                    return BoxedUnit.UNIT;
+                },
+                ExecutionContext.global());
     }
 
     private final class Stage {
@@ -181,11 +230,13 @@ public final class StageRunner {
             placed.prefer(
                     placed.isCapped() ? Locality.evenHosts(costs, workers.now()) : Locality.hostsWithInput(costs));
             StageProgress progress = timeline.begin(name, costs);
-            RetryPolicy.ForStage retries = new RetryPolicy.ForStage(name, inputTimeout, joinStartNanos);
-            try (TaskEvents unused = new TaskEvents(placed, progress)) {
+            RetryPolicy.ForStage retries = retries(name);
+            try (TaskEvents events = new TaskEvents(spark, progress)) {
+                events.follow(placed, 0);
                 for (boolean done = costs.isEmpty(); !done; ) {
                     try {
-                        done = await(submit());
+                        stall.noteSubmission();
+                        done = await(submit(submitUnfinished));
                         if (!done) {
                             Thread.sleep(POLL.toMillis());
                             placement.dropPreferences();
@@ -200,26 +251,7 @@ public final class StageRunner {
                     }
                 }
             }
-            timeline.end();
-        }
-
-        /**
-         * Submits the unfinished tasks, and has Spark interrupt those that it cancels. One may be waiting for a machine
-         * that is gone, and must give up its core.
-         */
-        private SimpleFutureAction<?> submit() {
-            awaitQuorum();
-            placement.update();
-            stall.noteSubmission();
-            String before = spark.getLocalProperty(INTERRUPT_ON_CANCEL);
-            spark.setLocalProperty(INTERRUPT_ON_CANCEL, "true");
-            spark.setLocalProperty(placement.jobProperty(), spark.isLocal() ? null : "true");
-            try {
-                return submitUnfinished.get();
-            } finally {
-                spark.setLocalProperty(INTERRUPT_ON_CANCEL, before);
-                spark.setLocalProperty(placement.jobProperty(), null);
-            }
+            timeline.end(costs.size());
         }
 
         /**
@@ -228,15 +260,7 @@ public final class StageRunner {
          */
         private boolean await(SimpleFutureAction<?> job) throws InterruptedException {
             CountDownLatch ended = new CountDownLatch(1);
-            CompletableFuture<Void> forgotten = new CompletableFuture<>();
-            lastJobEnded = forgotten;
-            job.onComplete(
-                    outcome -> {
-                        forgotten.complete(null);
-                        ended.countDown();
-                        return BoxedUnit.UNIT;
-                    },
-                    ExecutionContext.global());
+            whenEnded(job, ended::countDown);
             try {
                 RunningAttempts watched = new RunningAttempts(spark, placement.jobProperty());
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
@@ -285,7 +309,7 @@ public final class StageRunner {
     /**
      * Waits while the workers are too few, so that a minority does not take the whole load. Throws after the timeout.
      */
-    private void awaitQuorum() {
+    void awaitQuorum() {
         quorum.ifPresent(needed -> needed.await(spark, () -> workers.now().size()));
     }
 }

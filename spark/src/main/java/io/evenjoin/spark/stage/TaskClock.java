@@ -34,6 +34,11 @@ public record TaskClock(LongAccumulator running, LongAccumulator fetching, LongA
         writing.add(System.nanoTime() - startNanos);
     }
 
+    /** Counts the time since then as idle, although the task holds its core. */
+    void idledSince(long startNanos) {
+        running.add(startNanos - System.nanoTime());
+    }
+
     /** Returns the times of a stage for which the cores had so long in all, and starts again from zero. */
     CoreTime take(long availableMillis) {
         CoreTime time = new CoreTime(

@@ -2,9 +2,9 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.spark.rows.Expressions;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
@@ -13,39 +13,46 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 
-/** Finds the tasks of one RDD among Spark's events, and tells the stage's progress of them, until it is closed. */
+/** Finds the tasks of some RDDs among Spark's events, and tells the stage's progress of them, until it is closed. */
 final class TaskEvents extends SparkListener implements AutoCloseable {
-    private final RDD<?> tasks;
+    private final SparkContext spark;
     private final StageProgress progress;
-    private final Set<Integer> stageIds = new HashSet<>();
+    private final Map<Integer, Integer> firstTaskByRdd = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> firstTaskByStage = new HashMap<>();
     private final Map<Long, Integer> taskByAttempt = new HashMap<>();
 
-    TaskEvents(RDD<?> tasks, StageProgress progress) {
+    TaskEvents(SparkContext spark, StageProgress progress) {
         this.progress = progress;
-        this.tasks = tasks;
-        tasks.context().addSparkListener(this);
+        this.spark = spark;
+        spark.addSparkListener(this);
+    }
+
+    /** @param firstTask the number by which the progress knows the RDD's first partition */
+    void follow(RDD<?> tasks, int firstTask) {
+        firstTaskByRdd.put(tasks.id(), firstTask);
     }
 
     @Override
     public void onStageSubmitted(SparkListenerStageSubmitted event) {
-        if (Expressions.list(event.stageInfo().rddInfos()).stream().anyMatch(rdd -> rdd.id() == tasks.id())) {
-            stageIds.add(event.stageInfo().stageId());
-        }
+        Expressions.list(event.stageInfo().rddInfos()).stream()
+                .filter(rdd -> firstTaskByRdd.containsKey(rdd.id()))
+                .forEach(rdd -> firstTaskByStage.put(event.stageInfo().stageId(), firstTaskByRdd.get(rdd.id())));
     }
 
     @Override
     public void onTaskStart(SparkListenerTaskStart event) {
         TaskInfo task = event.taskInfo();
-        if (stageIds.contains(event.stageId())) {
-            taskByAttempt.put(task.taskId(), task.partitionId());
+        if (firstTaskByStage.containsKey(event.stageId())) {
+            taskByAttempt.put(task.taskId(), firstTaskByStage.get(event.stageId()) + task.partitionId());
         }
     }
 
     @Override
     public void onTaskEnd(SparkListenerTaskEnd event) {
         TaskInfo task = event.taskInfo();
-        if (taskByAttempt.remove(task.taskId()) != null && task.successful()) {
-            progress.succeeded(task.partitionId(), Expressions.list(task.accumulables()));
+        Integer number = taskByAttempt.remove(task.taskId());
+        if (number != null && task.successful()) {
+            progress.succeeded(number, Expressions.list(task.accumulables()));
         }
     }
 
@@ -61,6 +68,6 @@ final class TaskEvents extends SparkListener implements AutoCloseable {
 
     @Override
     public void close() {
-        tasks.context().removeSparkListener(this);
+        spark.removeSparkListener(this);
     }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.SparkContext;
@@ -40,13 +41,24 @@ public final class TaskResults<T> {
                 .filter(task -> !results.containsKey(task))
                 .boxed()
                 .toList();
+        return submit(tasks, unfinished, results::putIfAbsent);
+    }
+
+    /** Starts a job for all partitions. The consumer runs on the thread of Spark's scheduler. */
+    static <T> SimpleFutureAction<?> submitAll(RDD<T> tasks, BiConsumer<Integer, JavaSerialized<T>> byPartition) {
+        return submit(
+                tasks, IntStream.range(0, tasks.getNumPartitions()).boxed().toList(), byPartition);
+    }
+
+    private static <T> SimpleFutureAction<?> submit(
+            RDD<T> tasks, List<Integer> partitions, BiConsumer<Integer, JavaSerialized<T>> byPartition) {
         return tasks.context()
                 .submitJob(
                         tasks,
                         new OnlyValue<T>(),
-                        Expressions.<Object>seq(unfinished),
+                        Expressions.<Object>seq(partitions),
                         (index, value) -> {
-                            results.putIfAbsent(unfinished.get((Integer) index), value);
+                            byPartition.accept(partitions.get((Integer) index), value);
                             return BoxedUnit.UNIT;
                         },
                         () -> BoxedUnit.UNIT);

@@ -68,13 +68,21 @@ public final class Timeline implements AutoCloseable {
         return clock;
     }
 
-    StageProgress begin(String stage, List<TaskCost> costs) {
+    StageProgress begin(String stage, List<TaskCost> tasks) {
+        return begin(stage, tasks, false);
+    }
+
+    StageProgress beginClaims(String stage, List<TaskCost> units) {
+        return begin(stage, units, true);
+    }
+
+    private StageProgress begin(String stage, List<TaskCost> costs, boolean isClaimed) {
         failedAttempts.followThisThread();
         current = new StageSpan(stage, elapsedMillis(), 0, costs.size(), 0, CoreTime.NONE);
         // The costs of a "spread" stage count only the pairs that pass the condition. Finding each of them also takes
         // the time of the pairs that fail, so progress counts it as a whole row.
         boolean spread = stage.startsWith("spread");
-        running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs);
+        running = new StageProgress(costs, spread ? 1 : pairsPerRow, visitsAllPairs, isClaimed);
         // A "spread" stage, or a repeated one, does work that the stage before had planned but did not do. So it starts
         // from the progress that was shown, and not from that stage's planned end.
         boolean again = !spans.isEmpty() && spans.get(spans.size() - 1).name().equals(stage);
@@ -92,11 +100,11 @@ public final class Timeline implements AutoCloseable {
         progress.update(current.name(), shown);
     }
 
-    void end() {
+    void end(int tasks) {
         long endMillis = elapsedMillis();
         CoreTime time = clock.take(cores * (endMillis - current.startMillis()));
-        StageSpan span = new StageSpan(
-                current.name(), current.startMillis(), endMillis, current.tasks(), failures.getAndSet(0), time);
+        StageSpan span =
+                new StageSpan(current.name(), current.startMillis(), endMillis, tasks, failures.getAndSet(0), time);
         spans.add(span);
         LOG.info(
                 "Stage '{}' ran {} tasks in {} ms, with {} failed attempts",

@@ -58,6 +58,7 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         SparkSession spark = parent.newSession();
         sizes.forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
         spark.conf().set(Setting.SEED.key(), query.sql().hashCode() | 1L);
+        spark.conf().set(Setting.CLAIM_UNITS.key(), query.sql().hashCode() % 3 != 0);
         for (Side side : Side.values()) {
             spark.read().parquet(tables.path(side)).createOrReplaceTempView(side.of("l", "r"));
         }

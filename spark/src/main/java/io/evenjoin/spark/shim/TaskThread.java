@@ -1,0 +1,49 @@
+package io.evenjoin.spark.shim;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.spark.TaskContext;
+import org.apache.spark.TaskContext$;
+import org.apache.spark.unsafe.Platform;
+
+/**
+ * A second thread of a task. It has the task's context, which only Spark may set, and without which a lost shuffle block
+ * would not be reported as one.
+ */
+public final class TaskThread {
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Thread thread;
+
+    public TaskThread(TaskContext task, String purpose, Runnable work) {
+        thread = new Thread(
+                () -> {
+                    TaskContext$.MODULE$.setTaskContext(task);
+                    try {
+                        work.run();
+                        ended.complete(null);
+                    } catch (Throwable failure) {
+                        ended.completeExceptionally(failure);
+                    }
+                },
+                "evenjoin-" + purpose + "-" + task.taskAttemptId());
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Waits for the work, and throws its failure as if it had run on this thread. */
+    public void await() {
+        try {
+            ended.get();
+        } catch (ExecutionException failed) {
+            Platform.throwException(failed.getCause());
+        } catch (InterruptedException killed) {
+            Platform.throwException(killed);
+        }
+    }
+
+    /** Ends the work, which must not outlast the task: Spark then frees the buffers that it reads. */
+    public void stop() {
+        thread.interrupt();
+        ended.exceptionally(failure -> null).join();
+    }
+}

@@ -1,0 +1,177 @@
+package io.evenjoin.spark;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.WriteRequest;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.VoidFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes whose tasks claim their units, on real executors and without Spark's speculation. */
+@Tag("slow")
+@Timeout(240)
+class ClaimsTest {
+    private static final int WORKERS = 3;
+    private static final int ROWS = 24_000;
+    private static final int PLANNED_CORES = 12;
+
+    /** Each executor has its own. */
+    private static final AtomicInteger PAIRS_BEFORE_HANG = new AtomicInteger();
+
+    private static LocalCluster cluster;
+    private static SparkSession spark;
+
+    @TempDir
+    static Path tables;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LocalCluster(
+                WORKERS,
+                Map.ofEntries(
+                        Map.entry("spark.scheduler.mode", "FAIR"),
+                        Map.entry("spark.shuffle.io.maxRetries", 0),
+                        Map.entry("spark.authenticate", true),
+                        Map.entry("spark.authenticate.secret", "of this test"),
+                        Map.entry("spark.network.crypto.enabled", true),
+                        Map.entry(Setting.CLAIM_UNITS.key(), true),
+                        Map.entry(Setting.CORES.key(), PLANNED_CORES)));
+        spark = cluster.spark();
+        spark.range(0, ROWS, 1, WORKERS).write().parquet(tables + "/ids");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void awaitExecutors() throws InterruptedException {
+        cluster.awaitLiveExecutors(WORKERS);
+    }
+
+    @Test
+    void allUnitsOfAnAttemptThatHangsRunElsewhere() {
+        String victim = spark.sparkContext().getExecutorIds().head();
+        File hangs = folder.resolve("hangs").toFile();
+
+        JoinReport report = write(key -> {
+            if (!SparkEnv.get().executorId().equals(victim)) {
+                while (!hangs.exists()) {
+                    Thread.sleep(10);
+                }
+            } else if (PAIRS_BEFORE_HANG.incrementAndGet() > ROWS / 10) {
+                hangs.createNewFile();
+                Thread.sleep(Long.MAX_VALUE);
+            }
+        });
+
+        assertThat(report.workers()).filteredOn(worker -> worker.rowsOut() > 0).hasSize(WORKERS - 1);
+        assertThat(report.loadRatio()).isLessThanOrEqualTo(2.0);
+    }
+
+    @Test
+    void theUnitsOfAnExecutorThatDiesReturn() {
+        File died = folder.resolve("died").toFile();
+        AtomicInteger pairsOfTask = new AtomicInteger();
+
+        write(key -> {
+            if (pairsOfTask.incrementAndGet() > ROWS / 10 && died.createNewFile()) {
+                Runtime.getRuntime().halt(1);
+            }
+        });
+
+        assertThat(died).exists();
+    }
+
+    /** At its slow pace, the join would take 40 s. */
+    @Test
+    void anotherJobGetsACoreBeforeTheStageEnds() throws Exception {
+        File slow = folder.resolve("slow").toFile();
+        File hurried = folder.resolve("hurried").toFile();
+        File served = folder.resolve("served").toFile();
+        assertThat(slow.mkdir() && hurried.mkdir()).isTrue();
+        CompletableFuture<JoinReport> join = CompletableFuture.supplyAsync(
+                () -> write(key -> {
+                    if (served.exists() && key % 100 == 0) {
+                        new File(hurried, key.toString()).createNewFile();
+                    } else if (!served.exists()) {
+                        new File(slow, SparkEnv.get().executorId()).createNewFile();
+                        Thread.sleep(5);
+                    }
+                }),
+                work -> new Thread(work).start());
+        while (slow.list().length < WORKERS && !join.isDone()) {
+            Thread.sleep(10);
+        }
+
+        spark.sparkContext().setLocalProperty("spark.scheduler.pool", "other");
+        JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1), 1)
+                .foreach(any -> served.createNewFile());
+        spark.sparkContext().setLocalProperty("spark.scheduler.pool", null);
+
+        join.get();
+        assertThat(100 * hurried.list().length).as("pairs that were left").isGreaterThan(ROWS / 4);
+    }
+
+    @Test
+    void aUnitThatAlwaysFailsFailsTheJoin() {
+        assertThatThrownBy(() -> write(key -> {
+                    if (key == 7) {
+                        throw new AssertionError("a bad pair");
+                    }
+                }))
+                .hasStackTraceContaining("a bad pair");
+    }
+
+    private JoinReport write(VoidFunction<Long> forEachPair) {
+        UDF1<Long, Boolean> visit = sum -> {
+            forEachPair.call(sum / 2);
+            return true;
+        };
+        Dataset<Row> ids = spark.read().schema("id LONG").parquet(tables + "/ids");
+        Dataset<Row> joined = ids.toDF("a")
+                .join(
+                        ids.toDF("b"),
+                        col("a").equalTo(col("b")).and(udf(visit, BooleanType).apply(col("a").plus(col("b")))));
+        String out = folder.resolve("out").toString();
+        JoinReport report = CommittedJoin.run(
+                        joined, new WriteRequest(out, true, "l", "r", Map.of()), JoinProgress.NONE)
+                .manifest()
+                .report();
+        assertThat(spark.read().parquet(out).collectAsList())
+                .hasSize(ROWS)
+                .doesNotHaveDuplicates()
+                .allMatch(row -> row.get(0).equals(row.get(1)));
+        return report;
+    }
+}
