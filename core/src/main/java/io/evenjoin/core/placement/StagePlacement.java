@@ -34,7 +34,12 @@ public final class StagePlacement extends CappedStage {
      */
     private static final int OFFERS_TO_PREFERRED_HOST = 4;
 
+    /** The wait of an attempt that is not declined, but kept from running until its stage is submitted again. */
+    private static final Duration UNTIL_CANCELLED = Duration.ofDays(365);
+
     private final List<TaskCost> costs;
+    private final int lastAttemptNumber;
+    private final List<TaskAttempt> parked = new ArrayList<>();
     private final Map<Worker, List<TaskAttempt>> admitted = new HashMap<>();
     private final Map<Integer, List<TaskAttempt>> admittedByTask = new HashMap<>();
     private final Map<Integer, Map<Worker, Integer>> declinesByTask = new HashMap<>();
@@ -43,7 +48,16 @@ public final class StagePlacement extends CappedStage {
     private boolean relaunched;
 
     public StagePlacement(List<TaskCost> costs, WorkerPool pool) {
+        this(costs, pool, Integer.MAX_VALUE);
+    }
+
+    /**
+     * @param lastAttemptNumber declines never raise a task's attempt number above this. Such an attempt is <i>parked</i>
+     *     instead, and the numbers start again with the stage's next submission.
+     */
+    public StagePlacement(List<TaskCost> costs, WorkerPool pool, int lastAttemptNumber) {
         super(costs, pool);
+        this.lastAttemptNumber = lastAttemptNumber;
         this.costs = costs;
         update();
     }
@@ -81,6 +95,17 @@ public final class StagePlacement extends CappedStage {
         return running.stream()
                 .anyMatch(attempt -> attempt.isRunning()
                         && admittedByTask.get(attempt.task()).stream().noneMatch(TaskAttempt::hasSucceeded));
+    }
+
+    /** Whether an attempt waits for its stage to be submitted again. */
+    public synchronized boolean hasParkedAttempts() {
+        parked.removeIf(attempt -> !attempt.isRunning());
+        return !parked.isEmpty();
+    }
+
+    /** Those that have been cancelled may take long to end, on a frozen executor. */
+    public synchronized void forgetParkedAttempts() {
+        parked.clear();
     }
 
     /** Whether a task has been declined, and not admitted since. */
@@ -130,8 +155,10 @@ public final class StagePlacement extends CappedStage {
      * Whether an attempt is judged by the last cap at once, because no other worker would get it. Spark offers a
      * speculative attempt to each host only once, and any other always to its preferred host, if that has a free core.
      */
-    private static boolean isUrgent(TaskAttempt attempt) {
-        return attempt.isSpeculative() || (attempt.isOnPreferredHost() && attempt.number() >= OFFERS_TO_PREFERRED_HOST);
+    private boolean isUrgent(TaskAttempt attempt) {
+        return attempt.isSpeculative()
+                || attempt.number() >= lastAttemptNumber
+                || (attempt.isOnPreferredHost() && attempt.number() >= OFFERS_TO_PREFERRED_HOST);
     }
 
     private Duration delay(TaskAttempt attempt, Worker worker) {
@@ -140,6 +167,10 @@ public final class StagePlacement extends CappedStage {
         int declines = declinesByTask
                 .computeIfAbsent(attempt.task(), any -> new HashMap<>())
                 .merge(worker, 1, Integer::sum);
+        if (attempt.number() >= lastAttemptNumber) {
+            parked.add(attempt);
+            return UNTIL_CANCELLED;
+        }
         double steps = (declining.size() + attempt.number()) * Math.pow(DELAY_GROWTH, declines - 1);
         return Duration.ofMillis((long) Math.min((double) DELAY.toMillis() * steps, (double) MAX_DELAY.toMillis()));
     }

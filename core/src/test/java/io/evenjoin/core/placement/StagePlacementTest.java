@@ -70,6 +70,22 @@ class StagePlacementTest {
     }
 
     @Test
+    void theLastAttemptThatAShuffleServiceAllowsIsParkedAndNotDeclined() {
+        start(Map.of(), FOUR);
+        placement = new StagePlacement(Collections.nCopies(80, new TaskCost(100, 0, List.of())), pool, 2);
+        runAllItMay("0@a");
+        Attempt attempt = new Attempt(79, "0@a", false);
+        attempt.number = 1;
+        assertThat(placement.decline(attempt).orElseThrow()).isLessThan(Duration.ofSeconds(1));
+        assertThat(placement.hasParkedAttempts()).isFalse();
+
+        attempt.number = 2;
+
+        assertThat(placement.decline(attempt).orElseThrow()).isGreaterThan(Duration.ofDays(1));
+        assertThat(placement.hasParkedAttempts()).isTrue();
+    }
+
+    @Test
     void itRemembersLostWorkAfterTheTaskHasBeenLaunchedAgain() {
         start(Map.of(), FOUR);
         runAllItMay("0@a");

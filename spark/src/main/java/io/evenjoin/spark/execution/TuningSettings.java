@@ -5,6 +5,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.MapStage;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -42,17 +43,10 @@ public final class TuningSettings {
                         ? Tuning.usualMaxBuckets(plannedCores)
                         : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf),
                 fixedOrder,
-                workers == 0 || !keepsShuffleOnWorkers(spark) ? plannedCores : workers,
+                workers == 0 || !MapStage.keepsShuffleOnWorkers(spark) ? plannedCores : workers,
                 Setting.MAX_TASK_ROWS.number(conf) == 0
                         ? Long.MAX_VALUE
                         : within(1, Long.MAX_VALUE, Setting.MAX_TASK_ROWS, conf));
-    }
-
-    /** Any other shuffle manager may belong to a remote shuffle service. */
-    private static boolean keepsShuffleOnWorkers(SparkContext spark) {
-        return spark.getConf()
-                .get("spark.shuffle.manager", "sort")
-                .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

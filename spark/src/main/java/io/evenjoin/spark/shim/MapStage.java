@@ -5,6 +5,7 @@ import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.serializer.Serializer;
@@ -57,6 +58,13 @@ public final class MapStage {
      */
     public static boolean serializesAtOnce() {
         return SparkEnv.get().shuffleManager() instanceof SortShuffleManager;
+    }
+
+    /** Any other shuffle manager may belong to a remote shuffle service. */
+    public static boolean keepsShuffleOnWorkers(SparkContext spark) {
+        return spark.getConf()
+                .get("spark.shuffle.manager", "sort")
+                .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
     }
 
     /** Starts a job for the mappers whose output is missing. */

@@ -101,16 +101,21 @@ final class JoinPlacement {
 
     /**
      * Whether a stalled stage should be cancelled and submitted again. That helps if Spark keeps offering its tasks to their
-     * own hosts, or if other jobs want its cores. It must cost no running task.
+     * own hosts, if attempts are parked, or if other jobs want its cores. It must cost no running task.
      */
     boolean shouldResubmit() {
-        return (waiting().stream().anyMatch(PlacedRdd::prefersHosts)
+        return (hasParkedAttempts()
+                        || waiting().stream().anyMatch(PlacedRdd::prefersHosts)
                         || RunningAttempts.othersWantCores(spark, jobProperty(), LiveWorkers.JOB_PROPERTY_PREFIX))
                 && !hasRunningTasks();
     }
 
     boolean hasRunningTasks() {
         return stages.stream().anyMatch(CappedStage::hasRunningTasks);
+    }
+
+    boolean hasParkedAttempts() {
+        return declining.stream().anyMatch(stage -> stage.placement().hasParkedAttempts());
     }
 
     boolean hasDeclinedTasks() {
@@ -125,6 +130,7 @@ final class JoinPlacement {
     /** For the next submission. A task's own hosts may be among those that have no room. */
     void dropPreferences() {
         waiting().forEach(PlacedRdd::preferNoHost);
+        declining.forEach(stage -> stage.placement().forgetParkedAttempts());
     }
 
     /** Acts on a stall that has lasted so long. */

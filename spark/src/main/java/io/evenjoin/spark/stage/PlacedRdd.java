@@ -1,6 +1,7 @@
 package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.StagePlacement;
+import io.evenjoin.core.placement.StallTimer;
 import io.evenjoin.core.placement.TaskAttempt;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.Determinism;
@@ -147,7 +148,10 @@ final class PlacedRdd<T> extends RDD<T> {
             return CollectionConverters.asScala(Collections.emptyIterator());
         }
         if (task.declineAfter() != null) {
-            LockSupport.parkNanos(task.declineAfter().toNanos());
+            long endNanos = System.nanoTime() + task.declineAfter().toNanos();
+            while (endNanos - System.nanoTime() > 0 && !context.isInterrupted()) {
+                LockSupport.parkNanos(Math.min(endNanos - System.nanoTime(), StallTimer.POLL.toNanos()));
+            }
             throw new TaskKilledException("left for another executor, to keep the join's load even");
         }
         clock.start(context);
