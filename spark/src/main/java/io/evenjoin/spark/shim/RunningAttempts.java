@@ -76,11 +76,28 @@ public final class RunningAttempts {
     /** The executors that run any attempt of the jobs that have this local property, even of an abandoned stage. */
     public static Set<Worker> executorsOf(SparkContext spark, String property) {
         synchronized (spark.taskScheduler()) {
-            return stagesWith(spark, property)
-                    .flatMap(RunningAttempts::runningIn)
-                    .map(attempt -> new Worker(attempt.executorId(), attempt.host()))
-                    .collect(Collectors.toSet());
+            return executorsOf(stagesWith(spark, property));
         }
+    }
+
+    /**
+     * The executors that run a job with another property of this prefix, if some such job has a task that waits for a core.
+     */
+    public static Set<Worker> executorsOfWaitingJobs(SparkContext spark, String property, String prefix) {
+        synchronized (spark.taskScheduler()) {
+            List<TaskSetManager> own = stagesWith(spark, property).toList();
+            List<TaskSetManager> others = stagesIn(spark.taskScheduler().rootPool())
+                    .filter(stage -> !own.contains(stage) && !stage.isZombie() && hasPrefix(stage, prefix))
+                    .toList();
+            boolean waits = others.stream().anyMatch(stage -> OtherJobs.unstarted(stage) > 0);
+            return waits ? executorsOf(others.stream()) : Set.of();
+        }
+    }
+
+    private static Set<Worker> executorsOf(Stream<TaskSetManager> stages) {
+        return stages.flatMap(RunningAttempts::runningIn)
+                .map(attempt -> new Worker(attempt.executorId(), attempt.host()))
+                .collect(Collectors.toSet());
     }
 
     private static Stream<TaskInfo> runningIn(TaskSetManager stage) {

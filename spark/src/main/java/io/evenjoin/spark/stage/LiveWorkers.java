@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.SchedulingMode;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** The executors to which Spark gives tasks, now and over the course of a join. */
@@ -21,11 +22,13 @@ public final class LiveWorkers {
     private final SparkContext spark;
     private final String jobProperty = JOB_PROPERTY_PREFIX + UUID.randomUUID();
     private final boolean awaitsHeld;
+    private final boolean takesTurns;
     private final WorkerHistory history;
 
     public LiveWorkers(SparkContext spark, SQLConf conf) {
         this.spark = spark;
         awaitsHeld = PatienceSettings.awaitsHeld(conf);
+        takesTurns = StageRunner.takesClaims(conf) && spark.getSchedulingMode().equals(SchedulingMode.FAIR());
         history = new WorkerHistory(census(), hasOneExecutorPerMachine(spark), System::nanoTime);
     }
 
@@ -64,6 +67,11 @@ public final class LiveWorkers {
                 .collect(Collectors.toCollection(HashSet::new));
         if (!held.isEmpty()) {
             held.removeAll(RunningAttempts.executorsOf(spark, jobProperty));
+        }
+        // Joins exchange their executors. A core that this one leaves for the sake of its cap goes to another, and does
+        // not idle.
+        if (takesTurns && !held.isEmpty()) {
+            held.removeAll(RunningAttempts.executorsOfWaitingJobs(spark, jobProperty, JOB_PROPERTY_PREFIX));
         }
         up.forEach(working::remove);
         working.removeIf(executor -> !ExecutorState.hasGivenNotice(spark, executor.id()));

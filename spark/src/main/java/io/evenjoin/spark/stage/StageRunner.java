@@ -71,7 +71,11 @@ public final class StageRunner {
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
         placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
-        takesClaims = Boolean.parseBoolean(Setting.CLAIM_UNITS.choice(conf, "true", "false"));
+        takesClaims = takesClaims(conf);
+    }
+
+    static boolean takesClaims(SQLConf conf) {
+        return Boolean.parseBoolean(Setting.CLAIM_UNITS.choice(conf, "true", "false"));
     }
 
     public boolean takesClaims() {
