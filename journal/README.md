@@ -282,7 +282,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 ### Other writers' files, and typed files
 
 - [N1: Iceberg values of other classes](bug-n01-iceberg-values-of-other-classes.md)
-- [N2: statistics that do not cover a row](bug-n02-statistics-that-do-not-cover-a-row.md) **Open, wholly or in part.**
+- [N2: statistics that do not cover a row](bug-n02-statistics-that-do-not-cover-a-row.md)
 - [N3: invisible characters in files that people type](bug-n3-invisible-characters.md)
 - [N5: tables whose files differ in type](bug-n5-types-differ-between-files.md)
 - [N6: unsupported files were called corrupt, and the command line read only Parquet](bug-n6-unsupported-called-corrupt.md)
@@ -402,7 +402,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Three ways to mislead a batch's second run](bug-new-second-runs-that-were-misled.md)
 - [A new plan or a scalar subquery computed a shared side twice](bug-new-shared-side-in-a-new-plan.md)
 - [N4: one folder could get two kinds of timestamp](bug-new-two-kinds-of-timestamp.md) **Open, wholly or in part.**
-- [After a loss, two uses of a side still got different values](bug-new-two-uses-after-a-loss.md) **Open, wholly or in part.**
+- [After a loss, two uses of a side still got different values](bug-new-two-uses-after-a-loss.md)
 - [Spark substituted `${...}` in the expressions of `join`](bug-new-variables-in-join-options.md)
 - [Our write completed no lazy checkpoint](bug-new-write-completes-no-checkpoint.md)
 - [The rerun of an overwrite applied its change twice if `applyInPandas` read the folder](bug-new-own-input-in-a-function-over-groups.md)
