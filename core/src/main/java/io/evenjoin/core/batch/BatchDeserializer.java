@@ -1,7 +1,6 @@
 package io.evenjoin.core.batch;
 
 import io.evenjoin.core.batch.RowFormat.Fields;
-import io.evenjoin.core.batch.SerializedRows.Header;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,22 +8,33 @@ import java.util.function.IntPredicate;
 
 /**
  * Turns {@link SerializedRows} into a batch, which is valid until the next call. Its arrays are used again, and so stay
- * in the cache. Values of bytes are not copied: their column points into the serialised rows, unless they were packed
- * by a {@link HexPacker}.
+ * in the cache. If all text belongs to one column or to one row, it is not copied: the batch then points into the
+ * serialised rows.
  */
 public final class BatchDeserializer {
     private static final Column SKIPPED = new LongColumn(new long[0], null);
 
     private final Map<Integer, Dictionary> dictionaries;
+    private final RecordReader reader = new RecordReader();
     private final List<ColumnArrays> arrays = new ArrayList<>();
     private HexPacker hex = new HexPacker(List.of());
-    private long[] integers = new long[0];
+
+    /** The offsets of every column without text. Its length is the room that other arrays are given. */
+    private int[] zeros = {0};
+
+    /** The values of bytes, column after column. */
+    private byte[] text = new byte[BytesColumn.SLACK_BYTES];
+
+    /** For each row, where its next value is in the serialised rows. */
+    private int[] nextText = {};
+
+    private int[] rowsWithText = {};
 
     private static final class ColumnArrays {
-        long[] values = new long[0];
-        int[] offsets = new int[0];
-        int[] ids = new int[0];
-        boolean[] nulls = new boolean[0];
+        long[] values = {};
+        int[] offsets = {};
+        int[] ids = {};
+        boolean[] nulls = {};
     }
 
     /** @param dictionaries by column */
@@ -33,96 +43,174 @@ public final class BatchDeserializer {
     }
 
     public Batch deserialize(SerializedRows rows) {
-        return deserialize(rows.header());
+        List<HexPattern> patterns = reader.open(rows).format().patterns();
+        if (!hex.patterns().equals(patterns)) {
+            hex = new HexPacker(patterns);
+        }
+        return hex.unpack(deserializePacked(reader, column -> true), column -> true);
     }
 
-    public Batch deserialize(Header header) {
-        if (!hex.patterns().equals(header.format().patterns())) {
-            hex = new HexPacker(header.format().patterns());
+    /** Deserialises the wanted columns, and leaves hexadecimal ids packed. The other columns must not be read. */
+    public Batch deserializePacked(RecordReader source, IntPredicate isWanted) {
+        RowFormat format = source.format();
+        reserve(source.rows(), format.columns());
+        int textColumns = 0;
+        int lastWantedText = -1;
+        for (int index = 0; index < format.columns() && source.textBytes() > 0; index++) {
+            if (format.column(index).hasText()) {
+                textColumns++;
+                lastWantedText = isWanted.test(index) ? index : lastWantedText;
+            }
         }
-        return hex.unpack(deserializePacked(header, column -> true), column -> true);
+        boolean copiesText = lastWantedText >= 0 && textColumns > 1 && source.rows() > 1;
+        if (copiesText) {
+            findText(source);
+        }
+        Column[] columns = new Column[format.columns()];
+        int textAt = copiesText ? 0 : source.textAt();
+        for (int index = 0; index < columns.length; index++) {
+            Fields fields = format.column(index);
+            if (index <= lastWantedText && fields.hasText()) {
+                columns[index] = withText(source, index, copiesText ? text : source.bytes(), textAt);
+                int[] offsets = arrays.get(index).offsets;
+                textAt = offsets[source.rows()];
+                if (copiesText && isWanted.test(index)) {
+                    copyText(source.bytes(), offsets, source.rows());
+                } else if (copiesText) {
+                    skipText(offsets, source.rows(), nextText);
+                }
+            } else if (isWanted.test(index)) {
+                columns[index] = fields.isBytes() ? withoutText(source, index) : numbers(source, index);
+            } else {
+                columns[index] = SKIPPED;
+            }
+        }
+        return new Batch(source.rows(), List.of(columns));
     }
 
-    /**
-     * Deserialises the wanted columns, and leaves hexadecimal ids packed. Of the other columns it leaves out all but
-     * what {@link BatchSerializer#count} reads.
-     */
-    public Batch deserializePacked(Header header, IntPredicate isWanted) {
-        Column[] columns = new Column[header.format().columns().size()];
-        if (integers.length < header.rows()) {
-            integers = new long[roomFor(header.rows())];
+    private void reserve(int rows, int columns) {
+        if (zeros.length <= rows) {
+            zeros = new int[rows + rows / 8 + 1];
         }
-        while (arrays.size() < columns.length) {
+        while (arrays.size() < columns) {
             arrays.add(new ColumnArrays());
         }
-        for (int index = 0; index < columns.length; index++) {
-            columns[index] = column(header, index, isWanted.test(index));
-        }
-        return new Batch(header.rows(), List.of(columns));
     }
 
-    private Column column(Header header, int index, boolean isWanted) {
-        Fields fields = header.format().columns().get(index);
+    private LongColumn numbers(RecordReader source, int index) {
+        Fields fields = source.format().column(index);
         ColumnArrays own = arrays.get(index);
-        int rows = header.rows();
-        boolean[] nulls = isWanted && fields.nulls() != null ? nulls(unpack(header, fields.nulls()), rows, own) : null;
-        if (!fields.hasHeap()) {
-            return isWanted ? numbers(header, fields.values(), nulls, own) : SKIPPED;
+        if (own.values.length < source.rows()) {
+            own.values = new long[zeros.length];
         }
-        BytesColumn values = heap(header, index, nulls, own);
-        return isWanted && fields.ids() != null
-                ? new DictionaryColumn(dictionaries.get(index), ids(unpack(header, fields.ids()), rows, own), values)
-                : values;
+        source.read(fields.values, 0, source.rows(), own.values);
+        if (fields.nulls.bits() == 0) {
+            return new LongColumn(own.values, null);
+        }
+        long[] nullBits = source.read(fields.nulls);
+        zeroNulls(nullBits, source.rows(), own.values);
+        return new LongColumn(own.values, nulls(nullBits, source.rows(), own));
     }
 
-    private LongColumn numbers(Header header, BitField field, boolean[] nulls, ColumnArrays own) {
-        if (own.values.length < header.rows()) {
-            own.values = new long[integers.length];
-        }
-        field.unpack(header.bytes(), header.records(), header.format().recordBytes(), header.rows(), own.values);
-        if (nulls != null) {
-            zeroNulls(integers, header.rows(), own.values);
-        }
-        return new LongColumn(own.values, nulls);
-    }
-
-    private BytesColumn heap(Header header, int index, boolean[] nulls, ColumnArrays own) {
-        int rows = header.rows();
+    /** Returns a column whose values are, or will be, at this index of the array. */
+    private Column withText(RecordReader source, int index, byte[] bytes, int at) {
+        Fields fields = source.format().column(index);
+        ColumnArrays own = arrays.get(index);
+        int rows = source.rows();
         if (own.offsets.length <= rows) {
-            own.offsets = new int[integers.length + 1];
+            own.offsets = new int[zeros.length];
         }
-        BitField lengths = header.format().columns().get(index).values();
-        own.offsets[0] = header.heaps()[index];
-        boolean isEmpty = header.heaps()[index] == header.heaps()[index + 1];
-        if (isEmpty || lengths.bits() == 0) {
-            int length = isEmpty ? 0 : (int) lengths.least();
-            BytesColumn.countUp(own.offsets, 0, rows, length);
-            return new BytesColumn(own.offsets, header.bytes(), nulls, length);
+        own.offsets[0] = at;
+        int fixedLength;
+        if (fields.hasIds()) {
+            splitCodes(source.read(fields.values), rows, ids(own, rows), own.offsets);
+            fixedLength = own.offsets[rows] == at ? 0 : BytesColumn.VARIABLE;
+        } else if (fields.values.bits() == 0) {
+            fixedLength = (int) fields.values.least();
+            BytesColumn.countUp(own.offsets, 0, rows, fixedLength);
+        } else {
+            fixedLength = sumUp(source.read(fields.values), rows, own.offsets);
         }
-        return new BytesColumn(own.offsets, header.bytes(), nulls, sumUp(unpack(header, lengths), rows, own.offsets));
+        return ofBytes(source, index, own.offsets, bytes, fixedLength);
     }
 
-    private long[] unpack(Header header, BitField field) {
-        field.unpack(header.bytes(), header.records(), header.format().recordBytes(), header.rows(), integers);
-        return integers;
+    private Column withoutText(RecordReader source, int index) {
+        Fields fields = source.format().column(index);
+        if (fields.hasIds()) {
+            narrow(source.read(fields.values), source.rows(), ids(arrays.get(index), source.rows()));
+        }
+        return ofBytes(source, index, zeros, text, 0);
     }
 
-    private static boolean[] nulls(long[] bits, int rows, ColumnArrays own) {
+    /** Completes a column whose offsets and ids have been read. */
+    private Column ofBytes(RecordReader source, int index, int[] offsets, byte[] bytes, int fixedLength) {
+        Fields fields = source.format().column(index);
+        ColumnArrays own = arrays.get(index);
+        boolean[] nulls = fields.nulls.bits() == 0 ? null : nulls(source.read(fields.nulls), source.rows(), own);
+        BytesColumn values = new BytesColumn(offsets, bytes, nulls, fixedLength);
+        return fields.hasIds() ? new DictionaryColumn(dictionaries.get(index), own.ids, values) : values;
+    }
+
+    private void findText(RecordReader source) {
+        if (text.length - BytesColumn.SLACK_BYTES < source.textBytes()) {
+            long room = source.textBytes() + source.textBytes() / 8L + BytesColumn.SLACK_BYTES;
+            text = new byte[(int) Math.min(room, Integer.MAX_VALUE - Long.BYTES)];
+        }
+        if (nextText.length < source.rows()) {
+            nextText = new int[zeros.length];
+            rowsWithText = new int[zeros.length];
+        }
+        BatchSerializer.startsOf(source.textLengths(), 0, source.rows(), source.textAt(), nextText);
+    }
+
+    private void copyText(byte[] source, int[] offsets, int rows) {
+        int[] listed = rowsWithText;
+        int[] next = nextText;
+        byte[] target = text;
+        for (int i = 0, count = BatchSerializer.listNonEmpty(offsets, 0, rows, listed); i < count; i++) {
+            int row = listed[i];
+            int length = offsets[row + 1] - offsets[row];
+            Words.copyWithSlack(source, next[row], target, offsets[row], length);
+            next[row] += length;
+        }
+    }
+
+    private static void skipText(int[] offsets, int rows, int[] next) {
+        for (int row = 0; row < rows; row++) {
+            next[row] += offsets[row + 1] - offsets[row];
+        }
+    }
+
+    private boolean[] nulls(long[] bits, int rows, ColumnArrays own) {
         if (own.nulls.length < rows) {
-            own.nulls = new boolean[bits.length];
+            own.nulls = new boolean[zeros.length];
         }
         return Words.putBits(bits, rows, own.nulls) ? own.nulls : null;
     }
 
-    private static int[] ids(long[] unpacked, int rows, ColumnArrays own) {
+    private int[] ids(ColumnArrays own, int rows) {
         if (own.ids.length < rows) {
-            own.ids = new int[unpacked.length];
+            own.ids = new int[zeros.length];
         }
-        int[] ids = own.ids;
+        return own.ids;
+    }
+
+    private static void narrow(long[] codes, int rows, int[] ids) {
         for (int row = 0; row < rows; row++) {
-            ids[row] = (int) unpacked[row];
+            ids[row] = (int) codes[row];
         }
-        return ids;
+    }
+
+    /** Turns codes into ids, and into offsets that start from {@code offsets[0]}. */
+    private static void splitCodes(long[] codes, int rows, int[] ids, int[] offsets) {
+        int end = offsets[0];
+        for (int row = 0; row < rows; row++) {
+            int code = (int) codes[row];
+            int id = code | code >> (Integer.SIZE - 1);
+            end += id - code;
+            ids[row] = id;
+            offsets[row + 1] = end;
+        }
     }
 
     private static void zeroNulls(long[] nullBits, int rows, long[] values) {
@@ -145,9 +233,5 @@ public final class BatchDeserializer {
             differences |= lengths[row] ^ first;
         }
         return differences == 0 ? (int) first : BytesColumn.VARIABLE;
-    }
-
-    private static int roomFor(int rows) {
-        return rows + rows / 8;
     }
 }

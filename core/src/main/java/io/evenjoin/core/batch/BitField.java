@@ -1,7 +1,5 @@
 package io.evenjoin.core.batch;
 
-import java.util.Optional;
-
 /**
  * Some bits of every record of a {@link RowFormat}, which hold one integer by frame-of-reference encoding.
  *
@@ -12,15 +10,14 @@ import java.util.Optional;
  * A double differs from another in nearly all its bits. But most doubles in tables are short decimals, such as prices,
  * and the field then holds their digits, as in ALP (Afroozeh, Kuffo and Boncz): 2.5 and 4.99 are 250 and 499.
  *
- * @param places how many of those digits follow the decimal point, or {@link #INTEGERS}
+ * <p>A field is mutable, so that reading the format of a frame allocates nothing.
  */
-record BitField(long least, long step, int bits, int firstBit, int places) {
+final class BitField {
     static final int INTEGERS = -1;
+    static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
 
     /** Adding this to a double of less than 2^51 rounds it to an integer, which is then in the low bits. */
     private static final double ROUNDER = 0x1.8p52;
-
-    private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
 
     /**
      * The widest field that may begin inside a byte. A field is read by loading one word, from the byte in which it
@@ -28,10 +25,49 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
      */
     private static final int MAX_UNALIGNED_BITS = Long.SIZE - (Byte.SIZE - 1);
 
-    /** Returns a field that begins at this bit, or as soon after it as it may. */
-    static BitField at(int bit, long least, long step, int bits, int places) {
-        return new BitField(
-                least, step, bits, bits > MAX_UNALIGNED_BITS ? (bit + Byte.SIZE - 1) & -Byte.SIZE : bit, places);
+    private long least;
+    private long step = 1;
+    private int bits;
+    private int firstBit;
+    private int places = INTEGERS;
+
+    /** Makes this a field of integers that begins at this bit, or as soon after it as it may. */
+    void set(int bit, long leastValue, int width) {
+        firstBit = width > MAX_UNALIGNED_BITS ? (bit + Byte.SIZE - 1) & -Byte.SIZE : bit;
+        least = leastValue;
+        bits = width;
+        scale(1, INTEGERS);
+    }
+
+    void scale(long newStep, int decimalPlaces) {
+        step = newStep;
+        places = decimalPlaces;
+    }
+
+    long least() {
+        return least;
+    }
+
+    long step() {
+        return step;
+    }
+
+    int bits() {
+        return bits;
+    }
+
+    int firstBit() {
+        return firstBit;
+    }
+
+    /** How many of a decimal's digits follow its point, or {@link #INTEGERS}. */
+    int places() {
+        return places;
+    }
+
+    /** Whether this field's bits fit in the other field, and mean the same value there. */
+    boolean isEncodedLike(BitField other) {
+        return bits <= other.bits && least == other.least && step == other.step && places == other.places;
     }
 
     /**
@@ -60,14 +96,10 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         return least + step * (Long.compareUnsigned(mask(), room) < 0 ? mask() : room);
     }
 
-    /**
-     * Sets those of the field's bits that lie in the given words. {@code words[w][i]} is word {@code firstWord + w} of
-     * record {@code i}.
-     */
-    void pack(long[] values, int count, int firstWord, long[][] words) {
-        int end = Math.min(endBit(), (firstWord + words.length) * Long.SIZE);
-        for (int word = Math.max(firstWord, firstBit / Long.SIZE); bits > 0 && word * Long.SIZE < end; word++) {
-            packWord(values, count, word, words[word - firstWord]);
+    /** Sets the field's bits, which must be zero. {@code words[w][i]} is word {@code w} of record {@code i}. */
+    void pack(long[] integers, int count, long[][] words) {
+        for (int word = firstBit / Long.SIZE; bits > 0 && word * Long.SIZE < endBit(); word++) {
+            packWord(integers, count, word, words[word]);
         }
     }
 
@@ -95,7 +127,9 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
 
     /** Reads the field of consecutive records, the first of which is at {@code bytes[records]}. */
     void unpack(byte[] bytes, int records, int recordBytes, int count, long[] values) {
-        Words.getStrided(bytes, records + firstBit / Byte.SIZE, recordBytes, count, values);
+        if (bits > 0) {
+            Words.getStrided(bytes, records + firstBit / Byte.SIZE, recordBytes, count, values);
+        }
         long base = least;
         long factor = step;
         long mask = mask();
@@ -117,12 +151,12 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         }
     }
 
-    private static long digitsOf(long doubleBits, double power) {
+    static long digitsOf(long doubleBits, double power) {
         return Double.doubleToRawLongBits(Double.longBitsToDouble(doubleBits) * power + ROUNDER)
                 - Double.doubleToRawLongBits(ROUNDER);
     }
 
-    private static long doubleOf(long digits, double power) {
+    static long doubleOf(long digits, double power) {
         return Double.doubleToRawLongBits((double) digits / power);
     }
 
@@ -133,7 +167,7 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
     /**
      * Returns the inverse of an odd number modulo 2^64, by Newton's method. Multiplying by it divides its multiples.
      */
-    private static long inverse(long odd) {
+    static long inverse(long odd) {
         long inverse = odd;
         while (odd * inverse != 1) {
             inverse *= 2 - odd * inverse;
@@ -141,186 +175,7 @@ record BitField(long least, long step, int bits, int firstBit, int places) {
         return inverse;
     }
 
-    private static int bitsFor(long unsigned) {
+    static int bitsFor(long unsigned) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
-    }
-
-    /**
-     * Finds out whether all values are the bits of short decimals. It knows no types: a value is one if its digits give
-     * the same bits back. Nearly every integer fails at once.
-     */
-    private static final class Decimals {
-        /**
-         * The limit on a decimal's digits. Below it, scaling by a power of ten never rounds wrongly, so a value that is
-         * exact with some decimal places is exact with more.
-         */
-        private static final double MAX_DIGITS = 0x1p50;
-
-        private int places;
-        private double least = Double.POSITIVE_INFINITY;
-        private double greatest = Double.NEGATIVE_INFINITY;
-
-        void giveUp() {
-            places = POWERS_OF_TEN.length;
-        }
-
-        void add(long[] values, int count) {
-            for (int done = 0; places < POWERS_OF_TEN.length; places++) {
-                done = addWhileExact(values, done, count);
-                if (done == count) {
-                    return;
-                }
-            }
-        }
-
-        void add(BitField field) {
-            if (field.places == INTEGERS) {
-                giveUp();
-                return;
-            }
-            places = Math.max(places, field.places);
-            least = Math.min(least, (double) field.least / POWERS_OF_TEN[field.places]);
-            greatest = Math.max(greatest, (double) field.greatest() / POWERS_OF_TEN[field.places]);
-        }
-
-        Optional<BitField> at(int bit) {
-            if (places == POWERS_OF_TEN.length || Math.max(-least, greatest) * POWERS_OF_TEN[places] >= MAX_DIGITS) {
-                return Optional.empty();
-            }
-            long from = (long) Math.rint(least * POWERS_OF_TEN[places]);
-            long to = (long) Math.rint(greatest * POWERS_OF_TEN[places]);
-            return Optional.of(BitField.at(bit, from, 1, bitsFor(to - from), places));
-        }
-
-        private int addWhileExact(long[] values, int from, int to) {
-            double power = POWERS_OF_TEN[places];
-            double low = least;
-            double high = greatest;
-            int i = from;
-            for (; i < to && doubleOf(digitsOf(values[i], power), power) == values[i]; i++) {
-                double value = Double.longBitsToDouble(values[i]);
-                if (value < low || value > high) {
-                    low = Math.min(low, value);
-                    high = Math.max(high, value);
-                }
-            }
-            least = low;
-            greatest = high;
-            return i;
-        }
-    }
-
-    /** Finds the narrowest field for the values that it is shown. */
-    static final class Range {
-        private long least = Long.MAX_VALUE;
-        private long greatest = Long.MIN_VALUE;
-
-        /** A common divisor of all values, or zero while all are zero. Times in whole milliseconds have 1,000. */
-        private long step;
-
-        private final Decimals decimals = new Decimals();
-
-        void add(long from, long to) {
-            decimals.giveUp();
-            least = Math.min(least, from);
-            greatest = Math.max(greatest, to);
-            step = 1;
-        }
-
-        /** Adds the first values, except for nulls. */
-        void add(long[] values, boolean[] nulls, int count) {
-            decimals.add(values, count);
-            narrowStep(values, count);
-            if ((least == Long.MIN_VALUE && greatest == Long.MAX_VALUE) || (nulls == null && contains(values, count))) {
-                return;
-            }
-            long low = least;
-            long high = greatest;
-            for (int i = 0; i < count; i++) {
-                long value = values[i];
-                if ((value < low || value > high) && (nulls == null || !nulls[i])) {
-                    low = Math.min(low, value);
-                    high = Math.max(high, value);
-                }
-            }
-            boolean needsAllBits = step == 1 && low <= high && high - low < 0;
-            least = needsAllBits ? Long.MIN_VALUE : low;
-            greatest = needsAllBits ? Long.MAX_VALUE : high;
-        }
-
-        /** Adds all that a field can hold. */
-        void add(BitField field) {
-            decimals.add(field);
-            if (field.places != INTEGERS) {
-                least = Long.MIN_VALUE;
-                greatest = Long.MAX_VALUE;
-                step = 1;
-                return;
-            }
-            least = Math.min(least, field.least);
-            greatest = Math.max(greatest, field.greatest());
-            step = step == field.step ? step : commonDivisor(step, field.step);
-        }
-
-        BitField at(int bit) {
-            if (least > greatest) {
-                return BitField.at(bit, 0, 1, 0, INTEGERS);
-            }
-            long positiveStep = Math.max(1, step);
-            long steps = Long.divideUnsigned(greatest - least, positiveStep);
-            BitField integers = BitField.at(bit, least, positiveStep, bitsFor(steps), INTEGERS);
-            return decimals.at(bit)
-                    .filter(digits -> digits.bits < integers.bits)
-                    .orElse(integers);
-        }
-
-        /**
-         * Whether the range already holds all these values. The compiler vectorises this loop, but not one that finds a
-         * minimum. It is always false for a range of 64 bits.
-         */
-        private boolean contains(long[] values, int count) {
-            long low = least;
-            long high = greatest;
-            long signs = low > high ? -1 : high - low;
-            for (int i = 0; i < count; i++) {
-                signs |= (values[i] - low) | (high - values[i]);
-            }
-            return signs >= 0;
-        }
-
-        /**
-         * Reduces the step to a common divisor of these values too. The inner loop tests divisibility by a
-         * multiplication (Granlund and Montgomery).
-         */
-        private void narrowStep(long[] values, int count) {
-            for (int i = 0; i < count && step != 1; i++) {
-                step = commonDivisor(step, values[i]);
-                if (step > 1) {
-                    int evenBits = Long.numberOfTrailingZeros(step);
-                    long inverse = inverse(step >>> evenBits);
-                    long maxQuotient = Long.MAX_VALUE / step;
-                    while (i + 1 < count) {
-                        long quotient = Long.rotateRight(Math.abs(values[i + 1]) * inverse, evenBits);
-                        if (quotient < 0 || quotient > maxQuotient) {
-                            break;
-                        }
-                        i++;
-                    }
-                }
-            }
-        }
-
-        private static long commonDivisor(long divisor, long value) {
-            if (value == Long.MIN_VALUE) {
-                return 1;
-            }
-            long a = Math.abs(value);
-            for (long b = divisor; b != 0; ) {
-                long rest = a % b;
-                a = b;
-                b = rest;
-            }
-            return a;
-        }
     }
 }

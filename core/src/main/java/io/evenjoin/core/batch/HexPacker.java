@@ -3,6 +3,7 @@ package io.evenjoin.core.batch;
 import io.evenjoin.core.batch.HexPattern.Half;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -74,16 +75,16 @@ public final class HexPacker {
         return new Batch(packed.rows(), own);
     }
 
-    /** Returns the original column of a column in a packed batch. The original batch had {@code ownColumns} columns. */
-    public int sourceOf(int column, int ownColumns) {
+    /** Returns the columns of a packed batch that hold the wanted ones, of an original batch with so many columns. */
+    public BitSet packedColumns(IntPredicate isWanted, int ownColumns) {
+        BitSet packed = new BitSet();
+        IntStream.range(0, ownColumns).filter(isWanted).forEach(packed::set);
         int next = ownColumns;
         for (HexPattern pattern : patterns) {
-            if (column >= next && column < next + pattern.numbers()) {
-                return pattern.column();
-            }
+            packed.set(next, next + pattern.numbers(), isWanted.test(pattern.column()));
             next += pattern.numbers();
         }
-        return column;
+        return packed;
     }
 
     /** The most bytes that unpacking adds to a row. */

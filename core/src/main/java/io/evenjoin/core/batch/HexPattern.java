@@ -19,8 +19,11 @@ public final class HexPattern {
     private static final int MAX_LENGTH = 64;
     static final int MAX_WRITTEN_BYTES = 2 + MAX_LENGTH;
     private static final int CHARACTERS_PER_NUMBER = 16;
-    private static final int SAMPLE_ROWS = 32;
-    private static final int CANDIDATES = 4;
+
+    /** Enough that mappers seldom disagree about a column, which makes a bucket pack their rows again. */
+    private static final int SAMPLE_ROWS = 512;
+
+    private static final int CANDIDATES = 8;
     private static final byte ANY_DIGIT = '0';
     private static final long EACH_BYTE = 0x0101010101010101L;
 
@@ -52,11 +55,11 @@ public final class HexPattern {
             }
             for (char ten : new char[] {'a', 'A'}) {
                 HexPattern pattern = ofValue(column, values, row, ten);
-                int fitting = 0;
-                for (int i = 0; i < count; i++) {
-                    fitting += pattern.equals(ofValue(column, values, i * stride, ten)) ? 1 : 0;
+                int misfits = 0;
+                for (int i = 0; i < count && 4 * misfits <= count; i++) {
+                    misfits += pattern.fits(values, i * stride, ten) ? 0 : 1;
                 }
-                if (4 * fitting >= 3 * count) {
+                if (4 * misfits <= count) {
                     return Optional.of(pattern);
                 }
             }
@@ -114,16 +117,25 @@ public final class HexPattern {
         return Arrays.hashCode(template);
     }
 
-    /** Returns the pattern of one value. One that is too long is cut to a length that no accepted pattern has. */
     private static HexPattern ofValue(int column, BytesColumn values, int row, char ten) {
-        int length = Math.min(values.length(row), MAX_LENGTH + 1);
-        byte[] template = new byte[length + Long.BYTES];
-        for (int i = 0; i < length; i++) {
-            byte character = values.bytes()[values.offsets()[row] + i];
-            boolean isDigit = (character >= '0' && character <= '9') || (character >= ten && character < ten + 6);
-            template[i] = isDigit ? ANY_DIGIT : character;
+        byte[] template = new byte[values.length(row) + Long.BYTES];
+        for (int i = 0; i < values.length(row); i++) {
+            template[i] = inTemplate(values.bytes()[values.offsets()[row] + i], ten);
         }
         return new HexPattern(column, template, ten - ('9' + 1));
+    }
+
+    private boolean fits(BytesColumn values, int row, char ten) {
+        boolean fits = values.length(row) == length();
+        for (int i = 0; fits && i < length(); i++) {
+            fits = template[i] == inTemplate(values.bytes()[values.offsets()[row] + i], ten);
+        }
+        return fits;
+    }
+
+    private static byte inTemplate(byte character, char ten) {
+        boolean isDigit = (character >= '0' && character <= '9') || (character >= ten && character < ten + 6);
+        return isDigit ? ANY_DIGIT : character;
     }
 
     /**

@@ -1,65 +1,99 @@
 package io.evenjoin.core.batch;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The layout of some {@link SerializedRows}. Each row is a record of one fixed size, with all its integers bit-packed
- * side by side, so that moving a row to its partition takes a word or two and not a write for each column. The content
- * of each column of bytes is in a heap of its own.
+ * The layout of some {@link SerializedRows}. Each row is a <i>record</i> of one fixed size, with all its integers
+ * bit-packed side by side, and its <i>text</i>: the values of all its columns of bytes, one after another. So moving a
+ * row takes two copies, however many columns it has.
  *
  * <pre>
- *   rows:4  format  heap lengths:4 ...  | heap of device | heap of site | record | record | ...
- *                                                                      /          \
- *                                       | id:18 | time:27 | device's length:0 | site's id:15 length:5 null:1 |
+ *   rows:4  text bytes:4  format | text of a row | text of a row | ... | record | record | ...
+ *                                                                     /          \
+ *                         | id:18 | time:27 | url's length:7 | site's code:15 null:1 | length of the text:9 |
  * </pre>
  *
- * The widths follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes. The last
- * columns may be the numbers that a {@link HexPacker} has made.
+ * A {@link DictionaryColumn} has a <i>code</i>: the id, or for a value without one, -1 less its length. The widths
+ * follow from the rows themselves, so no value can be too wide, and equal rows give equal bytes. The last columns may
+ * be the numbers that a {@link HexPacker} has made.
  */
 public final class RowFormat {
     private static final int BYTES = 1;
     private static final int IDS = 2;
     private static final int NULLS = 4;
-    private static final int HEX = 8;
+    private static final int TEXT = 8;
+
+    /** A serialised number follows a byte that has its length in the high half, and a tag in these bits. */
+    private static final int TAG_BITS = 4;
+
+    private static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
     /** A flag in the byte that has a field's width. It says that a step and a number of decimal places follow. */
     private static final int SCALED = 0x80;
 
-    private static final int MAX_FIELD_BYTES = 2 + 2 * Long.BYTES;
+    private static final int MAX_COLUMN_BYTES = 3 + 2 * Long.BYTES;
 
-    private final List<Fields> columns;
-    private final List<HexPattern> patterns;
-    private final int recordBytes;
+    /** With more columns of varying lengths than this, a record has their sum too. */
+    private static final int MAX_SUMMED_LENGTHS = 2;
 
-    /**
-     * One column's fields.
-     *
-     * @param values its numbers, or the lengths of its bytes
-     * @param ids null unless it is a {@link DictionaryColumn}
-     * @param nulls null if it has none
-     */
-    record Fields(boolean hasHeap, BitField values, BitField ids, BitField nulls) {
-        static Fields of(boolean hasHeap, BitField values, BitField ids, boolean hasNulls) {
-            int end = (ids == null ? values : ids).endBit();
-            return new Fields(hasHeap, values, ids, hasNulls ? BitField.at(end, 0, 1, 1, BitField.INTEGERS) : null);
+    private final BitField textLength = new BitField();
+    private Fields[] columns = {};
+    private List<HexPattern> patterns = List.of();
+
+    /** The serialised form of the patterns that were last read. */
+    private byte[] patternBytes = {};
+
+    /** One column's fields. */
+    static final class Fields {
+        /** Its numbers, the lengths of its bytes, or its codes. */
+        final BitField values = new BitField();
+
+        /** It has no bits if no row is null. */
+        final BitField nulls = new BitField();
+
+        private int flags;
+
+        boolean isBytes() {
+            return (flags & BYTES) != 0;
+        }
+
+        boolean hasIds() {
+            return (flags & IDS) != 0;
+        }
+
+        /** Whether any row may have bytes of this column in its text. */
+        boolean hasText() {
+            return (flags & TEXT) != 0;
         }
 
         int endBit() {
-            return (nulls != null ? nulls : ids != null ? ids : values).endBit();
+            return nulls.endBit();
+        }
+
+        /** Call it once the field of the values is set. */
+        private void setFlags(int newFlags) {
+            flags = newFlags;
+            nulls.set(values.endBit(), 0, (flags & NULLS) / NULLS);
         }
     }
 
-    private RowFormat(List<Fields> columns, List<HexPattern> patterns) {
-        this.patterns = patterns;
-        this.columns = columns;
-        recordBytes = (endBit(columns) + Byte.SIZE - 1) / Byte.SIZE;
+    RowFormat() {}
+
+    public int columns() {
+        return columns.length;
     }
 
-    List<Fields> columns() {
-        return columns;
+    Fields column(int index) {
+        return columns[index];
+    }
+
+    /** The length of a row's text. If this field has no bits, that must be summed from the columns. */
+    BitField textLength() {
+        return textLength;
     }
 
     /** The patterns of the {@link HexPacker} that packed the rows. */
@@ -67,77 +101,88 @@ public final class RowFormat {
         return patterns;
     }
 
-    /** Returns a bound on the size of a row as a batch, without the values of its dictionary ids. */
-    public long maxRowBytes() {
-        long bytes = 0;
-        for (Fields column : columns) {
-            bytes += Long.BYTES + (column.hasHeap ? column.values.greatest() : 0);
-        }
-        return bytes;
-    }
-
-    int recordBytes() {
-        return recordBytes;
+    public int recordBytes() {
+        return (textLength.endBit() + Byte.SIZE - 1) / Byte.SIZE;
     }
 
     /** Returns the format as it is serialised. */
     byte[] toBytes() {
-        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES
-                + columns.size() * (1 + 2 * MAX_FIELD_BYTES)
-                + patterns.size() * HexPattern.MAX_WRITTEN_BYTES);
-        bytes.putInt(columns.size());
-        for (int index = 0, pattern = 0; index < columns.size(); index++) {
-            Fields column = columns.get(index);
-            boolean isHex = pattern < patterns.size() && patterns.get(pattern).column() == index;
-            bytes.put((byte) ((column.hasHeap ? BYTES : 0)
-                    | (isHex ? HEX : 0)
-                    | (column.ids == null ? 0 : IDS)
-                    | (column.nulls == null ? 0 : NULLS)));
-            write(column.values, bytes);
-            if (column.ids != null) {
-                write(column.ids, bytes);
-            }
-            if (isHex) {
-                patterns.get(pattern++).write(bytes);
+        ByteBuffer bytes = ByteBuffer.allocate(3 * Long.BYTES
+                        + columns.length * MAX_COLUMN_BYTES
+                        + patterns.size() * (Integer.BYTES + HexPattern.MAX_WRITTEN_BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        bytes.position(Integer.BYTES);
+        patterns.forEach(pattern -> pattern.write(bytes.putInt(pattern.column())));
+        bytes.putInt(0, bytes.position()).putInt(columns.length);
+        for (Fields column : columns) {
+            BitField field = column.values;
+            boolean isScaled = field.step() != 1 || field.places() != BitField.INTEGERS;
+            putNumber(column.flags, (field.least() << 1) ^ (field.least() >> (Long.SIZE - 1)), bytes);
+            bytes.put((byte) (field.bits() | (isScaled ? SCALED : 0)));
+            if (isScaled) {
+                putNumber(field.places() - BitField.INTEGERS, field.step(), bytes);
             }
         }
+        bytes.put((byte) textLength.bits());
         return Arrays.copyOf(bytes.array(), bytes.position());
     }
 
-    static RowFormat read(ByteBuffer bytes) {
-        int count = bytes.getInt();
-        List<Fields> columns = new ArrayList<>(count);
-        List<HexPattern> patterns = new ArrayList<>();
-        while (columns.size() < count) {
-            int flags = bytes.get();
-            BitField values = read(bytes, endBit(columns));
-            BitField ids = (flags & IDS) == 0 ? null : read(bytes, values.endBit());
-            if ((flags & HEX) != 0) {
-                patterns.add(HexPattern.read(columns.size(), bytes));
+    /** Becomes the format that is serialised at this index, and returns where that ends. */
+    int read(byte[] bytes, int from) {
+        int at = from + (int) Words.get(bytes, from);
+        if (!Arrays.equals(bytes, from, at, patternBytes, 0, patternBytes.length)) {
+            patternBytes = Arrays.copyOfRange(bytes, from, at);
+            patterns = readPatterns(bytes, from);
+        }
+        setColumns((int) Words.get(bytes, at));
+        at += Integer.BYTES;
+        int bit = 0;
+        for (Fields column : columns) {
+            int flags = bytes[at] & TAG_MASK;
+            long zigzag = number(bytes, at);
+            at += 1 + numberBytes(bytes, at);
+            int bits = Byte.toUnsignedInt(bytes[at++]);
+            column.values.set(bit, (zigzag >>> 1) ^ -(zigzag & 1), bits & ~SCALED);
+            if ((bits & SCALED) != 0) {
+                column.values.scale(number(bytes, at), (bytes[at] & TAG_MASK) + BitField.INTEGERS);
+                at += 1 + numberBytes(bytes, at);
             }
-            columns.add(Fields.of((flags & BYTES) != 0, values, ids, (flags & NULLS) != 0));
+            column.setFlags(flags);
+            bit = column.endBit();
         }
-        return new RowFormat(columns, patterns);
+        textLength.set(bit, 0, bytes[at]);
+        return at + 1;
     }
 
-    private static void write(BitField field, ByteBuffer bytes) {
-        boolean isScaled = field.step() != 1 || field.places() != BitField.INTEGERS;
-        bytes.put((byte) (field.bits() | (isScaled ? SCALED : 0))).putLong(field.least());
-        if (isScaled) {
-            bytes.putLong(field.step()).put((byte) field.places());
+    static List<HexPattern> readPatterns(byte[] bytes, int from) {
+        ByteBuffer input = ByteBuffer.wrap(bytes, from + Integer.BYTES, (int) Words.get(bytes, from) - Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        List<HexPattern> patterns = new ArrayList<>();
+        while (input.hasRemaining()) {
+            patterns.add(HexPattern.read(input.getInt(), input));
+        }
+        return patterns;
+    }
+
+    private void setColumns(int count) {
+        if (columns.length != count) {
+            columns = new Fields[count];
+            Arrays.setAll(columns, index -> new Fields());
         }
     }
 
-    private static BitField read(ByteBuffer bytes, int bit) {
-        int bits = Byte.toUnsignedInt(bytes.get());
-        long least = bytes.getLong();
-        return (bits & SCALED) == 0
-                ? BitField.at(bit, least, 1, bits, BitField.INTEGERS)
-                : BitField.at(bit, least, bytes.getLong(), bits & ~SCALED, bytes.get());
+    private static void putNumber(int tag, long unsigned, ByteBuffer bytes) {
+        int length = (BitField.bitsFor(unsigned) + Byte.SIZE - 1) / Byte.SIZE;
+        bytes.put((byte) (length << TAG_BITS | tag));
+        bytes.putLong(bytes.position(), unsigned).position(bytes.position() + length);
     }
 
-    private static int endBit(List<Fields> columns) {
-        return columns.isEmpty() ? 0 : columns.get(columns.size() - 1).endBit();
+    private static long number(byte[] bytes, int tagAt) {
+        return Words.get(bytes, tagAt + 1) & Words.mask(numberBytes(bytes, tagAt));
+    }
+
+    private static int numberBytes(byte[] bytes, int tagAt) {
+        return Byte.toUnsignedInt(bytes[tagAt]) >>> TAG_BITS;
     }
 
     /** Finds the narrowest format for all the rows that it is shown. Their columns must be of the same classes. */
@@ -146,15 +191,9 @@ public final class RowFormat {
         private final List<HexPattern> patterns;
 
         private static final class Ranges {
-            final BitField.Range values = new BitField.Range();
-            boolean hasHeap;
-            BitField.Range ids;
-            boolean hasNulls;
-
-            BitField.Range ids() {
-                ids = ids == null ? new BitField.Range() : ids;
-                return ids;
-            }
+            final ValueRange values = new ValueRange();
+            int flags;
+            long maxLength;
         }
 
         public Builder() {
@@ -168,31 +207,32 @@ public final class RowFormat {
         public Builder add(Batch batch) {
             for (int index = 0; index < batch.columns().size(); index++) {
                 Column column = batch.column(index);
-                Ranges ranges = ranges(index);
-                ranges.hasNulls = ranges.hasNulls || hasAny(column.nulls(), batch.rows());
+                Ranges ranges = ranges(
+                        index, column instanceof LongColumn ? 0 : column instanceof BytesColumn ? BYTES : BYTES | IDS);
+                if ((ranges.flags & NULLS) == 0 && hasAny(column.nulls(), batch.rows())) {
+                    ranges.flags |= NULLS;
+                }
                 if (column instanceof LongColumn numbers) {
-                    ranges.values.add(numbers.values(), numbers.nulls(), batch.rows());
-                    continue;
+                    boolean[] nulls = (ranges.flags & NULLS) == 0 ? null : numbers.nulls();
+                    ranges.values.add(numbers.values(), nulls, batch.rows());
+                } else if (batch.rows() > 0) {
+                    addBytes(column, batch.rows(), ranges);
                 }
-                if (column instanceof DictionaryColumn encoded) {
-                    ranges.ids().add(Dictionary.ABSENT, encoded.dictionary().size() - 1L);
-                }
-                ranges.hasHeap = true;
-                addLengths(DictionaryColumn.plainPart(column), batch.rows(), ranges.values);
             }
             return this;
         }
 
         /** Adds all that another format can hold. Its columns must be packed alike. */
         public Builder add(RowFormat added) {
-            for (int index = 0; index < added.columns.size(); index++) {
-                Fields column = added.columns.get(index);
-                Ranges ranges = ranges(index);
-                ranges.hasHeap = column.hasHeap;
-                ranges.hasNulls |= column.nulls != null;
+            for (int index = 0; index < added.columns.length; index++) {
+                Fields column = added.columns[index];
+                Ranges ranges = ranges(index, column.flags & (BYTES | IDS));
+                ranges.flags |= column.flags;
                 ranges.values.add(column.values);
-                if (column.ids != null) {
-                    ranges.ids().add(column.ids);
+                if (column.hasText()) {
+                    ranges.maxLength = Math.max(
+                            ranges.maxLength,
+                            column.hasIds() ? Dictionary.ABSENT - column.values.least() : column.values.greatest());
                 }
             }
             return this;
@@ -200,41 +240,65 @@ public final class RowFormat {
 
         /** Adds a last column without nulls, which keeps only the lowest {@code bits} bits of its numbers. */
         public Builder addLowBits(int bits) {
-            ranges(columns.size()).values.add(0, (1L << bits) - 1);
+            ranges(columns.size(), 0).values.add(0, (1L << bits) - 1);
             return this;
         }
 
         public RowFormat build() {
-            List<Fields> fields = new ArrayList<>();
-            for (Ranges column : columns) {
-                BitField values = column.values.at(endBit(fields));
-                BitField ids = column.ids == null ? null : column.ids.at(values.endBit());
-                fields.add(Fields.of(column.hasHeap, values, ids, column.hasNulls));
+            RowFormat format = new RowFormat();
+            format.patterns = patterns;
+            format.setColumns(columns.size());
+            int bit = 0;
+            int varyingLengths = 0;
+            long maxTextBytes = 0;
+            for (int index = 0; index < columns.size(); index++) {
+                Ranges ranges = columns.get(index);
+                Fields column = format.columns[index];
+                ranges.values.fit(column.values, bit);
+                column.setFlags(ranges.flags);
+                bit = column.endBit();
+                varyingLengths += column.hasText() && column.values.bits() > 0 ? 1 : 0;
+                maxTextBytes += ranges.maxLength;
             }
-            return new RowFormat(fields, patterns);
+            format.textLength.set(bit, 0, varyingLengths > MAX_SUMMED_LENGTHS ? BitField.bitsFor(maxTextBytes) : 0);
+            return format;
         }
 
-        private Ranges ranges(int index) {
+        private Ranges ranges(int index, int kind) {
             if (index == columns.size()) {
                 columns.add(new Ranges());
+                columns.get(index).flags = kind;
             }
-            return columns.get(index);
+            Ranges ranges = columns.get(index);
+            if ((ranges.flags & (BYTES | IDS)) != kind) {
+                throw new IllegalArgumentException("Column " + index + " has changed its class");
+            }
+            return ranges;
         }
 
-        private static void addLengths(BytesColumn column, int rows, BitField.Range range) {
+        private static void addBytes(Column column, int rows, Ranges ranges) {
+            BytesColumn plain = DictionaryColumn.plainPart(column);
+            long maxLength = plain.maxValueBytes(rows) - Integer.BYTES;
+            ranges.maxLength = Math.max(ranges.maxLength, maxLength);
+            ranges.flags |= maxLength > 0 ? TEXT : 0;
+            if (column instanceof DictionaryColumn encoded) {
+                ranges.values.add(
+                        Dictionary.ABSENT - maxLength, encoded.dictionary().size() - 1L);
+            } else {
+                ranges.values.add(minLength(plain, rows), maxLength);
+            }
+        }
+
+        private static int minLength(BytesColumn column, int rows) {
             if (column.fixedLength() != BytesColumn.VARIABLE) {
-                range.add(column.fixedLength(), column.fixedLength());
-                return;
+                return column.fixedLength();
             }
             int[] offsets = column.offsets();
             int least = Integer.MAX_VALUE;
-            int greatest = 0;
             for (int row = 0; row < rows; row++) {
-                int length = offsets[row + 1] - offsets[row];
-                least = Math.min(least, length);
-                greatest = Math.max(greatest, length);
+                least = Math.min(least, offsets[row + 1] - offsets[row]);
             }
-            range.add(Math.min(least, greatest), greatest);
+            return least;
         }
 
         private static boolean hasAny(boolean[] flags, int count) {

@@ -1,22 +1,14 @@
 package io.evenjoin.core.batch;
 
-import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * Rows in a {@link RowFormat}, at {@code bytes[from .. from + length)}. The array has {@link BytesColumn#SLACK_BYTES}
  * after them.
  */
 public record SerializedRows(byte[] bytes, int from, int length) {
-    /**
-     * What precedes the rows.
-     *
-     * @param heaps where each column's heap begins in the array, and lastly where the records do
-     */
-    public record Header(byte[] bytes, int rows, RowFormat format, int[] heaps) {
-        int records() {
-            return heaps[heaps.length - 1];
-        }
-    }
+    /** The size of the two numbers that precede the format: those of the rows, and of their bytes of text. */
+    static final int COUNTS_BYTES = 2 * Integer.BYTES;
 
     /** Wraps an array that has only serialised rows and their slack, as {@link #alone} makes it. */
     public static SerializedRows of(byte[] array) {
@@ -33,17 +25,15 @@ public record SerializedRows(byte[] bytes, int from, int length) {
         return of(array);
     }
 
-    public Header header() {
-        ByteBuffer input = ByteBuffer.wrap(bytes, from, length);
-        int rows = input.getInt();
-        RowFormat format = RowFormat.read(input);
-        int[] heaps = new int[format.columns().size() + 1];
-        for (int column = 0; column < format.columns().size(); column++) {
-            heaps[column + 1] = heaps[column] + (format.columns().get(column).hasHeap() ? input.getInt() : 0);
-        }
-        for (int column = 0; column < heaps.length; column++) {
-            heaps[column] += input.position();
-        }
-        return new Header(bytes, rows, format, heaps);
+    /** Returns the patterns of the {@link HexPacker} that packed the rows. */
+    public List<HexPattern> patterns() {
+        return RowFormat.readPatterns(bytes, from + COUNTS_BYTES);
+    }
+
+    /** Writes what precedes the text, and returns where that begins. */
+    static int writeHeader(int rows, int textBytes, byte[] format, byte[] target, int at) {
+        Words.put(target, at, (long) textBytes << Integer.SIZE | rows);
+        System.arraycopy(format, 0, target, at + COUNTS_BYTES, format.length);
+        return at + COUNTS_BYTES + format.length;
     }
 }

@@ -41,13 +41,19 @@ public final class Words {
 
     /** Reads {@code count} words, each {@code stride} bytes after the previous one. */
     public static void getStrided(byte[] bytes, int first, int stride, int count, long[] words) {
-        if (count > 0) {
-            Objects.checkFromToIndex(first, first + (long) stride * (count - 1) + Long.BYTES, bytes.length);
-            Objects.checkIndex(stride, Integer.MAX_VALUE);
-        }
+        checkStrided(bytes, first, stride, count);
         long address = BASE + first;
         for (int i = 0; i < count; i++, address += stride) {
             words[i] = UNSAFE.getLong(bytes, address);
+        }
+    }
+
+    /** Like {@link #getStrided}, but rotates each word to the left, and adds its masked bits to those that are there. */
+    static void orStrided(byte[] bytes, int first, int stride, int count, int rotation, long mask, long[] words) {
+        checkStrided(bytes, first, stride, count);
+        long address = BASE + first;
+        for (int i = 0; i < count; i++, address += stride) {
+            words[i] |= Long.rotateLeft(UNSAFE.getLong(bytes, address), rotation) & mask;
         }
     }
 
@@ -84,14 +90,15 @@ public final class Words {
     }
 
     /**
-     * Writes four consecutive words, one from each array, at {@code places[i] + distance} for each {@code i} in
-     * {@code [from, to)}.
+     * Writes four consecutive words of a record, from {@code words[word][i]} on, for each {@code i} in
+     * {@code [from, to)}. The record begins at {@code places[i]}.
      */
-    static void scatter(long[][] words, int[] places, int from, int to, int distance, byte[] bytes) {
-        long[] first = words[0];
-        long[] second = words[1];
-        long[] third = words[2];
-        long[] fourth = words[3];
+    static void scatter(long[][] words, int word, int[] places, int from, int to, byte[] bytes) {
+        int distance = word * Long.BYTES;
+        long[] first = words[word];
+        long[] second = words[word + 1];
+        long[] third = words[word + 2];
+        long[] fourth = words[word + 3];
         for (int i = from; i < to; i++) {
             int at = places[i] + distance;
             checkRange(bytes, at, 4 * Long.BYTES);
@@ -132,6 +139,10 @@ public final class Words {
         for (int i = 0; i < count; i++) {
             bits[i] = UNSAFE.getByte(flags, FLAGS_BASE + from + i);
         }
+    }
+
+    static long getBit(boolean[] flags, int index) {
+        return UNSAFE.getByte(flags, FLAGS_BASE + Objects.checkIndex(index, flags.length));
     }
 
     /** Sets flags to the lowest bit of each word, without a branch. Returns whether any is set. */
@@ -213,6 +224,12 @@ public final class Words {
 
     private static long difference(byte[] a, int fromA, byte[] b, int fromB, int offset) {
         return UNSAFE.getLong(a, BASE + fromA + offset) ^ UNSAFE.getLong(b, BASE + fromB + offset);
+    }
+
+    private static void checkStrided(byte[] bytes, int first, int stride, int count) {
+        if (count > 0 && ((first | stride) < 0 || first + (long) stride * (count - 1) + Long.BYTES > bytes.length)) {
+            throw new IndexOutOfBoundsException(first);
+        }
     }
 
     /** Checks a range of a positive length, with a single branch. */

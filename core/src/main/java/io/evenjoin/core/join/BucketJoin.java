@@ -77,7 +77,8 @@ final class BucketJoin {
         KeyOrder order = KeyOrder.of(fetch.round()).within(parts.size());
         return OutputBatches.ofEach(parts, part -> divide(withoutDeferral(part, order), order, 1))
                 .thenRun(this::requireAllRowsJoined)
-                .thenRun(this::leaveUndone);
+                .thenRun(this::leaveUndone)
+                .thenRun(() -> List.of(Side.values()).forEach(resources.arrays()::releaseParts));
     }
 
     private Both<SpillableBuffer> withoutDeferral(Both<SpillableBuffer> buffers, KeyOrder order) {

@@ -142,8 +142,10 @@ record GracePartitioner(JoinSpec spec, TaskResources resources) {
         }
 
         List<Both<SpillableBuffer>> finish() {
-            drain(Side.LEFT);
-            drain(Side.RIGHT);
+            for (Side side : Side.values()) {
+                drain(side);
+                partitionBuffers.on(side).release();
+            }
             return parts;
         }
 

@@ -8,9 +8,10 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.HexPacker;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.RecordReader;
 import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.RowPartitioner;
 import io.evenjoin.core.batch.SerializedRows;
-import io.evenjoin.core.batch.SerializedRows.Header;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.shuffle.KeyOrder;
 import io.evenjoin.core.spec.JoinSpec;
@@ -70,9 +71,11 @@ final class RadixPartitioner {
             return Optional.of(List.of(buffers));
         }
         long payloadBytes = buffers.left().payloadBytes() + buffers.right().payloadBytes();
-        Both<Parts> sides = fitsAsColumns || payloadBytes <= room ? Both.of(Parts::new) : null;
+        // Parts that are no larger than this take the place of the frames, even if one of them has nearly all rows.
+        boolean surelyFits = fitsAsColumns && payloadBytes <= resources.workingBytes() / 2;
+        Both<Parts> sides = surelyFits || payloadBytes <= room ? Both.of(Parts::new) : null;
         if (sides == null
-                || (!fitsAsColumns && sides.left().memoryBytes() + sides.right().memoryBytes() > room)) {
+                || (!surelyFits && sides.left().memoryBytes() + sides.right().memoryBytes() > room)) {
             resources.arrays().keepWithin(0);
             return Optional.empty();
         }
@@ -97,7 +100,9 @@ final class RadixPartitioner {
         private final SpillableBuffer buffer;
         private final HexPacker hex;
         private final BatchDeserializer deserializer;
-        private final BatchSerializer serializer = new BatchSerializer(parts);
+        private final RecordReader reader = new RecordReader();
+        private final RowPartitioner partitioner = new RowPartitioner();
+        private final BatchSerializer serializer = new BatchSerializer();
         private final long[] hashes = new long[spec.tuning().batchRows()];
         private final int[] partOfRow = new int[hashes.length];
         private final int[] allHashes;
@@ -111,39 +116,43 @@ final class RadixPartitioner {
             deserializer = new BatchDeserializer(spec.dictionaries().on(side));
             allHashes = resources.arrays().hashes(side, Math.toIntExact(buffer.rows()));
             allParts = resources.arrays().partOfRow(side, (int) buffer.rows());
+            partitioner.growTo(parts);
             format = count();
         }
 
         /** Returns a bound on the memory of all the parts, with the largest of them as columns. */
         long memoryBytes() {
-            long rowBytes = format.maxRowBytes()
+            long rowBytes = (long) Long.BYTES * format.columns()
                     + hex.maxTextBytes()
                     + spec.dictionaries().on(side).values().stream()
                             .mapToLong(Dictionary::maxLength)
                             .sum();
-            long rows = IntStream.range(0, parts).map(serializer::rows).max().orElseThrow();
-            return serializer.sizeBytes(format) + TaskResources.workingBytes(rows, rows * rowBytes);
+            return partitioner.sizeBytes(format)
+                    + IntStream.range(0, parts)
+                            .mapToLong(part -> TaskResources.workingBytes(
+                                    partitioner.rows(part),
+                                    partitioner.rows(part) * rowBytes + partitioner.textBytes(part)))
+                            .max()
+                            .orElseThrow();
         }
 
         void write() {
-            serializer.allocate(format, bytes -> resources.arrays().parts(side, bytes));
-            List<Column> ofHashes = List.of(new LongColumn(hashes, null));
+            partitioner.allocate(format, bytes -> resources.arrays().parts(side, bytes));
             int first = 0;
             for (SerializedRows frame : buffer.frames()) {
-                Batch packed = packed(frame.header(), column -> true);
-                recall(allHashes, allParts, first, packed.rows(), hashes, partOfRow);
-                serializer.write(packed.plus(ofHashes), partOfRow);
-                first += packed.rows();
+                int rows = open(frame).rows();
+                recall(allHashes, allParts, first, rows, hashes, partOfRow);
+                partitioner.write(reader, partOfRow, 0, hashes);
+                first += rows;
             }
             buffer.discard();
         }
 
         SpillableBuffer load(int part) {
-            if (serializer.rows(part) == 0) {
+            if (partitioner.rows(part) == 0) {
                 return new SpillableBuffer(spec, side, resources);
             }
-            Batch packed =
-                    deserializer.deserializePacked(serializer.output(part).header(), column -> true);
+            Batch packed = deserializer.deserializePacked(reader.open(partitioner.output(part)), column -> true);
             List<Column> columns = packed.columns();
             int last = columns.size() - 1;
             Batch rows = hex.unpack(new Batch(packed.rows(), columns.subList(0, last)), column -> true);
@@ -154,37 +163,32 @@ final class RadixPartitioner {
         private RowFormat count() {
             RowFormat.Builder ranges = new RowFormat.Builder();
             IntPredicate isKey = spec.keys().on(side)::hasColumn;
-            int columns = spec.columnTypes().on(side).size();
+            IntPredicate holdsKey =
+                    hex.packedColumns(isKey, spec.columnTypes().on(side).size())::get;
             int first = 0;
-            for (SerializedRows rows : buffer.frames()) {
-                Header frame = rows.header();
-                Batch packed = packed(frame, column -> isKey.test(hex.sourceOf(column, columns)));
-                if (isPackedAlike(frame)) {
-                    ranges.add(frame.format());
-                } else {
-                    ranges.add(packed);
-                }
-                spec.hashKeys(side, hex.unpack(packed, isKey), hashes);
-                assignParts(order, parts, hashes, frame.rows(), partOfRow);
-                note(hashes, partOfRow, frame.rows(), first, allHashes, allParts);
-                serializer.count(packed, partOfRow);
-                first += frame.rows();
+            for (SerializedRows frame : buffer.frames()) {
+                int rows = open(frame).rows();
+                ranges.add(reader.format());
+                spec.hashKeys(side, hex.unpack(deserializer.deserializePacked(reader, holdsKey), isKey), hashes);
+                assignParts(order, parts, hashes, rows, partOfRow);
+                note(hashes, partOfRow, rows, first, allHashes, allParts);
+                partitioner.count(reader, partOfRow, 0);
+                first += rows;
             }
             return ranges.addLowBits(Integer.SIZE).build();
         }
 
         /**
-         * Returns a frame's rows, packed by the patterns of {@link #hex}. Only if its mapper used other patterns, which
+         * Opens a frame's rows, packed by the patterns of {@link #hex}. Only if its mapper used other patterns, which
          * is rare, are they unpacked and packed again.
          */
-        private Batch packed(Header frame, IntPredicate isWanted) {
-            return isPackedAlike(frame)
-                    ? deserializer.deserializePacked(frame, isWanted)
-                    : hex.pack(deserializer.deserialize(frame));
-        }
-
-        private boolean isPackedAlike(Header frame) {
-            return frame.format().patterns().equals(hex.patterns());
+        private RecordReader open(SerializedRows frame) {
+            if (reader.open(frame).format().patterns().equals(hex.patterns())) {
+                return reader;
+            }
+            Batch packed = hex.pack(deserializer.deserialize(frame));
+            return reader.open(
+                    serializer.write(packed, hex.newFormat().add(packed).build(), byte[]::new, 0));
         }
     }
 

@@ -119,8 +119,7 @@ public final class SpillableBuffer {
     void add(Frame frame) {
         resources.stopIfKilled();
         SerializedRows payload = frame.payload().alone();
-        rowsByPatterns.merge(
-                payload.header().format().patterns(), frame.header().stats().rows(), Long::sum);
+        rowsByPatterns.merge(payload.patterns(), frame.header().stats().rows(), Long::sum);
         Content content = resources.tryHold(payload.length())
                 ? new Held(payload)
                 : new Spilled(resources.spillFile().append(payload.bytes()));

@@ -1,5 +1,6 @@
 package io.evenjoin.core.join;
 
+import io.evenjoin.core.batch.ArrayPool;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.key.GroupByHash;
 import io.evenjoin.core.spec.JoinSpec;
@@ -102,11 +103,15 @@ public final class TaskResources implements AutoCloseable {
 
         /** Returns an array of at least this size for a side's parts. Its content is undefined. */
         byte[] parts(Side side, int bytes) {
-            if (!suits(parts[side.ordinal()].length, bytes)) {
-                parts[side.ordinal()] = NONE;
-                parts[side.ordinal()] = new byte[roomFor(bytes)];
-            }
+            releaseParts(side);
+            parts[side.ordinal()] = ArrayPool.borrow(bytes);
             return parts[side.ordinal()];
+        }
+
+        /** Leaves a side's array to the next bucket or task. */
+        void releaseParts(Side side) {
+            ArrayPool.release(parts[side.ordinal()]);
+            parts[side.ordinal()] = NONE;
         }
 
         int[] hashes(Side side, int rows) {

@@ -31,7 +31,7 @@ public final class Mapper implements Iterator<Frame> {
     private final int mapper;
     private final Router router;
     private final PartitionBuffer buffer;
-    private final Queue<Frame> ready = new ArrayDeque<>();
+    private final Queue<Drained> ready = new ArrayDeque<>();
     private final RowStats[] sent;
     private long rowsRead;
     private long bytesRead;
@@ -47,6 +47,8 @@ public final class Mapper implements Iterator<Frame> {
             this(side, batches, labels, Volume.NONE);
         }
     }
+
+    private record Drained(int partition, int count, long bytes, SerializedRows payload) {}
 
     public Mapper(JoinSpec spec, Routes routes, int mapper, Input input) {
         this.input = input;
@@ -97,6 +99,9 @@ public final class Mapper implements Iterator<Frame> {
             } while (!buffer.isFull() && input.batches().hasNext());
             buffer.drain(this::send);
         }
+        if (ready.isEmpty()) {
+            buffer.release();
+        }
         return !ready.isEmpty();
     }
 
@@ -105,7 +110,13 @@ public final class Mapper implements Iterator<Frame> {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        return ready.remove();
+        // The checksum is taken only now, since it brings the payload into the cache for whoever writes the frame.
+        Drained rows = ready.remove();
+        int partition = rows.partition();
+        Frame frame = Frame.of(
+                input.side(), partition, mapper, sent[partition].rows(), rows.count(), rows.bytes(), rows.payload());
+        sent[partition] = sent[partition].plus(frame.header().stats());
+        return frame;
     }
 
     private void send(int partition, int rows, long bytes, SerializedRows payload) {
@@ -114,9 +125,7 @@ public final class Mapper implements Iterator<Frame> {
             rowsDropped += rows;
             return;
         }
-        Frame frame = Frame.of(input.side(), partition, mapper, sent[partition].rows(), rows, bytes, payload);
-        sent[partition] = sent[partition].plus(frame.header().stats());
-        ready.add(frame);
+        ready.add(new Drained(partition, rows, bytes, payload));
     }
 
     private Sent sent() {

@@ -1,12 +1,15 @@
 package io.evenjoin.core.shuffle;
 
+import io.evenjoin.core.batch.ArrayPool;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.BatchSerializer;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.HexPacker;
+import io.evenjoin.core.batch.RecordReader;
 import io.evenjoin.core.batch.RowFormat;
+import io.evenjoin.core.batch.RowPartitioner;
 import io.evenjoin.core.batch.SerializedRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.spec.JoinSpec;
@@ -14,14 +17,20 @@ import java.util.Arrays;
 import java.util.Map;
 
 /**
- * Collects rows for many partitions, and serialises them into frames. A row is given its frame as it is added, and its
- * values are measured while they are in the cache. So draining reads each row once, and writes it once.
+ * Collects rows for many partitions, and sorts them into frames. Each batch is packed while it is in the cache, in a
+ * format that holds all the rows so far. Draining then moves whole rows, into the last of those formats.
+ *
+ * <pre>
+ *   batch --> packed batch --+--> frame of partition 0
+ *   batch --> packed batch --+--> frame of partition 1
+ *   ...                      +--> ...
+ * </pre>
  */
 public final class PartitionBuffer {
     /** The partition of a row that is dropped. */
     public static final int DROP = -1;
 
-    /** How many times the buffer holds its rows: as added, and serialised. */
+    /** How many times the buffer holds its rows: as added, and as frames. */
     public static final int COPIES = 2;
 
     /**
@@ -30,8 +39,10 @@ public final class PartitionBuffer {
      */
     private static final int FULL = 0;
 
-    private static final int MIN_BATCHES = 4;
-    private static final int MAX_RESERVED_ROWS = 1 << 22;
+    /** The factor by which the array of packed batches grows, up to the capacity. */
+    private static final int GROWTH = 4;
+
+    private static final byte[] NONE = {};
 
     private final Map<Integer, Dictionary> dictionaries;
     private final BatchBuilder encoded;
@@ -41,10 +52,22 @@ public final class PartitionBuffer {
     /** The frame that takes each partition's next row. Index 0 is for {@link #DROP}. */
     private final int[] openFrames;
 
+    private final BatchSerializer serializer = new BatchSerializer();
+    private final RecordReader reader = new RecordReader();
+    private final RowPartitioner partitioner = new RowPartitioner();
+
+    /** The packed batches, one after another. */
+    private byte[] added = NONE;
+
+    /** The size of all rows in the latest format, which may be far wider than the first. */
+    private long drainedBytes;
+
+    private int addedBytes;
+    private int textBytes;
+    private int rows;
     private HexPacker hex;
-    private BatchBuilder rows;
     private RowFormat.Builder format;
-    private byte[] serialized = new byte[0];
+    private byte[] serialized = NONE;
     private int[] frameOfRow = new int[0];
     private long[] rowBytes = new long[0];
     private int frames = FULL + 1;
@@ -60,7 +83,6 @@ public final class PartitionBuffer {
 
     public PartitionBuffer(JoinSpec spec, Side side, int partitions, long capacityBytes) {
         dictionaries = spec.dictionaries().on(side);
-        rows = spec.newBatch(side, 0);
         encoded = spec.newBatch(side, 0);
         this.capacityBytes = capacityBytes;
         maxFrameRows = spec.tuning().batchRows();
@@ -69,24 +91,33 @@ public final class PartitionBuffer {
     }
 
     public void add(Batch batch, int[] partitionOfRow) {
-        Batch added = withIds(batch);
-        int start = rows.rows();
-        if (start == 0) {
-            beginWith(added);
+        if (batch.rows() == 0) {
+            return;
         }
-        reserve(added.rows());
-        if (rowBytes.length < added.rows()) {
-            rowBytes = new long[2 * added.rows()];
+        Batch withIds = withIds(batch);
+        if (rows == 0) {
+            beginWith(withIds);
         }
-        added.sizeOfEachRow(rowBytes);
-        assignFrames(partitionOfRow, added.rows(), start);
-        Batch packed = hex.pack(added);
-        format.add(packed);
-        rows.append(packed);
+        if (frameOfRow.length < rows + batch.rows()) {
+            frameOfRow = Arrays.copyOf(frameOfRow, rows + rows / 2 + batch.rows());
+        }
+        if (rowBytes.length < batch.rows()) {
+            rowBytes = new long[2 * batch.rows()];
+        }
+        withIds.sizeOfEachRow(rowBytes);
+        assignFrames(partitionOfRow, batch.rows(), rows);
+        Batch packed = hex.pack(withIds);
+        SerializedRows written = serializer.write(packed, format.add(packed).build(), this::growAdded, addedBytes);
+        partitioner.growTo(frames);
+        partitioner.count(reader.open(written), frameOfRow, rows);
+        addedBytes += written.length();
+        rows += batch.rows();
+        textBytes += reader.textBytes();
+        drainedBytes = textBytes + (long) rows * reader.format().recordBytes();
     }
 
     public boolean isFull() {
-        return rows.sizeBytes() >= capacityBytes;
+        return Math.max(addedBytes, drainedBytes) + (long) Integer.BYTES * rows >= capacityBytes;
     }
 
     /**
@@ -94,20 +125,31 @@ public final class PartitionBuffer {
      * are valid until it is drained again.
      */
     public void drain(Output output) {
-        if (rows.rows() == 0) {
+        if (rows == 0) {
             return;
         }
-        Batch batch = rows.build();
-        BatchSerializer serializer = new BatchSerializer(frames);
-        serializer.count(batch, frameOfRow);
-        serializer.allocate(format.build(), this::arrayOfSize);
-        serializer.write(batch, frameOfRow);
-        for (int frame = FULL + 1; frame < frames; frame++) {
-            output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], serializer.output(frame));
+        partitioner.allocate(format.build(), this::arrayOfSize);
+        for (int at = 0, first = 0; first < rows; at = reader.end(), first += reader.rows()) {
+            partitioner.write(reader.open(new SerializedRows(added, at, addedBytes - at)), frameOfRow, first, null);
         }
-        rows.clear();
+        for (int frame = FULL + 1; frame < frames; frame++) {
+            output.accept(framePartitions[frame], frameRows[frame], frameBytes[frame], partitioner.output(frame));
+        }
+        partitioner.clear();
+        rows = 0;
+        addedBytes = 0;
+        textBytes = 0;
+        drainedBytes = 0;
         Arrays.fill(openFrames, FULL);
         frames = FULL + 1;
+    }
+
+    /** Leaves the arrays of a drained buffer to the thread's next user. No payload is valid afterwards. */
+    public void release() {
+        ArrayPool.release(added);
+        ArrayPool.release(serialized);
+        added = NONE;
+        serialized = NONE;
     }
 
     /** The first batch in the buffer decides which columns are packed as hexadecimal ids. */
@@ -115,34 +157,36 @@ public final class PartitionBuffer {
         HexPacker found = new HexPacker(first);
         if (hex == null || !hex.patterns().equals(found.patterns())) {
             hex = found;
-            rows = new BatchBuilder(hex.pack(first).columnTypes(), dictionaries, 0);
         }
         format = hex.newFormat();
     }
 
     private byte[] arrayOfSize(int bytes) {
         if (serialized.length < bytes) {
-            serialized = new byte[(int) Math.min(Integer.MAX_VALUE - Long.BYTES, bytes + bytes / 16L)];
+            ArrayPool.release(serialized);
+            serialized = ArrayPool.borrow(bytes);
         }
         return serialized;
     }
 
-    /** Makes room for all the rows that will fit at once, if the first batches suggest that more will come. */
-    private void reserve(int moreRows) {
-        int needed = rows.rows() + moreRows;
-        if (frameOfRow.length < needed) {
-            long whenFull =
-                    rows.rows() < MIN_BATCHES * maxFrameRows ? 0 : capacityBytes * rows.rows() / rows.sizeBytes();
-            int room = (int) Math.max(needed + needed / 2L, Math.min(whenFull, MAX_RESERVED_ROWS) + maxFrameRows);
-            frameOfRow = Arrays.copyOf(frameOfRow, room);
-            rows.reserve(room - rows.rows());
+    private byte[] growAdded(int bytes) {
+        if (added.length < bytes) {
+            long whenFull = Math.max(bytes, capacityBytes + Math.min(bytes - addedBytes, capacityBytes / GROWTH));
+            long room = Math.min((long) GROWTH * bytes, whenFull);
+            byte[] larger = ArrayPool.borrow((int) Math.min(Integer.MAX_VALUE - Long.BYTES, room));
+            System.arraycopy(added, 0, larger, 0, addedBytes);
+            ArrayPool.release(added);
+            added = larger;
         }
+        return added;
     }
 
     /** Looks values up in their column's dictionary, unless the scan has done so. */
+    @SuppressWarnings("ReferenceEquality") // A dictionary is one object throughout a task.
     private Batch withIds(Batch batch) {
-        for (int column : dictionaries.keySet()) {
-            if (!(batch.column(column) instanceof DictionaryColumn)) {
+        for (int column = 0; column < batch.columns().size(); column++) {
+            Dictionary own = batch.column(column) instanceof DictionaryColumn ids ? ids.dictionary() : null;
+            if (own != dictionaries.get(column)) {
                 encoded.clear();
                 encoded.append(batch);
                 return encoded.build();

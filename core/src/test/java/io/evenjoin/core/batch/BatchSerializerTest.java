@@ -28,14 +28,15 @@ class BatchSerializerTest {
     void rowsOfAnyWidthSurviveTwoPartitionings() {
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
-            int[] kinds = random.ints(1 + random.nextInt(9), 0, 3).toArray();
+            int[] kinds = random.ints(1 + random.nextInt(seed % 20 == 0 ? 70 : 9), 0, 3)
+                    .toArray();
             BatchDeserializer deserializer = new BatchDeserializer(dictionaries(kinds));
             List<SerializedRows> frames = new ArrayList<>();
             List<List<Object>> expected = new ArrayList<>();
             for (int mapper = random.nextInt(4); mapper >= 0; mapper--) {
                 Batch batch = batch(kinds, random.nextInt(random.nextBoolean() ? 4 : 700), random);
                 int[] outputs = random.ints(batch.rows(), 0, 2).toArray();
-                BatchSerializer first = inTwo(batch, outputs);
+                RowPartitioner first = inTwo(batch, outputs);
                 frames.add(first.output(0).alone());
                 assertThat(first.output(0).alone().bytes())
                         .as("the bytes of equal rows, seed %d", seed)
@@ -46,13 +47,67 @@ class BatchSerializerTest {
                         .isEqualTo(rowsOf(rows(batch), outputs, 1));
             }
             int[] parts = random.ints(expected.size(), 0, 3).toArray();
-            BatchSerializer second = partition(frames, deserializer, parts);
+            RowPartitioner second = partition(frames, deserializer, parts);
             for (int part = 0; part < 3; part++) {
                 assertThat(rows(deserializer.deserialize(second.output(part))))
                         .as("seed %d", seed)
                         .isEqualTo(rowsOf(expected, parts, part));
             }
         }
+    }
+
+    /** A mapper packs each batch in a format that holds all its rows so far, and then moves all to the last one. */
+    @Test
+    void rowsSurviveAFormatThatWidensFromBatchToBatch() {
+        for (int seed = 0; seed < 1000; seed++) {
+            Random random = new Random(seed);
+            int[] kinds = random.ints(random.nextInt(12), 0, 3).toArray();
+            RowFormat.Builder format = new RowFormat.Builder();
+            List<SerializedRows> batches = new ArrayList<>();
+            List<List<Object>> expected = new ArrayList<>();
+            for (int left = random.nextInt(5); left >= 0; left--) {
+                int rows = 1 + random.nextInt(seed % 50 == 0 ? 3000 : random.nextBoolean() ? 3 : 100);
+                Batch batch = batch(kinds, rows, random).plus(List.of(decimals(rows, random)));
+                batches.add(serialized(batch, format.add(batch).build()));
+                expected.addAll(rows(batch));
+            }
+            int[] outputs = random.ints(expected.size(), 0, 2).toArray();
+            RowPartitioner frames = partition(batches, format.build(), outputs, 2);
+
+            BatchDeserializer deserializer = new BatchDeserializer(dictionaries(kinds));
+            for (int output = 0; output < 2; output++) {
+                assertThat(rows(deserializer.deserialize(frames.output(output))))
+                        .as("seed %d", seed)
+                        .isEqualTo(rowsOf(expected, outputs, output));
+            }
+        }
+    }
+
+    @Test
+    void anyColumnCanBeReadByItself() {
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed);
+            int[] kinds = random.ints(1 + random.nextInt(9), 0, 3).toArray();
+            Batch batch = batch(kinds, random.nextInt(random.nextBoolean() ? 3 : 50), random);
+            int wanted = random.nextInt(kinds.length);
+            RecordReader reader = new RecordReader().open(SerializedRows.of(BatchSerializer.serialize(batch)));
+
+            Batch read = new BatchDeserializer(dictionaries(kinds)).deserializePacked(reader, index -> index == wanted);
+
+            assertThat(rows(new Batch(read.rows(), List.of(read.column(wanted)))))
+                    .as("seed %d", seed)
+                    .isEqualTo(rows(new Batch(batch.rows(), List.of(batch.column(wanted)))));
+        }
+    }
+
+    @Test
+    void mappersWhoseValuesDifferALittleChooseTheSameFormat() {
+        Stream<String> formats = LongStream.range(0, 10)
+                .mapToObj(by -> new LongColumn(new long[] {4_000_000 + by, 4_000_300 - by, 4_000_101, 4_000_102}, null))
+                .map(column -> new RowFormat.Builder().add(new Batch(4, List.of(column))))
+                .map(format -> Arrays.toString(format.build().toBytes()));
+
+        assertThat(formats.distinct()).hasSize(1);
     }
 
     /** The ids of each mapper have another shape, and some differ from it in their length or in any one byte. */
@@ -75,7 +130,7 @@ class BatchSerializerTest {
                 expected.addAll(rowsOf(idsOf(batch), outputs, 0));
             }
             int[] parts = random.ints(expected.size(), 0, 3).toArray();
-            BatchSerializer second = partition(frames, deserializer, parts);
+            RowPartitioner second = partition(frames, deserializer, parts);
             for (int part = 0; part < 3; part++) {
                 assertThat(idsOf(deserializer.deserialize(second.output(part))))
                         .as("seed %d", seed)
@@ -117,7 +172,8 @@ class BatchSerializerTest {
                 .add(new Batch(1024, List.of(ids, millis, constant)))
                 .build();
 
-        assertThat(format.columns().stream().map(RowFormat.Fields::endBit)).containsExactly(10, 20, 21);
+        assertThat(IntStream.range(0, 3).map(index -> format.column(index).endBit()))
+                .containsExactly(10, 20, 21);
     }
 
     /** Each mapper's decimals have other places and sizes, and some have a value that is no short decimal. */
@@ -135,12 +191,12 @@ class BatchSerializerTest {
                 int[] outputs = random.ints(rows, 0, 2).toArray();
                 SerializedRows frame = inTwo(batch, outputs).output(0).alone();
                 packedFrames +=
-                        frame.header().format().columns().get(0).values().places() >= 0 ? 1 : 0;
+                        new RecordReader().open(frame).format().column(0).values.places() >= 0 ? 1 : 0;
                 frames.add(frame);
                 expected.addAll(rowsOf(rows(batch), outputs, 0));
             }
             int[] parts = random.ints(expected.size(), 0, 3).toArray();
-            BatchSerializer second = partition(frames, deserializer, parts);
+            RowPartitioner second = partition(frames, deserializer, parts);
             for (int part = 0; part < 3; part++) {
                 assertThat(rows(deserializer.deserialize(second.output(part))))
                         .as("seed %d", seed)
@@ -160,7 +216,7 @@ class BatchSerializerTest {
                 .add(new Batch(1024, List.of(new LongColumn(prices, null))))
                 .build();
 
-        assertThat(format.columns().get(0).endBit()).isEqualTo(10);
+        assertThat(format.column(0).endBit()).isEqualTo(10);
     }
 
     private static Column decimals(int rows, Random random) {
@@ -185,43 +241,47 @@ class BatchSerializerTest {
         return builder.build();
     }
 
-    private static BatchSerializer inTwo(Batch batch, int[] outputs) {
+    private static RowPartitioner inTwo(Batch batch, int[] outputs) {
         return inTwo(batch, new RowFormat.Builder(), outputs);
     }
 
-    private static BatchSerializer inTwo(Batch batch, RowFormat.Builder format, int[] outputs) {
-        BatchSerializer serializer = new BatchSerializer(2);
-        serializer.count(batch, outputs);
-        serializer.allocate(format.add(batch).build(), BatchSerializerTest::usedArray);
-        serializer.write(batch, outputs);
-        return serializer;
+    private static RowPartitioner inTwo(Batch batch, RowFormat.Builder format, int[] outputs) {
+        RowFormat built = format.add(batch).build();
+        return partition(List.of(serialized(batch, built)), built, outputs, 2);
     }
 
-    private static BatchSerializer partition(List<SerializedRows> frames, BatchDeserializer deserializer, int[] parts) {
+    private static SerializedRows serialized(Batch batch, RowFormat format) {
+        return new BatchSerializer().write(batch, format, BatchSerializerTest::usedArray, 3);
+    }
+
+    private static RowPartitioner partition(List<SerializedRows> frames, BatchDeserializer deserializer, int[] parts) {
+        List<SerializedRows> alike = frames.stream()
+                .map(frame -> frame.patterns().isEmpty()
+                        ? frame
+                        : SerializedRows.of(BatchSerializer.serialize(deserializer.deserialize(frame))))
+                .toList();
         RowFormat.Builder format = new RowFormat.Builder();
-        BatchSerializer serializer = new BatchSerializer(3);
+        RecordReader reader = new RecordReader();
+        alike.forEach(frame -> format.add(reader.open(frame).format()));
+        return partition(alike, format.build(), parts, 3);
+    }
+
+    private static RowPartitioner partition(List<SerializedRows> sources, RowFormat format, int[] outputs, int count) {
+        RowPartitioner partitioner = new RowPartitioner();
+        RecordReader reader = new RecordReader();
+        partitioner.growTo(count);
         int first = 0;
-        for (SerializedRows frame : frames) {
-            SerializedRows.Header header = frame.header();
-            Batch lengths;
-            if (header.format().patterns().isEmpty()) {
-                lengths = deserializer.deserializePacked(header, column -> false);
-                format.add(header.format());
-            } else {
-                lengths = deserializer.deserialize(header);
-                format.add(lengths);
-            }
-            serializer.count(lengths, Arrays.copyOfRange(parts, first, parts.length));
-            first += lengths.rows();
+        for (SerializedRows source : sources) {
+            partitioner.count(reader.open(source), outputs, first);
+            first += reader.rows();
         }
-        serializer.allocate(format.build(), BatchSerializerTest::usedArray);
+        partitioner.allocate(format, BatchSerializerTest::usedArray);
         first = 0;
-        for (SerializedRows frame : frames) {
-            Batch batch = deserializer.deserialize(frame);
-            serializer.write(batch, Arrays.copyOfRange(parts, first, parts.length));
-            first += batch.rows();
+        for (SerializedRows source : sources) {
+            partitioner.write(reader.open(source), outputs, first, null);
+            first += reader.rows();
         }
-        return serializer;
+        return partitioner;
     }
 
     private static byte[] usedArray(int size) {
