@@ -1,7 +1,11 @@
 package io.evenjoin.core.batch;
 
 import java.io.Serializable;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.UUID;
+import java.util.WeakHashMap;
 
 /**
  * The frequent values of one column of bytes, numbered from zero. It is fixed before any row moves and is the same in
@@ -21,6 +25,9 @@ public final class Dictionary implements Serializable {
     private static final long serialVersionUID = 1;
     private static final int MAX_PROBES = 16;
 
+    /** The dictionaries that this JVM's tasks have deserialised and still use, so that they share one copy of each. */
+    private static final Map<UUID, WeakReference<Dictionary>> SHARED = new WeakHashMap<>();
+
     private final int[] offsets;
     private final byte[] bytes;
 
@@ -32,6 +39,9 @@ public final class Dictionary implements Serializable {
 
     /** An open-addressing index. A cell has an id plus one, or zero. */
     private final char[] cells;
+
+    /** It is the same in all copies of a dictionary. It is null if that is growing, and so cannot be shared. */
+    private UUID identity;
 
     private int size;
     private int maxLength;
@@ -45,6 +55,7 @@ public final class Dictionary implements Serializable {
         for (int i = 0; i < most; i++) {
             add(values.bytes(), values.offsets()[positions[i]], values.length(positions[i]));
         }
+        identity = UUID.randomUUID();
     }
 
     private Dictionary(int maxEntries, long maxBytes) {
@@ -54,7 +65,8 @@ public final class Dictionary implements Serializable {
         cells = new char[Integer.highestOneBit(maxEntries + 1) * 4];
     }
 
-    private Dictionary(ByteBuffer from) {
+    private Dictionary(UUID identity, ByteBuffer from) {
+        this.identity = identity;
         size = from.getInt();
         maxLength = from.getInt();
         offsets = new int[from.getInt()];
@@ -140,12 +152,22 @@ public final class Dictionary implements Serializable {
                 .asCharBuffer()
                 .put(lengths)
                 .put(cells);
-        return new Serialized(to.array());
+        return new Serialized(identity, to.array());
     }
 
-    private record Serialized(byte[] bytes) implements Serializable {
+    private record Serialized(UUID identity, byte[] bytes) implements Serializable {
         private Object readResolve() {
-            return new Dictionary(ByteBuffer.wrap(bytes));
+            if (identity == null) {
+                return new Dictionary(null, ByteBuffer.wrap(bytes));
+            }
+            synchronized (SHARED) {
+                WeakReference<Dictionary> known = SHARED.remove(identity);
+                Dictionary dictionary = known == null ? null : known.get();
+                dictionary = dictionary == null ? new Dictionary(identity, ByteBuffer.wrap(bytes)) : dictionary;
+                // The entry lasts as long as its key, which only this dictionary holds.
+                SHARED.put(dictionary.identity, new WeakReference<>(dictionary));
+                return dictionary;
+            }
         }
     }
 

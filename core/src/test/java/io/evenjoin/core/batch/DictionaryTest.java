@@ -2,6 +2,11 @@ package io.evenjoin.core.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,5 +52,26 @@ class DictionaryTest {
         BatchBuilder gathered = new BatchBuilder(List.of(ColumnType.BYTES), 0);
         gathered.gather(new Batch(values.size(), List.of(column)), positions, 0, 4);
         assertThat(Texts.of(gathered.build().column(0), 4)).containsExactly("DE", "Tuvalu", null, "DE");
+    }
+
+    @Test
+    void tasksShareOneCopyUnlessItIsGrowing() throws IOException, ClassNotFoundException {
+        Dictionary fixed = Texts.dictionary(List.of("US", "DE"));
+        Dictionary growing = Dictionary.growing(100);
+        Dictionary copy = copyOf(fixed);
+
+        assertThat(copyOf(fixed)).isSameAs(copy);
+        assertThat(Texts.idOf(copy, "DE")).isEqualTo(1);
+        assertThat(Texts.idOf(copyOf(Texts.dictionary(List.of("DE", "US"))), "DE"))
+                .isZero();
+        assertThat(copyOf(growing)).isNotSameAs(copyOf(growing));
+    }
+
+    private static Dictionary copyOf(Dictionary dictionary) throws IOException, ClassNotFoundException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ObjectOutputStream output = new ObjectOutputStream(bytes)) {
+            output.writeObject(dictionary);
+        }
+        return (Dictionary) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
     }
 }

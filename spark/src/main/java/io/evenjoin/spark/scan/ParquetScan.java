@@ -175,14 +175,13 @@ public final class ParquetScan {
                 DictionarySampler.evenlySpaced(readableFiles, DictionarySampler.MAX_FILES),
                 file -> DictionarySampler.pages(
                         file.file(), candidates, hadoop.value().value()));
-        long maxBytes = DICTIONARY_BYTES / Math.max(2, candidates.size());
-        List<Optional<Dictionary>> chosen = inParallel(
-                IntStream.range(0, candidates.size()).boxed().toList(),
-                candidate -> DictionarySampler.choose(
-                        byFile.stream()
-                                .flatMap(pages -> pages.get(candidate).stream())
-                                .toList(),
-                        maxBytes));
+        List<List<DictionarySampler.Page>> byColumn = IntStream.range(0, candidates.size())
+                .mapToObj(candidate -> byFile.stream()
+                        .flatMap(pages -> pages.get(candidate).stream())
+                        .toList())
+                .toList();
+        long maxBytes = DictionarySampler.maxBytesOfEach(byColumn, DICTIONARY_BYTES);
+        List<Optional<Dictionary>> chosen = inParallel(byColumn, pages -> DictionarySampler.choose(pages, maxBytes));
         Map<Integer, Dictionary> dictionaries = new HashMap<>();
         IntStream.range(0, columns.size())
                 .forEach(index -> flatColumn(columns.get(index))

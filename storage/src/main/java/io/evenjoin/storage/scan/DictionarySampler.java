@@ -95,6 +95,26 @@ public final class DictionarySampler {
                 : Optional.of(new Dictionary(values, Arrays.copyOf(order, kept)));
     }
 
+    /**
+     * Returns a limit for {@link #choose} under which the dictionaries of all these columns stay within a total. What
+     * a column of few values does not need goes to the others, but no column gets more than half.
+     */
+    public static long maxBytesOfEach(List<List<Page>> byColumn, long totalBytes) {
+        long[] needs = byColumn.stream()
+                .mapToLong(pages -> pages.stream()
+                        .mapToLong(
+                                page -> page.values().sizeBytes(0, page.values().rows()))
+                        .sum())
+                .sorted()
+                .toArray();
+        long left = totalBytes;
+        int served = 0;
+        while (served < needs.length - 1 && needs[served] <= left / (needs.length - served)) {
+            left -= needs[served++];
+        }
+        return Math.min(totalBytes / 2, left / Math.max(1, needs.length - served));
+    }
+
     /** Returns at most {@code most} elements, at even distances. */
     public static <T> List<T> evenlySpaced(List<T> all, int most) {
         int count = Math.min(most, all.size());
