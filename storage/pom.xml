@@ -63,12 +63,12 @@
       <version>1.2.22</version>
       <scope>test</scope>
     </dependency>
-    <!-- Spark brings this codec; a forged footer asks for it. -->
+    <!-- Spark brings this codec. -->
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.11.0</version>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 

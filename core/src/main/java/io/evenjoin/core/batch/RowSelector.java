@@ -8,7 +8,7 @@ import java.util.List;
  * order. So a selector knows a row's position by counting, and that position is the same in a rerun.
  */
 public interface RowSelector {
-    /** The values from {@code min} to {@code max}, both included, of a {@link LongColumn} of the source. */
+    /** The values from {@code min} to {@code max}, both included, of a {@link LongColumn} of the source that is among the lead columns. */
     record Range(int column, long min, long max) {}
 
     /** The source's columns that {@link #select} needs, by index. */

@@ -239,7 +239,7 @@ public final class Words {
         }
     }
 
-    private static Unsafe unsafe() {
+    static Unsafe unsafe() {
         if (!ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN)) {
             throw new UnsupportedOperationException("evenjoin needs a little-endian processor");
         }

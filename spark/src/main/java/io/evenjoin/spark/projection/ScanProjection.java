@@ -1,9 +1,11 @@
 package io.evenjoin.spark.projection;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
+import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.PairLoop;
@@ -14,15 +16,18 @@ import io.evenjoin.spark.shim.TaskKill;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BasePredicate;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
 /**
@@ -35,8 +40,19 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
  */
 public record ScanProjection(List<Attribute> stored, Expression condition, List<Expression> values)
         implements Serializable {
-    public Iterator<Batch> apply(Iterator<Batch> batches) {
-        return new Batches(batches);
+    public BatchSource apply(BatchSource source) {
+        return new BatchSource() {
+            @Override
+            public Iterator<Batch> all() {
+                return new Batches(source.all());
+            }
+
+            @Override
+            public Iterator<Batch> select(RowSelector selector) {
+                ScanProjection afterFilter = new ScanProjection(stored, Literal.TrueLiteral(), values);
+                return afterFilter.new Batches(source.select(new StoredSelector(selector)));
+            }
+        };
     }
 
     /** Numbers what is known of some plain values by their stored columns instead. */
@@ -44,6 +60,65 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
         Map<Integer, T> renumbered = new HashMap<>();
         byValue.forEach((value, known) -> renumbered.put(SideLayout.indexOf(values.get(value), stored), known));
         return renumbered;
+    }
+
+    private boolean filters() {
+        return !condition.equals(Literal.TrueLiteral());
+    }
+
+    /** Keeps the stored rows that pass the filter, and whose values a selector then keeps. */
+    private final class StoredSelector implements RowSelector {
+        private final RowSelector ofValues;
+        private final List<Attribute> needed;
+        private final Batches lead;
+        private int[] chosen = {};
+
+        StoredSelector(RowSelector ofValues) {
+            this.ofValues = ofValues;
+            List<Expression> leadValues =
+                    ofValues.leadColumns().stream().map(values::get).toList();
+            needed = stored.stream()
+                    .filter(column -> Stream.concat(Stream.of(condition), leadValues.stream())
+                            .anyMatch(each -> each.references().contains(column)))
+                    .toList();
+            lead = new ScanProjection(needed, condition, leadValues).new Batches(Collections.emptyIterator());
+        }
+
+        @Override
+        public List<Integer> leadColumns() {
+            return needed.stream()
+                    .map(column -> SideLayout.indexOf(column, stored))
+                    .toList();
+        }
+
+        @Override
+        public int select(Batch batch, int[] kept) {
+            chosen = chosen.length < batch.rows() ? new int[batch.rows()] : chosen;
+            int count = 0;
+            lead.filter(batch);
+            while (lead.hasNext()) {
+                int first = lead.done;
+                for (int i = 0, rows = ofValues.select(lead.next(), chosen); i < rows; i++) {
+                    kept[count++] = lead.passed[first + chosen[i]];
+                }
+            }
+            return count;
+        }
+
+        /** Under a filter, nobody would know how many rows of the side had been skipped. */
+        @Override
+        public List<Range> ranges() {
+            return ofValues.ranges().stream()
+                    .map(range ->
+                            new Range(SideLayout.indexOf(values.get(range.column()), stored), range.min(), range.max()))
+                    .filter(range -> !filters() && range.column() >= 0)
+                    .toList();
+        }
+
+        @Override
+        public void skipped(long rows) {
+            ofValues.skipped(rows);
+        }
     }
 
     private final class Batches implements Iterator<Batch> {
@@ -59,7 +134,8 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
                 Expressions.predicate(Expressions.bind(condition, stored), TaskContext.getPartitionId());
         private final UnsafeProjection projection = Expressions.projection(Expressions.bind(computed, stored));
         private final RowBatcher newColumns = RowBatcher.of(computed, 0);
-        private final Optional<PairLoop> loop = PairLoop.of(List.of(condition), new Both<>(stored, List.of()));
+        private final Optional<PairLoop> loop =
+                filters() ? PairLoop.of(List.of(condition), new Both<>(stored, List.of())) : Optional.empty();
         private final Gatherer gatherer = new Gatherer();
         private Batch batch;
 
@@ -109,9 +185,11 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
             passed = passed.length < next.rows() ? new int[next.rows()] : passed;
             count = 0;
             done = 0;
-            if (loop.isPresent()) {
+            if (loop.isPresent() || !filters()) {
                 Arrays.setAll(passed, row -> row);
-                count = loop.get().retain(new RowPairs(next, passed, next, passed, next.rows()));
+                count = filters()
+                        ? loop.get().retain(new RowPairs(next, passed, next, passed, next.rows()))
+                        : next.rows();
                 return;
             }
             for (int row = 0; row < next.rows(); row++) {

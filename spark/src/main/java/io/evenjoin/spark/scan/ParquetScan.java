@@ -1,6 +1,6 @@
 package io.evenjoin.spark.scan;
 
-import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
@@ -134,7 +134,7 @@ public final class ParquetScan {
     /**
      * Reads some of the scan's columns. Which task reads which rows does not depend on the columns.
      */
-    public RDD<Batch> batches(
+    public RDD<BatchSource> sources(
             List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning, Coverage coverage) {
         TaskReader reader = reader(columns, dictionaries, tuning);
         Map<InputFile, long[]> rowGroups = new HashMap<>();
@@ -149,7 +149,7 @@ public final class ParquetScan {
                                 split.stream().map(listing::fileRange).toList()),
                         listing::hosts)
                 .toJavaRDD()
-                .flatMap(ofTask -> reader.read(ofTask.deserialize()))
+                .map(ofTask -> reader.source(ofTask.deserialize()))
                 .rdd();
     }
 
@@ -248,6 +248,9 @@ public final class ParquetScan {
                 scan.relation().partitionSchema(),
                 wanted.stream().map(sideBySide::indexOf).toList(),
                 tuning.batchRows(),
+                RowGroupFilter.usesStatistics(
+                        scan.relation().sparkSession().sessionState().conf(),
+                        hadoop.value().value()),
                 hadoop);
     }
 

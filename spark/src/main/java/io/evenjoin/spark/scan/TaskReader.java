@@ -1,18 +1,27 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Gatherer;
+import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.RowSelector.Range;
+import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.scan.ScanListing.FileRange;
 import io.evenjoin.spark.shim.TaskCounters;
+import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.SplitReader;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.broadcast.Broadcast;
@@ -30,8 +39,11 @@ import org.apache.spark.util.TaskCompletionListener;
  *   the folder:  partition values -----+
  * </pre>
  *
+ * Under a {@link RowSelector}, the flat columns that it does not need are late: only the kept rows' are decoded.
+ *
  * @param others null if our reader has all the stored columns
  * @param wanted positions among the three sources' columns, side by side
+ * @param usesStatistics whether the session lets row groups be skipped by their statistics
  */
 record TaskReader(
         List<ScanColumn> flat,
@@ -39,12 +51,38 @@ record TaskReader(
         StructType partitionSchema,
         List<Integer> wanted,
         int batchRows,
+        boolean usesStatistics,
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
-    Iterator<Batch> read(List<FileRange> ranges) {
-        Batches batches = new Batches(ranges);
+    BatchSource source(List<FileRange> ranges) {
+        return new BatchSource() {
+            @Override
+            public Iterator<Batch> all() {
+                return Iterators.map(open(ranges, List.of()), batch -> columnsOf(batch, wanted));
+            }
+
+            @Override
+            public Iterator<Batch> select(RowSelector selector) {
+                return new KeptRows(ranges, selector);
+            }
+        };
+    }
+
+    private Batches open(List<FileRange> ranges, List<Integer> late) {
+        Batches batches = new Batches(ranges, late);
         TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> batches.close());
         return batches;
+    }
+
+    private List<Integer> flatColumnsExcept(List<Integer> excepted) {
+        return IntStream.range(0, flat.size())
+                .boxed()
+                .filter(Predicate.not(Set.copyOf(excepted)::contains))
+                .toList();
+    }
+
+    private static Batch columnsOf(Batch batch, List<Integer> columns) {
+        return new Batch(batch.rows(), columns.stream().map(batch::column).toList());
     }
 
     private RowBatcher batcher(StructType schema) {
@@ -55,6 +93,75 @@ record TaskReader(
                 batchRows);
     }
 
+    private final class KeptRows implements Iterator<Batch> {
+        private final RowSelector selector;
+        private final List<Integer> late;
+        private final Batches early;
+        private final List<Integer> lead;
+        private final List<Range> ranges;
+        private final List<Integer> order;
+        private final Gatherer gatherer = new Gatherer();
+        private final int[] kept = new int[batchRows];
+        private Batch batch;
+        private int count;
+        private int done;
+
+        KeptRows(List<FileRange> fileRanges, RowSelector selector) {
+            this.selector = selector;
+            List<Integer> needed =
+                    selector.leadColumns().stream().map(wanted::get).toList();
+            late = flatColumnsExcept(needed);
+            early = open(fileRanges, late);
+            order = wanted.stream().map(this::placeOf).toList();
+            lead = selector.leadColumns().stream().map(order::get).toList();
+            // Spark's reader cannot skip.
+            boolean skips = usesStatistics && others == null;
+            ranges = selector.ranges().stream()
+                    .map(range -> new Range(order.get(range.column()), range.min(), range.max()))
+                    .filter(range -> skips && range.column() < flat.size() - late.size())
+                    .toList();
+        }
+
+        @Override
+        public boolean hasNext() {
+            return done < count || early.hasNext();
+        }
+
+        @Override
+        public Batch next() {
+            while (done == count && early.reader.hasNext()) {
+                TaskKill.throwIfKilled(TaskContext.get());
+                selectNext();
+            }
+            Batch rest = early.reader.late(kept, done, count);
+            early.reserveMemory();
+            Batch first = rest.rows() == batch.rows() ? batch : gatherer.gather(batch, kept, done, done + rest.rows());
+            done += rest.rows();
+            return columnsOf(first.plus(rest.columns()), order);
+        }
+
+        private void selectNext() {
+            long skipped = early.skipOutside(ranges);
+            if (skipped > 0) {
+                selector.skipped(skipped);
+                batch = early.next(0);
+                count = 0;
+            } else {
+                batch = early.next();
+                count = selector.select(columnsOf(batch, lead), kept);
+            }
+            done = 0;
+        }
+
+        /** Where one of the three sources' columns is, once the late ones have been moved to the end. */
+        private int placeOf(int column) {
+            int columns = flat.size() + (others == null ? 0 : others.schema().size()) + partitionSchema.size();
+            int amongLate = Collections.binarySearch(late, column);
+            return amongLate >= 0 ? columns - late.size() + amongLate : column - ~amongLate;
+        }
+    }
+
+    /** Every row, with the three sources' columns side by side, except the late ones. */
     private final class Batches implements Iterator<Batch> {
         private final Iterator<FileRange> ranges;
         private final SplitReader reader;
@@ -64,13 +171,15 @@ record TaskReader(
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private FallbackReader.Rows otherRows;
         private long leftInRange;
+        private long otherBytes;
         private boolean closed;
 
-        Batches(List<FileRange> ranges) {
+        Batches(List<FileRange> ranges, List<Integer> late) {
             this.ranges = ranges.iterator();
             reader = new SplitReader(
                     ranges.stream().map(FileRange::rowRange).toList(),
-                    flat,
+                    flatColumnsExcept(late).stream().map(flat::get).toList(),
+                    late.stream().map(flat::get).toList(),
                     new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
                     hadoop.value().value());
         }
@@ -87,18 +196,39 @@ record TaskReader(
         @Override
         public Batch next() {
             int rows = reader.nextRows();
-            if (leftInRange == 0) {
-                open(ranges.next());
-            }
+            enterRange();
+            return next(rows);
+        }
+
+        Batch next(int rows) {
             // Large values from Spark's reader make the batch shorter.
             Batch fromSpark = others == null ? new Batch(rows, List.of()) : converted.take(otherRows, rows);
             List<Column> columns = new ArrayList<>(reader.next(fromSpark.rows()).columns());
             columns.addAll(fromSpark.columns());
             columns.addAll(constants.build().columns());
             leftInRange -= fromSpark.rows();
-            memory.growTo(reader.heldBytes() + fromSpark.sizeBytes(0, fromSpark.rows()));
+            otherBytes = fromSpark.sizeBytes(0, fromSpark.rows());
+            reserveMemory();
             rowsRead.accept(fromSpark.rows());
-            return new Batch(fromSpark.rows(), wanted.stream().map(columns::get).toList());
+            return new Batch(fromSpark.rows(), columns);
+        }
+
+        /** See {@link SplitReader#skipOutside}. */
+        long skipOutside(List<Range> wantedRanges) {
+            enterRange();
+            long rows = reader.skipOutside(wantedRanges);
+            leftInRange -= rows;
+            return rows;
+        }
+
+        void reserveMemory() {
+            memory.growTo(reader.heldBytes() + otherBytes);
+        }
+
+        private void enterRange() {
+            if (leftInRange == 0) {
+                open(ranges.next());
+            }
         }
 
         /** No batch spans two ranges, so one batch of partition values serves the whole range. */

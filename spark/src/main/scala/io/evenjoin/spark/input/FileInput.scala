@@ -2,7 +2,7 @@ package io.evenjoin.spark.input
 
 import scala.jdk.CollectionConverters._
 
-import io.evenjoin.core.batch.{Batch, Dictionary, Volume}
+import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
@@ -22,14 +22,19 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
       columns: java.util.List[Attribute],
       dictionaries: java.util.Map[Integer, Dictionary],
       tuning: Tuning,
-      coverage: JoinInput.Coverage): RDD[Batch] =
-    if (side.isPlain) reader.batches(stored(columns), dictionaries, tuning, coverage)
+      coverage: JoinInput.Coverage): RDD[Batch] = sources(columns, dictionaries, tuning, coverage).flatMap(_.all().asScala)
+
+  override def sources(
+      columns: java.util.List[Attribute],
+      dictionaries: java.util.Map[Integer, Dictionary],
+      tuning: Tuning,
+      coverage: JoinInput.Coverage): RDD[BatchSource] =
+    if (side.isPlain) reader.sources(stored(columns), dictionaries, tuning, coverage)
     else {
       val projection = side.projection(columns.asScala.toSeq)
       // A sample is scaled to the rows in the footers, which a filter would reduce.
       val read = if (isFiltered) JoinInput.Coverage.ALL else coverage
-      reader.batches(projection.stored, projection.byStoredColumn(dictionaries), tuning, read)
-        .mapPartitions(batches => projection(batches.asJava).asScala)
+      reader.sources(projection.stored, projection.byStoredColumn(dictionaries), tuning, read).map(source => projection(source))
     }
 
   override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =

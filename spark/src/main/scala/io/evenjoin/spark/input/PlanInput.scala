@@ -1,6 +1,6 @@
 package io.evenjoin.spark.input
 
-import io.evenjoin.core.batch.{Batch, Dictionary, Volume}
+import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
@@ -34,6 +34,12 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
       dictionaries: java.util.Map[Integer, Dictionary],
       tuning: Tuning,
       coverage: JoinInput.Coverage): RDD[Batch] = chosen.scan(columns, dictionaries, tuning, coverage)
+
+  override def sources(
+      columns: java.util.List[Attribute],
+      dictionaries: java.util.Map[Integer, Dictionary],
+      tuning: Tuning,
+      coverage: JoinInput.Coverage): RDD[BatchSource] = chosen.sources(columns, dictionaries, tuning, coverage)
 
   override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =
     chosen.dictionaries(columns, key, tuning)

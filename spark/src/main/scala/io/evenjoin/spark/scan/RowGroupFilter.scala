@@ -7,6 +7,7 @@ import io.evenjoin.spark.pruning.SafeFilters
 import io.evenjoin.spark.shim.FileScans
 import io.evenjoin.storage.scan.Footer
 import java.util.BitSet
+import org.apache.hadoop.conf.Configuration
 import org.apache.parquet.filter2.predicate.{FilterApi, FilterPredicate, LogicalInverseRewriter}
 import org.apache.parquet.filter2.statisticslevel.StatisticsFilter
 import org.apache.parquet.schema.{LogicalTypeAnnotation, MessageType, Type}
@@ -14,6 +15,7 @@ import org.apache.spark.sql.catalyst.expressions.{And, Literal, PredicateHelper}
 import org.apache.spark.sql.execution.{FileSourceScanExec, ScalarSubquery}
 import org.apache.spark.sql.execution.datasources.DataSourceUtils
 import org.apache.spark.sql.execution.datasources.parquet.{ParquetFilters, ParquetOptions}
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.sources.Filter
 import org.apache.spark.sql.types.{DecimalType, StructType}
 
@@ -32,8 +34,7 @@ private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.f
   private val session = scan.relation.sparkSession.sessionState
   private val conf = session.conf
   private val rebaseMode = new ParquetOptions(scan.relation.options, conf).datetimeRebaseModeInRead
-  private val isEnabled =
-    conf.parquetFilterPushDown && session.newHadoopConfWithOptions(scan.relation.options).getBoolean("parquet.filter.stats.enabled", true)
+  private val isEnabled = RowGroupFilter.usesStatistics(conf, session.newHadoopConfWithOptions(scan.relation.options))
   private val ifNaNIsCovered = safeFilters(coversNaN = true)
   private val ofAnyWriter = safeFilters(coversNaN = false)
 
@@ -75,4 +76,9 @@ private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.f
       case decimal: DecimalType => stored.getLogicalTypeAnnotation != LogicalTypeAnnotation.decimalType(decimal.scale, decimal.precision)
       case _ => false
     }
+}
+
+private object RowGroupFilter {
+  def usesStatistics(conf: SQLConf, hadoop: Configuration): Boolean =
+    conf.parquetFilterPushDown && hadoop.getBoolean("parquet.filter.stats.enabled", true)
 }

@@ -3,19 +3,23 @@ package io.evenjoin.spark.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.input.PlanInput;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.ValueEncoding;
 import java.io.IOException;
+import java.io.Serializable;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -24,6 +28,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +43,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -46,6 +52,7 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Decimal;
 import org.apache.spark.sql.types.StructType;
@@ -317,6 +324,47 @@ class ParquetScanTest {
                 .allMatch(task -> task.rows() < 400);
     }
 
+    /** Only a stored column, in a scan without a filter and without Spark's reader, lets row groups be skipped. */
+    @ParameterizedTest
+    @CsvSource({
+        "word,        id,     true,       true,  6952",
+        "upper(word), id,     true,       true,  6952",
+        "word,        id,     true,       false, 0",
+        "word,        id + 5, true,       true,  0",
+        "word,        id,     n % 3 = 0,  true,  0",
+        "upper(word), id * 2, word > 'w4', true, 0",
+        "missing,     id,     true,       true,  0"
+    })
+    void selectsAmongTheRowsOfASide(String other, String lead, String filter, boolean statistics, long skipped)
+            throws SQLException {
+        writeInDuckDb("SELECT id, -id AS n, 'w' || id % 9 AS word FROM range(9000) t(id)", "ROW_GROUP_SIZE 2048");
+        spark.conf().set("spark.sql.parquet.filterPushdown", statistics);
+        Dataset<Row> side = spark.read()
+                .schema("id BIGINT, n BIGINT, word STRING, missing INT")
+                .parquet(table())
+                .where(filter)
+                .selectExpr(other, lead + " AS lead", "n");
+        SparkPlan plan = side.queryExecution().sparkPlan();
+        StructType schema = side.schema();
+
+        List<ByRange.Outcome> tasks = new PlanInput(plan, Expressions.seq(List.of()))
+                .sources(Expressions.list(plan.output()), Map.of(), tuning(2, 100), Coverage.ALL)
+                .toJavaRDD()
+                .map(ByRange::read)
+                .collect();
+
+        assertThat(tasks.stream().flatMap(task -> task.rows().stream()).toList())
+                .isNotEmpty()
+                .isEqualTo(side.where("lead BETWEEN 3000 AND 4095")
+                        .queryExecution()
+                        .toRdd()
+                        .toJavaRDD()
+                        .map(row -> text(row, schema))
+                        .collect());
+        assertThat(tasks.stream().mapToLong(ByRange.Outcome::skipped).sum()).isEqualTo(skipped);
+        assertThat(tasks.stream().mapToLong(ByRange.Outcome::seen).sum()).isEqualTo(side.count() - skipped);
+    }
+
     private void assertSameRows(Dataset<Row> table) {
         assertSameRows(table, Set.of(fileScanOf(table).requiredSchema().names()));
     }
@@ -335,12 +383,97 @@ class ParquetScanTest {
                 Expressions.list(table.queryExecution().sparkPlan().output());
         for (Tuning tuning : List.of(tuning(1, 4096), tuning(7, 100), tuning(2, 1))) {
             Map<Integer, Dictionary> dictionaries = scan.dictionaries(columns, new Key(List.of()), tuning);
-            List<String> actual = scan.batches(columns, dictionaries, tuning, Coverage.ALL)
-                    .toJavaRDD()
-                    .flatMap(batch -> text(batch).iterator())
-                    .collect();
-            assertThat(actual.stream().sorted().toList())
+            RDD<BatchSource> sources = scan.sources(columns, dictionaries, tuning, Coverage.ALL);
+            List<List<String>> byTask =
+                    sources.toJavaRDD().map(source -> text(source.all())).collect();
+            assertThat(byTask.stream().flatMap(List::stream).sorted().toList())
                     .isEqualTo(expected.stream().sorted().toList());
+            int lead = tuning.cores() % columns.size();
+            assertThat(sources.toJavaRDD()
+                            .map(source -> text(source.select(new ByPosition(lead))))
+                            .collect())
+                    .isEqualTo(byTask.stream().map(ByPosition::keptOf).toList());
+        }
+    }
+
+    /** Keeps stretches of no rows, of a few, of half and of all. */
+    private static final class ByPosition implements RowSelector {
+        private final int leadColumn;
+        private int position;
+
+        ByPosition(int leadColumn) {
+            this.leadColumn = leadColumn;
+        }
+
+        static List<String> keptOf(List<String> rows) {
+            return IntStream.range(0, rows.size())
+                    .filter(ByPosition::keeps)
+                    .mapToObj(rows::get)
+                    .toList();
+        }
+
+        private static boolean keeps(int position) {
+            return Key.reduce(Key.mix(position), 100)
+                    < List.of(50, 0, 100, 0, 0, 2).get(position / 170 % 6);
+        }
+
+        @Override
+        public List<Integer> leadColumns() {
+            return List.of(leadColumn);
+        }
+
+        @Override
+        public int select(Batch lead, int[] kept) {
+            int count = 0;
+            for (int row = 0; row < lead.rows(); row++) {
+                if (keeps(position++)) {
+                    kept[count++] = row;
+                }
+            }
+            return count;
+        }
+    }
+
+    /** Keeps the rows whose second column is from 3,000 to 4,095. */
+    private static final class ByRange implements RowSelector {
+        private static final Range RANGE = new Range(1, 3000, 4095);
+
+        private long seen;
+        private long skipped;
+
+        record Outcome(List<String> rows, long seen, long skipped) implements Serializable {}
+
+        static Outcome read(BatchSource source) {
+            ByRange selector = new ByRange();
+            return new Outcome(text(source.select(selector)), selector.seen, selector.skipped);
+        }
+
+        @Override
+        public List<Integer> leadColumns() {
+            return List.of(RANGE.column());
+        }
+
+        @Override
+        public int select(Batch lead, int[] kept) {
+            long[] values = ((LongColumn) lead.column(0)).values();
+            int count = 0;
+            for (int row = 0; row < lead.rows(); row++) {
+                if (values[row] >= RANGE.min() && values[row] <= RANGE.max()) {
+                    kept[count++] = row;
+                }
+            }
+            seen += lead.rows();
+            return count;
+        }
+
+        @Override
+        public List<Range> ranges() {
+            return List.of(RANGE);
+        }
+
+        @Override
+        public void skipped(long rows) {
+            skipped += rows;
         }
     }
 
@@ -399,6 +532,12 @@ class ParquetScanTest {
             return Float.floatToRawIntBits(single);
         }
         return value instanceof Double number ? Double.doubleToRawLongBits(number) : value;
+    }
+
+    private static List<String> text(Iterator<Batch> batches) {
+        List<String> rows = new ArrayList<>();
+        batches.forEachRemaining(batch -> rows.addAll(text(batch)));
+        return rows;
     }
 
     private static List<String> text(Batch batch) {

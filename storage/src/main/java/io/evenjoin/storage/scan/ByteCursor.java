@@ -45,6 +45,12 @@ final class ByteCursor {
         return start;
     }
 
+    /** Moves past some bytes, and returns a cursor for them in the same array. */
+    ByteCursor slice(int length) {
+        int start = advance(length);
+        return new ByteCursor(bytes, start, position);
+    }
+
     /** Moves past some bytes, and returns a copy of them that stays valid when the array is reused. */
     ByteCursor copy(int length) {
         int start = advance(length);

@@ -1,7 +1,5 @@
 package io.evenjoin.storage.scan;
 
-import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
-
 import java.io.InputStream;
 
 /** One column chunk's bytes, fetched in large reads. It is a stream because the parser of page headers needs one. */
@@ -16,11 +14,11 @@ final class ColumnChunkInput extends InputStream {
 
     private final int usualReadAheadBytes;
     private final int keptBytes;
+    private final PageBuffer buffer = new PageBuffer();
     private InputParquetFile file;
     private long nextFilePosition;
     private long unfetchedBytes;
     private int readAheadBytes;
-    private byte[] buffer = new byte[0];
     private int position;
     private int limit;
 
@@ -46,24 +44,38 @@ final class ColumnChunkInput extends InputStream {
     @Override
     public int read() {
         fetch(1);
-        return buffer[position++] & 0xff;
+        return buffer.bytes()[position++] & 0xff;
+    }
+
+    /** Says that little more than the next header, or the next page, may be needed. */
+    void readLittleAhead() {
+        readAheadBytes = HEADER_BYTES;
     }
 
     /** Returns the next bytes, which are valid until the next call. */
     ByteCursor take(int length) {
-        readAheadBytes = usualReadAheadBytes;
         fetch(length);
+        readAheadBytes = usualReadAheadBytes;
         position += length;
-        ByteCursor taken = new ByteCursor(buffer, position - length, position);
-        if (buffer.length > keptBytes) {
-            seek(position - limit);
-            buffer = new byte[0];
+        return new ByteCursor(buffer.bytes(), position - length, position);
+    }
+
+    /** Gives the buffer up if all of it has been taken, or if it is too large to keep. Another column then uses it. */
+    void trim() {
+        if (position == limit || heldBytes() > keptBytes) {
+            close();
         }
-        return taken;
+    }
+
+    /** Gives the buffer up. Reading can go on. */
+    @Override
+    public void close() {
+        seek(position - limit);
+        buffer.release();
     }
 
     long heldBytes() {
-        return buffer.length;
+        return buffer.bytes().length;
     }
 
     long remainingBytes() {
@@ -76,7 +88,7 @@ final class ColumnChunkInput extends InputStream {
             position += length;
         } else {
             seek(length - (limit - position));
-            readAheadBytes = HEADER_BYTES;
+            readLittleAhead();
         }
     }
 
@@ -93,12 +105,9 @@ final class ColumnChunkInput extends InputStream {
         int buffered = limit - position;
         if (buffered < length) {
             int more = (int) Math.min(unfetchedBytes, Math.max(readAheadBytes, length - buffered + HEADER_BYTES));
-            int needed = buffered + more + SLACK_BYTES;
-            byte[] target = needed <= buffer.length ? buffer : new byte[PageReader.capacityFor(needed)];
-            System.arraycopy(buffer, position, target, 0, buffered);
-            file.read(nextFilePosition, target, buffered, more);
+            buffer.reserve(buffered + more, position, buffered);
+            file.read(nextFilePosition, buffer.bytes(), buffered, more);
             seek(more);
-            buffer = target;
             limit = buffered + more;
         }
     }

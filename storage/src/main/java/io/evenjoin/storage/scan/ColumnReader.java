@@ -19,13 +19,14 @@ final class ColumnReader {
     private final boolean holdsBytes;
     private final PageReader pages;
     private final long[] window;
-    private final long[] levelWindow;
+    private final Presence presence;
     private final boolean[] nulls;
     private final int[] offsets;
     private final Dictionary dictionary;
     private final int[] ids;
     private byte[] bytes = new byte[SLACK_BYTES];
     private boolean windowHasNulls;
+    private boolean windowHasIds;
     private int windowRows;
     private long windowBytes;
 
@@ -36,49 +37,67 @@ final class ColumnReader {
     private RleBitPackingDecoder levels;
     private Decoder values;
     private int leftInPage;
-    private boolean pageHasIds;
+    private long rowsToSkip;
 
     /** @param columns how many are read side by side */
-    ColumnReader(ScanColumn column, int windowRows, int columns, Decompressor decompressor) {
+    ColumnReader(ScanColumn column, int windowRows, int columns, Decompressor decompressor, Presence presence) {
         holdsBytes = column.holdsBytes();
         pages = new PageReader(decompressor, column.dictionary(), columns);
         chunk = pages;
         dictionary = column.dictionary();
         ids = new int[dictionary == null ? 0 : windowRows];
         window = new long[windowRows];
-        levelWindow = new long[windowRows];
+        this.presence = presence;
         nulls = new boolean[windowRows];
         offsets = new int[holdsBytes ? windowRows + 1 : 0];
     }
 
-    /** Prepares to read some of a row group's rows. */
-    void open(InputParquetFile file, Footer.Source source, RowGroup group, long firstRow, long rows) {
+    /** Prepares to read a row group. Nothing is fetched until {@link #nextWindowRows} is called. */
+    void open(InputParquetFile file, Footer.Source source, RowGroup group) {
         conversion = source.conversion();
         chunk = source.open(pages, file, group);
-        nextPage(firstRow, rows);
+        levels = null;
+        values = null;
+        leftInPage = 0;
+        rowsToSkip = 0;
     }
 
-    /** The most rows that the next window can have, when that many are still wanted from the row group. */
+    /** Leaves out the next rows. A page that has no others is neither fetched nor decompressed. */
+    void skip(long rows) {
+        rowsToSkip += rows;
+    }
+
+    /** The most rows that the next window can span, when that many are still wanted from the row group. */
     int nextWindowRows(long rowsWanted) {
-        if (leftInPage == 0) {
-            nextPage(0, rowsWanted);
+        if (rowsToSkip >= leftInPage) {
+            nextPage(rowsWanted);
+        } else {
+            skipInPage();
         }
         return values.limit(Math.min(leftInPage, window.length));
     }
 
-    void decode(int rows) {
-        int present = levels == null || levels.skipIfAll(1, rows) ? rows : decodeNulls(rows);
-        values.read(window, present);
-        conversion.apply(window, present, values);
-        windowHasNulls = present < rows;
-        if (windowHasNulls) {
-            spread(window, present, levelWindow, rows);
+    /**
+     * Moves past the next rows, and makes a window of those at the first {@code kept} positions, which ascend. The
+     * positions are not used if all rows are kept, or none.
+     */
+    void decode(int rows, int[] positions, int kept) {
+        int present = levels == null || levels.skipIfAll(1, rows) ? rows : presence.read(levels, rows);
+        windowHasNulls = false;
+        if (present == rows) {
+            readValues(window, rows, positions, kept);
+        } else {
+            int keptValues = kept == rows ? present : presence.retain(positions, kept);
+            windowHasNulls = keptValues < kept;
+            readValues(presence.values(), present, presence.valuePositions(), keptValues);
+            presence.spread(window, nulls, kept);
         }
         leftInPage -= rows;
         MalformedFileException.check(
                 leftInPage > 0 || levels == null || !levels.isInsideRepeatedRun(), "a page has more levels than rows");
-        windowRows = rows;
-        windowBytes = holdsBytes ? totalLength(window, 0, rows) : 0;
+        windowHasIds = values.hasIds();
+        windowRows = kept;
+        windowBytes = holdsBytes ? totalLength(window, 0, kept) : 0;
     }
 
     /** The bytes of the values in the window's rows {@code [from, to)}. Zero for numbers. */
@@ -96,7 +115,7 @@ final class ColumnReader {
         if (!holdsBytes) {
             return new LongColumn(window, windowHasNulls ? nulls : null);
         }
-        if (!pageHasIds) {
+        if (!windowHasIds) {
             return copy(rows, valueBytes(0, rows));
         }
         long otherBytes = takeIds(window, rows, ids) ? totalLength(window, 0, rows) : 0;
@@ -121,13 +140,15 @@ final class ColumnReader {
      * Moves the ids out of the window, and leaves empty ranges in their place. Returns whether any other range remains.
      */
     private static boolean takeIds(long[] window, int rows, int[] ids) {
+        long others = 0;
         for (int row = 0; row < rows; row++) {
-            ids[row] = ByteRange.id(window[row]);
+            long range = window[row];
+            long other = range & ~(range >> (Long.SIZE - 1));
+            ids[row] = ByteRange.id(range);
+            window[row] = other;
+            others |= other;
         }
-        for (int row = 0; row < rows; row++) {
-            window[row] &= (window[row] >>> (Long.SIZE - 1)) - 1;
-        }
-        return Words.any(window, rows);
+        return others != 0;
     }
 
     private static long totalLength(long[] ranges, int from, int to) {
@@ -139,7 +160,7 @@ final class ColumnReader {
     }
 
     long heldBytes() {
-        long arrayBytes = (2L * Long.BYTES + 1) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
+        long arrayBytes = (Long.BYTES + 1L) * window.length + (long) Integer.BYTES * (offsets.length + ids.length);
         return chunk.heldBytes() + arrayBytes + bytes.length;
     }
 
@@ -147,41 +168,38 @@ final class ColumnReader {
         pages.close();
     }
 
-    private void nextPage(long rowsAhead, long rowsWanted) {
-        PageReader.Page page = chunk.next(rowsAhead);
+    private void readValues(long[] target, int count, int[] positions, int kept) {
+        if (kept == count) {
+            values.read(target, count);
+        } else {
+            values.readAt(target, count, positions, kept);
+        }
+        conversion.apply(target, kept, values);
+    }
+
+    private void nextPage(long rowsWanted) {
+        rowsToSkip -= leftInPage;
+        PageReader.Page page = chunk.next(rowsToSkip);
+        rowsToSkip -= page.rowsSkipped();
         levels = page.levels();
         values = conversion.decoder(page.values());
         leftInPage = page.rows();
-        pageHasIds = page.hasIds();
-        int rowsAfterSkip = (int) (page.rowsSkipped() + page.rows() - rowsAhead);
-        while (leftInPage > rowsAfterSkip) {
-            decode(values.limit(Math.min(leftInPage - rowsAfterSkip, window.length)));
-        }
+        skipInPage();
         int rowsKept = (int) Math.min(rowsWanted, leftInPage);
-        if (page.oversized() && rowsKept < page.rows()) {
-            values = values.keepOnly(rowsKept);
+        if ((long) page.valueBytes() * (page.rows() - rowsKept) / page.rows() > PageReader.OVERSIZED_BYTES) {
+            Decoder fewer = values.keepOnly(rowsKept);
+            if (!fewer.equals(values)) {
+                values = fewer;
+                pages.releaseValues();
+            }
         }
     }
 
-    private int decodeNulls(int rows) {
-        levels.read(levelWindow, rows);
-        int present = 0;
-        long levelBits = 0;
-        for (int row = 0; row < rows; row++) {
-            nulls[row] = levelWindow[row] == 0;
-            present += (int) levelWindow[row];
-            levelBits |= levelWindow[row];
-        }
-        MalformedFileException.check(levelBits <= 1, "a flat column has a nested level");
-        return present;
-    }
-
-    /** Moves the values to their rows, last first, and zeroes the nulls. The loop has no branch to mispredict. */
-    private static void spread(long[] window, int present, long[] levels, int rows) {
-        int source = present;
-        for (int row = rows - 1; row >= 0; row--) {
-            source -= (int) levels[row];
-            window[row] = window[source] & -levels[row];
+    private void skipInPage() {
+        while (rowsToSkip > 0) {
+            int rows = values.limit((int) Math.min(rowsToSkip, window.length));
+            decode(rows, null, 0);
+            rowsToSkip -= rows;
         }
     }
 

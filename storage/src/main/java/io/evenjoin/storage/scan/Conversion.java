@@ -96,7 +96,8 @@ enum Conversion {
 
         @Override
         public Decoder keepOnly(int count) {
-            return new UnsignedDecoder(numbers.keepOnly(count));
+            Decoder fewer = numbers.keepOnly(count);
+            return fewer.equals(numbers) ? this : new UnsignedDecoder(fewer);
         }
     }
 }

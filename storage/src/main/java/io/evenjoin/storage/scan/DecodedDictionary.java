@@ -8,60 +8,96 @@ import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
-/** A column chunk's dictionary page. Each entry is a number, or a {@link ByteRange} of {@code bytes}. */
-record DecodedDictionary(long[] entries, byte[] bytes) {
-    static final DecodedDictionary NONE = new DecodedDictionary(new long[0], new byte[0]);
+/**
+ * The dictionary page of one column chunk after another. Each entry is a number, or a {@link ByteRange} of
+ * {@link #bytes}.
+ */
+final class DecodedDictionary {
+    /** A usual column chunk has about this many windows. */
+    private static final long WINDOWS_PER_CHUNK = 32;
 
-    static DecodedDictionary read(SchemaElement column, ByteCursor page, int count) {
+    private final Dictionary job;
+    private final PageBuffer buffer = new PageBuffer();
+    private long[] entries = {};
+    private int size;
+    private long valuesRead;
+    private boolean translated;
+
+    /** @param job the dictionary that {@link #prepareFor} uses, or null */
+    DecodedDictionary(Dictionary job) {
+        this.job = job;
+    }
+
+    /** Returns room for a page, which the caller fills and passes to {@link #read}. */
+    ByteCursor reserve(int pageBytes) {
+        return buffer.reserve(pageBytes);
+    }
+
+    void read(SchemaElement column, ByteCursor page, int count) {
         MalformedFileException.check(
-                count <= (long) page.remaining() * Byte.SIZE, "a dictionary is shorter than its header says");
-        long[] entries = new long[count];
+                count >= 0 && count <= (long) page.remaining() * Byte.SIZE,
+                "a dictionary is shorter than its header says");
+        entries = count <= entries.length ? entries : new long[PageReader.capacityFor(count)];
         new PlainDecoder(column, page).read(entries, count);
+        size = count;
+        translated = false;
         boolean holdsBytes = column.getType() == Type.BYTE_ARRAY
                 || column.getType() == Type.FIXED_LEN_BYTE_ARRAY
                 || column.getType() == Type.INT96;
-        return new DecodedDictionary(entries, holdsBytes ? page.bytes() : NONE.bytes());
+        if (!holdsBytes) {
+            buffer.release();
+        }
+    }
+
+    void clear() {
+        size = 0;
+        valuesRead = 0;
+        translated = false;
+        buffer.release();
     }
 
     /**
-     * Replaces each entry that the job's dictionary has by its id there. The rows then need no look-up of their own.
+     * Is called before a window's values are read. Once that pays, it replaces each entry that the job's dictionary has
+     * by its id there, and the rows then need no look-up of their own. It does not pay for fewer values than entries.
      */
-    void translate(Dictionary job) {
-        for (int i = 0; i < entries.length; i++) {
-            int length = ByteRange.length(entries[i]);
-            int id = job.idOf(bytes, ByteRange.start(entries[i]), length);
-            entries[i] = id == Dictionary.ABSENT ? entries[i] : ByteRange.ofId(id, length);
+    void prepareFor(int values) {
+        valuesRead += values;
+        if (job != null && !translated && valuesRead + values * WINDOWS_PER_CHUNK >= size) {
+            translated = true;
+            for (int i = 0; i < size; i++) {
+                int length = ByteRange.length(entries[i]);
+                int id = job.idOf(bytes(), ByteRange.start(entries[i]), length);
+                entries[i] = id == Dictionary.ABSENT ? entries[i] : ByteRange.ofId(id, length);
+            }
         }
     }
 
-    /** Returns entries of bytes that were not translated, as a batch of one column. */
+    boolean isTranslated() {
+        return translated;
+    }
+
+    /** The array may be longer than {@link #size}. */
+    long[] entries() {
+        return entries;
+    }
+
+    int size() {
+        return size;
+    }
+
+    byte[] bytes() {
+        return buffer.bytes();
+    }
+
+    /** Returns a copy of entries of bytes that were not translated, as a batch of one column. */
     Batch values() {
-        int[] offsets = new int[entries.length + 1];
-        byte[] copied = new byte[bytes.length];
-        ColumnReader.copyValues(bytes, entries, entries.length, copied, offsets);
-        return new Batch(entries.length, List.of(new BytesColumn(offsets, copied, null)));
+        int[] offsets = new int[size + 1];
+        byte[] copied = new byte[bytes().length];
+        ColumnReader.copyValues(bytes(), entries, size, copied, offsets);
+        return new Batch(size, List.of(new BytesColumn(offsets, copied, null)));
     }
 
-    Decoder decoder(ByteCursor page) {
-        int widthBits = (int) page.readNumber(1);
-        RleBitPackingDecoder indexes = new RleBitPackingDecoder(page, widthBits);
-        return new Decoder() {
-            @Override
-            public void read(long[] values, int count) {
-                indexes.read(values, count);
-                lookUp(entries, values, count);
-            }
-
-            @Override
-            public byte[] bytes() {
-                return bytes;
-            }
-        };
-    }
-
-    private static void lookUp(long[] entries, long[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = entries[(int) values[i]];
-        }
+    long heldBytes() {
+        return bytes().length + (long) Long.BYTES * entries.length;
     }
 }

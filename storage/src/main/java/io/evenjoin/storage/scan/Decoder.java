@@ -10,8 +10,8 @@ interface Decoder {
             Encoding encoding, SchemaElement column, ByteCursor page, int rows, DecodedDictionary dictionary) {
         return switch (encoding) {
             case PLAIN -> new PlainDecoder(column, page);
-            case PLAIN_DICTIONARY, RLE_DICTIONARY -> dictionary.decoder(page);
-            case RLE -> new RleBitPackingDecoder(page.copy(page.readInt()), 1);
+            case PLAIN_DICTIONARY, RLE_DICTIONARY -> new DictionaryDecoder(dictionary, page);
+            case RLE -> new RleBitPackingDecoder(page.slice(page.readInt()), 1);
             case BYTE_STREAM_SPLIT -> PlainDecoder.ofByteStreams(column, page);
             case DELTA_BINARY_PACKED ->
                 new DeltaDecoder(page, column.getType() == Type.INT32 ? Integer.SIZE : Long.SIZE);
@@ -24,6 +24,22 @@ interface Decoder {
     /** Fills the start of the array with numbers, or with a {@link ByteRange} of {@link #bytes()} for each value. */
     void read(long[] values, int count);
 
+    /**
+     * Moves past the next {@code count} values, and fills the start of the array with those at the first {@code kept}
+     * positions, which ascend. The array has room for all {@code count}.
+     */
+    default void readAt(long[] values, int count, int[] positions, int kept) {
+        read(values, count);
+        for (int i = 0; i < kept; i++) {
+            values[i] = values[positions[i]];
+        }
+    }
+
+    /** Whether the latest read gave each value that the job's dictionary has as its id. */
+    default boolean hasIds() {
+        return false;
+    }
+
     /** The array to which the byte ranges of the latest {@link #read} refer. */
     default byte[] bytes() {
         throw new MalformedFileException("a column of bytes is encoded as numbers");
@@ -34,7 +50,7 @@ interface Decoder {
         return count;
     }
 
-    /** Returns a decoder for only the next {@code count} values, so that the rest of the page can be freed. */
+    /** Returns a decoder for only the next {@code count} values, with a copy of their bytes, or else this one. */
     default Decoder keepOnly(int count) {
         return this;
     }

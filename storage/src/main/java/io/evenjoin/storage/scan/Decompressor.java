@@ -1,8 +1,12 @@
 package io.evenjoin.storage.scan;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
-import io.airlift.compress.lz4.Lz4Decompressor;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.format.CompressionCodec;
@@ -12,6 +16,8 @@ import org.xerial.snappy.Snappy;
 
 /** Decompresses one task's pages. Zstd, Snappy and raw LZ4 work from array to array, with no stream in between. */
 final class Decompressor implements AutoCloseable {
+    private static final int GZIP_BUFFER_BYTES = 16 << 10;
+
     private final Configuration hadoop;
     private ZstdDecompressCtx zstd;
     private CodecFactory otherCodecs;
@@ -69,7 +75,20 @@ final class Decompressor implements AutoCloseable {
                         ? Snappy.uncompress(source, start, sourceLength, target, 0)
                         : -1;
             // The stream of Parquet 1.13 never ends if a page is shorter than its header says.
-            case LZ4_RAW -> new Lz4Decompressor().decompress(source, start, sourceLength, target, 0, length);
+            case LZ4_RAW -> {
+                // Older libraries let a damaged page keep bytes of the array, which may be from another file.
+                Arrays.fill(target, 0, length, (byte) 0);
+                yield LZ4Factory.fastestInstance()
+                        .safeDecompressor()
+                        .decompress(source, start, sourceLength, target, 0, length);
+            }
+            case GZIP -> {
+                try (InputStream gzip =
+                        new GZIPInputStream(new ByteArrayInputStream(source, start, sourceLength), GZIP_BUFFER_BYTES)) {
+                    // Reading on to the end verifies the checksum.
+                    yield gzip.readNBytes(target, 0, length) + (gzip.read() < 0 ? 0 : 1);
+                }
+            }
             default ->
                 otherCodecs()
                         .getDecompressor(CompressionCodecName.fromParquet(codec))

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.core.batch.BitUnpacking;
 import io.evenjoin.core.batch.Words;
 
 /**
@@ -49,9 +50,28 @@ final class DeltaDecoder implements Decoder {
 
     @Override
     public void read(long[] values, int count) {
-        for (int i = 0; i < count; i++) {
-            values[i] = next();
+        MalformedFileException.check(count <= (long) total - valuesRead, "a page has too few deltas");
+        int done = 0;
+        while (done < count) {
+            // This starts a miniblock if need be, whose rest is then read at once.
+            values[done++] = next();
+            int taken = widthBits > BitUnpacking.MAX_BITS ? 0 : Math.min(leftInMiniblock, count - done);
+            BitUnpacking.unpack(input.bytes(), nextBit, widthBits, values, done, done + taken);
+            addUp(values, done, done + taken);
+            nextBit += (long) taken * widthBits;
+            leftInMiniblock -= taken;
+            valuesRead += taken;
+            done += taken;
         }
+    }
+
+    private void addUp(long[] deltas, int from, int to) {
+        long sum = value;
+        for (int i = from; i < to; i++) {
+            sum += minDelta + deltas[i];
+            deltas[i] = sum << unusedBits >> unusedBits;
+        }
+        value = sum;
     }
 
     /**

@@ -14,9 +14,17 @@ final class DeltaLengthDecoder implements Decoder {
 
     @Override
     public void read(long[] values, int count) {
+        lengths.read(values, count);
+        long at = page.position();
+        int lengthBits = 0;
         for (int i = 0; i < count; i++) {
-            values[i] = next();
+            int length = (int) values[i];
+            values[i] = ByteRange.of((int) at, length);
+            at += length;
+            lengthBits |= length;
         }
+        MalformedFileException.check(lengthBits >= 0, "a value has a negative length");
+        page.advance(at - page.position());
     }
 
     long next() {

@@ -1,7 +1,5 @@
 package io.evenjoin.storage.scan;
 
-import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
-
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import java.util.ArrayList;
@@ -21,20 +19,20 @@ import org.apache.parquet.format.Type;
 
 /** Reads the pages of one column, a column chunk at a time. Its buffers are reused for the next page. */
 final class PageReader implements Pages {
-    /** Larger buffers are not reused: some writers make pages of 100 MB, and a table may have many columns. */
+    /** No more than this is held without need: some writers make pages of 100 MB, and a table may have many columns. */
     static final int OVERSIZED_BYTES = 8 << 20;
 
     private final Decompressor decompressor;
-    private final Dictionary jobDictionary;
     private final ColumnChunkInput input;
+    private final DecodedDictionary dictionary;
+    private final PageBuffer buffer = new PageBuffer();
+    private final PageBuffer repetitionBuffer = new PageBuffer();
+    private final PageBuffer levelBuffer = new PageBuffer();
     private SchemaElement column;
     private ColumnMetaData chunk;
-    private DecodedDictionary dictionary;
     private int repetitionBits;
     private int definitionBits;
     private long rowsLeft;
-    private byte[] buffer = new byte[0];
-    private int oversizedPageBytes;
     private StreamingDecoder stream;
 
     /**
@@ -43,7 +41,7 @@ final class PageReader implements Pages {
      * @param repetitions null unless the column is within a list
      * @param levels the definition levels, or {@code null} in a column that allows no nulls. In a flat column they are
      *     1 for each value and 0 for each null.
-     * @param hasIds whether its values may be ids in the job's dictionary
+     * @param valueBytes the memory that {@link #releaseValues} would free
      */
     record Page(
             long rowsSkipped,
@@ -51,8 +49,7 @@ final class PageReader implements Pages {
             RleBitPackingDecoder repetitions,
             RleBitPackingDecoder levels,
             Decoder values,
-            boolean oversized,
-            boolean hasIds) {}
+            int valueBytes) {}
 
     PageReader(Decompressor decompressor) {
         this(decompressor, null, 1);
@@ -64,7 +61,7 @@ final class PageReader implements Pages {
      */
     PageReader(Decompressor decompressor, Dictionary jobDictionary, int columns) {
         input = new ColumnChunkInput(columns);
-        this.jobDictionary = jobDictionary;
+        dictionary = new DecodedDictionary(jobDictionary);
         this.decompressor = decompressor;
     }
 
@@ -83,7 +80,6 @@ final class PageReader implements Pages {
         definitionBits = BytesUtils.getWidthFromMaxInt(maxDefinition);
         this.column = column;
         this.chunk = chunk;
-        dictionary = DecodedDictionary.NONE;
         rowsLeft = chunk.getNum_values();
         input.open(file, Footer.startOf(chunk), chunk.getTotal_compressed_size());
     }
@@ -95,7 +91,7 @@ final class PageReader implements Pages {
     public Page next(long rowsAhead) {
         if (stream != null) {
             stream.skipRest();
-            close();
+            closeStream();
         }
         long rowsSkipped = 0;
         while (true) {
@@ -116,8 +112,9 @@ final class PageReader implements Pages {
         }
     }
 
-    /** Reads the page that a column chunk begins with, if that is a dictionary of at most this size. */
+    /** Reads the page that a column chunk begins with, if that is a dictionary of at most this size. It is valid until the next chunk is opened. */
     Optional<DecodedDictionary> dictionaryPage(int maxBytes) {
+        input.readLittleAhead();
         PageHeader header = rowsLeft > 0 ? nextHeader() : new PageHeader();
         if (header.getType() != PageType.DICTIONARY_PAGE || header.getUncompressed_page_size() > maxBytes) {
             return Optional.empty();
@@ -128,6 +125,7 @@ final class PageReader implements Pages {
 
     /** Skips the rest of the column chunk, and returns the rows and uncompressed size of each data page. */
     List<Volume> sizes() {
+        input.readLittleAhead();
         List<Volume> sizes = new ArrayList<>();
         while (rowsLeft > 0) {
             PageHeader header = nextHeader();
@@ -144,14 +142,29 @@ final class PageReader implements Pages {
     @Override
     public long heldBytes() {
         return input.heldBytes()
-                + buffer.length
-                + (stream == null ? oversizedPageBytes : stream.bytes().length)
-                + dictionary.bytes().length
-                + (long) Long.BYTES * dictionary.entries().length;
+                + buffer.bytes().length
+                + repetitionBuffer.bytes().length
+                + levelBuffer.bytes().length
+                + (stream == null ? 0 : stream.bytes().length)
+                + dictionary.heldBytes();
     }
 
-    /** Frees the native memory of a page that is being streamed. */
+    /** Gives up the memory of the latest page's values, but not of its levels. */
+    void releaseValues() {
+        buffer.release();
+    }
+
+    /** Gives up its buffers, and frees the native memory of a page that is being streamed. */
     void close() {
+        closeStream();
+        input.close();
+        dictionary.clear();
+        buffer.release();
+        repetitionBuffer.release();
+        levelBuffer.release();
+    }
+
+    private void closeStream() {
         if (stream != null) {
             stream.close();
             stream = null;
@@ -186,13 +199,9 @@ final class PageReader implements Pages {
     }
 
     private void readDictionary(PageHeader header) {
-        ByteCursor page = ByteCursor.allocate(header.getUncompressed_page_size());
-        decompressor.decompress(chunk.getCodec(), body(header), page.bytes(), page.remaining());
-        dictionary = DecodedDictionary.read(
-                column, page, header.getDictionary_page_header().getNum_values());
-        if (jobDictionary != null) {
-            dictionary.translate(jobDictionary);
-        }
+        ByteCursor page = dictionary.reserve(header.getUncompressed_page_size());
+        decompress(chunk.getCodec(), body(header), page);
+        dictionary.read(column, page, header.getDictionary_page_header().getNum_values());
     }
 
     /**
@@ -200,10 +209,11 @@ final class PageReader implements Pages {
      */
     private Page version1(PageHeader header, long rowsSkipped) {
         DataPageHeader data = header.getData_page_header();
-        ByteCursor page = decompress(chunk.getCodec(), body(header), header.getUncompressed_page_size());
+        ByteCursor page =
+                decompress(chunk.getCodec(), body(header), buffer.reserve(header.getUncompressed_page_size()));
         MalformedFileException.check(hasRleLevels(data), "its repetition or definition levels are not RLE-encoded");
-        ByteCursor repetitions = isRepeated() ? page.copy(page.readInt()) : null;
-        ByteCursor levels = page.copy(allowsNulls() ? page.readInt() : 0);
+        ByteCursor repetitions = isRepeated() ? repetitionBuffer.copy(page, page.readInt()) : null;
+        ByteCursor levels = levelBuffer.copy(page, allowsNulls() ? page.readInt() : 0);
         return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), page);
     }
 
@@ -229,18 +239,20 @@ final class PageReader implements Pages {
         RleBitPackingDecoder repetitions =
                 isRepeated() ? new RleBitPackingDecoder(stream.levels(), repetitionBits) : null;
         RleBitPackingDecoder levels = allowsNulls() ? new RleBitPackingDecoder(stream.levels(), definitionBits) : null;
-        return new Page(rowsSkipped, rows(header), repetitions, levels, stream, false, false);
+        return new Page(rowsSkipped, rows(header), repetitions, levels, stream, 0);
     }
 
     /** Reads a version 2 data page, whose levels come first and are not compressed. */
     private Page version2(PageHeader header, long rowsSkipped) {
         DataPageHeaderV2 data = header.getData_page_header_v2();
         ByteCursor body = body(header);
-        ByteCursor repetitions = body.copy(data.getRepetition_levels_byte_length());
-        ByteCursor levels = body.copy(data.getDefinition_levels_byte_length());
+        ByteCursor repetitions = repetitionBuffer.copy(body, data.getRepetition_levels_byte_length());
+        ByteCursor levels = levelBuffer.copy(body, data.getDefinition_levels_byte_length());
         int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
-        ByteCursor values =
-                decompress(data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED, body, length);
+        ByteCursor values = decompress(
+                data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
+                body,
+                buffer.reserve(length));
         return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), values);
     }
 
@@ -251,18 +263,17 @@ final class PageReader implements Pages {
             ByteCursor levels,
             Encoding encoding,
             ByteCursor values) {
+        int valueBytes = values.remaining();
         return new Page(
                 rowsSkipped,
                 rows(header),
                 isRepeated() ? new RleBitPackingDecoder(repetitions, repetitionBits) : null,
                 allowsNulls() ? new RleBitPackingDecoder(levels, definitionBits) : null,
                 // A page of nothing but nulls may leave out even its encoding's header.
-                values.remaining() == 0
+                valueBytes == 0
                         ? new PlainDecoder(column, values)
                         : Decoder.of(encoding, column, values, rows(header), dictionary),
-                values.bytes().length > OVERSIZED_BYTES,
-                jobDictionary != null
-                        && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY));
+                valueBytes);
     }
 
     private ByteCursor body(PageHeader header) {
@@ -275,14 +286,10 @@ final class PageReader implements Pages {
         return body;
     }
 
-    private ByteCursor decompress(CompressionCodec codec, ByteCursor source, int length) {
-        byte[] target = length + SLACK_BYTES <= buffer.length ? buffer : new byte[capacityFor(length + SLACK_BYTES)];
-        oversizedPageBytes = target.length > OVERSIZED_BYTES ? target.length : 0;
-        if (oversizedPageBytes == 0) {
-            buffer = target;
-        }
-        decompressor.decompress(codec, source, target, length);
-        return new ByteCursor(target, 0, length);
+    private ByteCursor decompress(CompressionCodec codec, ByteCursor source, ByteCursor target) {
+        decompressor.decompress(codec, source, target.bytes(), target.remaining());
+        input.trim();
+        return target;
     }
 
     private boolean allowsNulls() {

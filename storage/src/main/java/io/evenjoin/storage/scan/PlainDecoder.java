@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.core.batch.BitUnpacking;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.storage.scan.Decoder.ByteRange;
 import org.apache.parquet.format.SchemaElement;
@@ -18,9 +19,12 @@ final class PlainDecoder implements Decoder {
         this.page = page;
     }
 
-    /** Decodes BYTE_STREAM_SPLIT, which holds all values' first bytes, then all their second bytes, and so on. */
-    static PlainDecoder ofByteStreams(SchemaElement column, ByteCursor streams) {
+    /** Decodes BYTE_STREAM_SPLIT. Byte arrays are first put together as a PLAIN page, which their ranges refer to. */
+    static Decoder ofByteStreams(SchemaElement column, ByteCursor streams) {
         int width = widthBytes(column);
+        if (column.getType() != Type.FIXED_LEN_BYTE_ARRAY && column.getType() != Type.INT96) {
+            return new ByteStreamDecoder(streams, width);
+        }
         int count = streams.remaining() / width;
         ByteCursor plain = ByteCursor.allocate(streams.remaining());
         for (int stream = 0; stream < width; stream++) {
@@ -39,7 +43,16 @@ final class PlainDecoder implements Decoder {
             case INT32, FLOAT -> Words.getInts(page.bytes(), page.advance((long) count * Integer.BYTES), count, values);
             case INT64, DOUBLE -> Words.getLongs(page.bytes(), page.advance((long) count * Long.BYTES), count, values);
             case INT96, FIXED_LEN_BYTE_ARRAY -> readFixedRanges(values, count);
-            case BYTE_ARRAY -> readRanges(values, count);
+            case BYTE_ARRAY -> readRanges(values, readRangesOfOneLength(values, count), count);
+        }
+    }
+
+    @Override
+    public void readAt(long[] values, int count, int[] positions, int kept) {
+        switch (column.getType()) {
+            case INT32, FLOAT, INT64, DOUBLE -> readNumbersAt(values, count, positions, kept);
+            case BOOLEAN, INT96, FIXED_LEN_BYTE_ARRAY, BYTE_ARRAY ->
+                Decoder.super.readAt(values, count, positions, kept);
         }
     }
 
@@ -68,10 +81,20 @@ final class PlainDecoder implements Decoder {
                 : widthBytes(column);
     }
 
+    private void readNumbersAt(long[] values, int count, int[] positions, int kept) {
+        int width = widthBytes(column);
+        int unusedBits = Long.SIZE - width * Byte.SIZE;
+        int start = page.advance((long) count * width);
+        byte[] bytes = page.bytes();
+        for (int i = 0; i < kept; i++) {
+            values[i] = Words.get(bytes, start + positions[i] * width) << unusedBits >> unusedBits;
+        }
+    }
+
     private void readBits(long[] values, int count) {
         MalformedFileException.check(
                 bitsRead + count <= (long) page.remaining() * Byte.SIZE, "a page has too few booleans");
-        RleBitPackingDecoder.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
+        BitUnpacking.unpack(page.bytes(), (long) page.position() * Byte.SIZE + bitsRead, 1, values, 0, count);
         bitsRead += count;
     }
 
@@ -83,20 +106,27 @@ final class PlainDecoder implements Decoder {
         }
     }
 
-    private void readRanges(long[] values, int count) {
+    /**
+     * Guesses that all values are as long as the first, as ids are. A value's position then does not depend on loading
+     * the previous one's length. Returns how many it has read.
+     */
+    private int readRangesOfOneLength(long[] values, int count) {
+        byte[] bytes = page.bytes();
+        int at = page.position();
+        int length = Math.max(0, Math.min((int) Words.get(bytes, at), page.remaining()));
+        int i = 0;
+        for (; i < count && (int) Words.get(bytes, at) == length; i++, at += Integer.BYTES + length) {
+            values[i] = ByteRange.of(at + Integer.BYTES, length);
+        }
+        page.advance(at - page.position());
+        return i;
+    }
+
+    private void readRanges(long[] values, int from, int count) {
         byte[] bytes = page.bytes();
         int at = page.position();
         int lengthBits = 0;
-        int i = 0;
-        if (count > 0) {
-            // Guess that all values are as long as the first, as ids are. A value's position then does not depend on
-            // loading the previous one's length.
-            int length = Math.max(0, Math.min((int) Words.get(bytes, at), page.remaining()));
-            for (; i < count && (int) Words.get(bytes, at) == length; i++, at += Integer.BYTES + length) {
-                values[i] = ByteRange.of(at + Integer.BYTES, length);
-            }
-        }
-        for (; i < count; i++) {
+        for (int i = from; i < count; i++) {
             int length = (int) Words.get(bytes, at);
             at += Integer.BYTES;
             values[i] = ByteRange.of(at, length);

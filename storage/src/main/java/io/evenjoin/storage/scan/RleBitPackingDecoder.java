@@ -1,7 +1,8 @@
 package io.evenjoin.storage.scan;
 
-import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.batch.BitUnpacking;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Decodes Parquet's hybrid of RLE and bit packing, for levels, dictionary ids and booleans. Each run starts with a
@@ -13,14 +14,13 @@ import java.util.Arrays;
  * </pre>
  */
 final class RleBitPackingDecoder implements Decoder {
-    private static final int MAX_BITS = 56;
-
     private final ByteCursor input;
     private final int widthBits;
     private long leftInRun;
     private boolean packed;
     private long repeatedValue;
     private long nextBit;
+    private long takenBit;
 
     RleBitPackingDecoder(ByteCursor input, int widthBits) {
         MalformedFileException.check(widthBits <= Integer.SIZE, "packed values are wider than 32 bits");
@@ -28,46 +28,54 @@ final class RleBitPackingDecoder implements Decoder {
         this.widthBits = widthBits;
     }
 
-    /**
-     * Unpacks values of up to {@link #MAX_BITS} bits: four, two or one from each word that it loads, depending on their
-     * width.
-     */
-    static void unpack(byte[] bytes, long firstBit, int widthBits, long[] values, int from, int to) {
-        long mask = (1L << widthBits) - 1;
-        long bit = firstBit;
-        int i = from;
-        for (; widthBits <= MAX_BITS / 4 && i < to - 3; i += 4, bit += 4L * widthBits) {
-            long word = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-            values[i] = word & mask;
-            values[i + 1] = (word >>>= widthBits) & mask;
-            values[i + 2] = (word >>>= widthBits) & mask;
-            values[i + 3] = word >>> widthBits & mask;
+    @Override
+    public void read(long[] values, int count) {
+        for (int done = 0, end; done < count; done = end) {
+            end = done + take(count - done);
+            if (packed) {
+                BitUnpacking.unpack(input.bytes(), takenBit, widthBits, values, done, end);
+            } else {
+                Arrays.fill(values, done, end, repeatedValue);
+            }
         }
-        for (; widthBits <= MAX_BITS / 2 && i < to - 1; i += 2, bit += 2L * widthBits) {
-            long word = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-            values[i] = word & mask;
-            values[i + 1] = word >>> widthBits & mask;
-        }
-        for (; i < to; i++) {
-            values[i] = Words.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask;
-            bit += widthBits;
+    }
+
+    /** Reads indexes into the first {@code size} entries, and puts the entries in their place. */
+    void readEntries(long[] entries, int size, long[] values, int count) {
+        for (int done = 0, end; done < count; done = end) {
+            end = done + take(count - done);
+            if (packed) {
+                BitUnpacking.unpackEntries(input.bytes(), takenBit, widthBits, entries, size, values, done, end);
+            } else {
+                Arrays.fill(values, done, end, entries[Objects.checkIndex((int) repeatedValue, size)]);
+            }
         }
     }
 
     @Override
-    public void read(long[] values, int count) {
-        int done = 0;
-        while (done < count) {
-            ensureRun();
-            int taken = (int) Math.min(leftInRun, count - done);
-            if (packed) {
-                unpack(input.bytes(), nextBit, widthBits, values, done, done + taken);
-                nextBit += (long) taken * widthBits;
-            } else {
-                Arrays.fill(values, done, done + taken, repeatedValue);
+    public void readAt(long[] values, int count, int[] positions, int kept) {
+        byte[] bytes = input.bytes();
+        int i = 0;
+        for (int done = 0, end; done < count; done = end) {
+            end = done + take(count - done);
+            for (; i < kept && positions[i] < end; i++) {
+                values[i] = packed
+                        ? BitUnpacking.valueAt(bytes, takenBit + (long) (positions[i] - done) * widthBits, widthBits)
+                        : repeatedValue;
             }
-            leftInRun -= taken;
-            done += taken;
+        }
+    }
+
+    /** Reads values of one bit as the bits of words. The array has one word more than they fill. */
+    void readBits(long[] words, int count) {
+        Arrays.fill(words, 0, count / Long.SIZE + 1, 0);
+        for (int done = 0, taken; done < count; done += taken) {
+            taken = take(Math.min(count - done, BitUnpacking.MAX_BITS));
+            MalformedFileException.check(
+                    packed ? widthBits == 1 : repeatedValue <= 1, "a flat column has a nested level");
+            long bits = (packed ? BitUnpacking.wordAt(input.bytes(), takenBit) : -repeatedValue) & ~(-1L << taken);
+            words[done >>> 6] |= bits << done;
+            words[(done >>> 6) + 1] |= bits >>> 1 >>> ~done;
         }
     }
 
@@ -84,6 +92,16 @@ final class RleBitPackingDecoder implements Decoder {
     /** Whether a repeated value has not been read to its end. A packed run may be padded, but this kind never is. */
     boolean isInsideRepeatedRun() {
         return !packed && leftInRun > 0;
+    }
+
+    /** Moves past at most that many values of one run, and returns how many. Packed ones start at {@link #takenBit}. */
+    private int take(int most) {
+        ensureRun();
+        int taken = (int) Math.min(leftInRun, most);
+        leftInRun -= taken;
+        takenBit = nextBit;
+        nextBit += (long) taken * widthBits;
+        return taken;
     }
 
     private void ensureRun() {

@@ -40,7 +40,7 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
             PageReader pages = new PageReader(decompressor);
             pages.open(file, source.element(), chunk);
             return pages.dictionaryPage(Integer.MAX_VALUE).stream()
-                    .flatMapToLong(dictionary -> Arrays.stream(dictionary.entries()))
+                    .flatMapToLong(dictionary -> Arrays.stream(dictionary.entries(), 0, dictionary.size()))
                     .anyMatch(entry -> ByteRange.length(entry) > MAX_SHORT_BYTES);
         }
     }
@@ -49,14 +49,14 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
     List<Volume> decode(long partBytes) {
         List<Volume> parts = new ArrayList<>();
         try (Decompressor decompressor = new Decompressor(hadoop)) {
-            ColumnReader reader = new ColumnReader(column, WINDOW_ROWS, 1, decompressor);
+            ColumnReader reader = new ColumnReader(column, WINDOW_ROWS, 1, decompressor, new Presence(WINDOW_ROWS));
             try {
-                reader.open(file, source, group, 0, group.getNum_rows());
+                reader.open(file, source, group);
                 long partRows = 0;
                 long bytes = 0;
                 for (long left = group.getNum_rows(); left > 0; ) {
                     int rows = reader.nextWindowRows(left);
-                    reader.decode(rows);
+                    reader.decode(rows, null, rows);
                     for (int row = 0; row < rows; row++) {
                         partRows++;
                         left--;

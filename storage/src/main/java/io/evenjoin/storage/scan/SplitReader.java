@@ -1,12 +1,14 @@
 package io.evenjoin.storage.scan;
 
 import io.evenjoin.core.batch.Batch;
-import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.RowSelector.Range;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.commons.lang3.Validate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.RowGroup;
@@ -14,38 +16,53 @@ import org.apache.parquet.format.RowGroup;
 /**
  * Reads one task's rows in order, as column batches. Each batch is valid until the next is requested. Batch boundaries
  * depend only on the files and the limits, so a rerun gets the same batches.
+ *
+ * <p>Some columns may be <em>late</em>: they are not in those batches, and are read only for the rows that the caller
+ * then {@linkplain #late asks for}.
  */
 public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private final Iterator<RowRange> ranges;
-    private final List<ScanColumn> columns;
-    private final Limits limits;
+    private final int maxRows;
     private final Configuration hadoop;
     private final Decompressor decompressor;
-    private final List<ColumnReader> readers;
+    private final ColumnSet early;
+    private final ColumnSet late;
+    private final int[] positions;
     private long leftInSplit;
 
     private InputParquetFile file;
-    private List<Footer.Source> sources;
     private Iterator<RowGroup> groups;
     private long rowsToSkip;
     private long leftInRange;
-    private long leftInGroup;
-    private int windowRows;
-    private int takenRows;
+
+    /** The rows that were left in the row group before the latest batch. */
+    private long leftBeforeBatch;
 
     /** A batch's limit of rows, and of bytes in strings and binaries. A batch of one row may exceed the latter. */
     public record Limits(int rows, long bytes) implements Serializable {}
 
     public SplitReader(List<RowRange> ranges, List<ScanColumn> columns, Limits limits, Configuration hadoop) {
+        this(ranges, columns, List.of(), limits, hadoop);
+    }
+
+    public SplitReader(
+            List<RowRange> ranges,
+            List<ScanColumn> columns,
+            List<ScanColumn> lateColumns,
+            Limits limits,
+            Configuration hadoop) {
         Validate.isTrue(limits.rows() > 0, "A batch needs room for a row: %s", limits);
         this.ranges = ranges.iterator();
-        this.columns = columns;
-        this.limits = new Limits(Batch.rowsFitting(columns.size(), limits.rows()), limits.bytes());
         this.hadoop = hadoop;
+        int allColumns = columns.size() + lateColumns.size();
+        maxRows = Batch.rowsFitting(allColumns, limits.rows());
         decompressor = new Decompressor(hadoop);
-        readers = columns.stream()
-                .map(column -> new ColumnReader(column, this.limits.rows(), columns.size(), decompressor))
-                .toList();
+        Presence presence = new Presence(maxRows);
+        Function<ScanColumn, ColumnReader> newReader =
+                column -> new ColumnReader(column, maxRows, allColumns, decompressor, presence);
+        early = new ColumnSet(columns, newReader, limits.bytes());
+        late = new ColumnSet(lateColumns, newReader, limits.bytes());
+        positions = new int[maxRows];
         leftInSplit = ranges.stream().mapToLong(RowRange::rows).sum();
     }
 
@@ -64,62 +81,89 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
-        if (takenRows == windowRows) {
-            withFileErrors(this::decodeWindow);
-        }
-        int rows = windowRows - takenRows;
-        while (rows > 1 && valueBytes(takenRows, takenRows + rows) > limits.bytes()) {
-            rows /= 2;
-        }
-        return rows;
+        return withFileErrors(() -> {
+            if (leftInGroup() == 0) {
+                openGroup();
+            }
+            if (early.untakenRows() == 0) {
+                int rows = early.nextWindowRows(maxRows);
+                early.decode(rows, null, rows);
+            }
+            return early.nextBatchRows();
+        });
     }
 
-    /** @param rows at most what {@link #nextRows} has just said */
+    /** @param rows none, or at most what {@link #nextRows} has just said */
     public Batch next(int rows) {
-        Column[] taken = new Column[readers.size()];
-        withFileErrors(() -> Arrays.setAll(taken, i -> readers.get(i).take(takenRows, takenRows + rows)));
-        takenRows += rows;
+        Validate.validState(late.untakenRows() == 0, "The late columns of some kept rows were not taken");
+        leftBeforeBatch = leftInGroup();
         leftInSplit -= rows;
-        return new Batch(rows, List.of(taken));
+        return withFileErrors(() -> early.take(rows));
+    }
+
+    /**
+     * Returns the late columns of the latest batch's rows {@code kept[from .. to)}, which ascend. It may return only
+     * the first few of them, and must then be called for the rest.
+     */
+    public Batch late(int[] kept, int from, int to) {
+        return withFileErrors(() -> {
+            if (late.untakenRows() == 0 && from < to) {
+                decodeLate(kept, from, to);
+            }
+            return late.take(late.nextBatchRows());
+        });
+    }
+
+    /**
+     * Skips the next row group, if one begins here and its statistics show that it has no value in one of the ranges.
+     * Returns how many rows it has skipped.
+     *
+     * @param wanted ranges of columns that are not late
+     */
+    public long skipOutside(List<Range> wanted) {
+        if (!hasNext() || leftInGroup() > 0) {
+            return 0;
+        }
+        return withFileErrors(() -> {
+            RowGroup group = openGroup();
+            boolean excluded = wanted.stream()
+                    .anyMatch(range -> IntegerBounds.exclude(early.source(range.column()), group, range));
+            long rows = excluded ? leftInGroup() : 0;
+            early.skip(rows);
+            leftInSplit -= rows;
+            return rows;
+        });
     }
 
     /** The memory in use, which depends on the sizes of the file's pages and dictionaries. */
     public long heldBytes() {
-        return readers.stream().mapToLong(ColumnReader::heldBytes).sum();
+        return early.heldBytes() + late.heldBytes();
     }
 
-    private void withFileErrors(Runnable step) {
+    private <T> T withFileErrors(Supplier<T> step) {
         try {
-            step.run();
+            return step.get();
         } catch (RuntimeException failure) {
             throw file == null ? failure : file.explain(failure);
         }
     }
 
-    private long valueBytes(int from, int to) {
-        long bytes = 0;
-        for (ColumnReader reader : readers) {
-            bytes += reader.valueBytes(from, to);
-        }
-        return bytes;
+    private long leftInGroup() {
+        return early.rowsLeft() + early.untakenRows();
     }
 
-    private void decodeWindow() {
-        if (leftInGroup == 0) {
-            openGroup();
+    private void decodeLate(int[] kept, int from, int to) {
+        int first = kept[from];
+        late.skip(late.rowsLeft() - (leftBeforeBatch - first));
+        int rows = late.nextWindowRows(kept[to - 1] + 1 - first);
+        int count = 0;
+        for (int i = from; i < to && kept[i] - first < rows; i++) {
+            positions[count++] = kept[i] - first;
         }
-        windowRows = (int) Math.min(leftInGroup, limits.rows());
-        for (ColumnReader reader : readers) {
-            windowRows = Math.min(windowRows, reader.nextWindowRows(leftInGroup));
-        }
-        for (ColumnReader reader : readers) {
-            reader.decode(windowRows);
-        }
-        takenRows = 0;
-        leftInGroup -= windowRows;
+        late.decode(rows, positions, count);
     }
 
-    private void openGroup() {
+    private RowGroup openGroup() {
         while (leftInRange == 0) {
             openRange(ranges.next());
         }
@@ -128,12 +172,12 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
             rowsToSkip -= group.getNum_rows();
             group = groups.next();
         }
-        leftInGroup = Math.min(leftInRange, group.getNum_rows() - rowsToSkip);
-        for (int i = 0; i < readers.size(); i++) {
-            readers.get(i).open(file, sources.get(i), group, rowsToSkip, leftInGroup);
-        }
-        leftInRange -= leftInGroup;
+        long rows = Math.min(leftInRange, group.getNum_rows() - rowsToSkip);
+        early.openGroup(group, rowsToSkip, rows);
+        late.openGroup(group, rowsToSkip, rows);
+        leftInRange -= rows;
         rowsToSkip = 0;
+        return group;
     }
 
     private void openRange(RowRange range) {
@@ -142,9 +186,8 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         Footer footer = file.footer()
                 .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == range.fileRows())
                 .orElseThrow(() -> file.changed(null));
-        sources = columns.stream()
-                .map(column -> footer.source(column).orElseThrow(() -> file.changed(null)))
-                .toList();
+        early.openFile(file, footer);
+        late.openFile(file, footer);
         groups = footer.rowGroups().iterator();
         rowsToSkip = range.fromRow();
         leftInRange = range.rows();
@@ -160,7 +203,8 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     @Override
     public void close() {
-        readers.forEach(ColumnReader::close);
+        early.close();
+        late.close();
         decompressor.close();
         closeFile();
     }

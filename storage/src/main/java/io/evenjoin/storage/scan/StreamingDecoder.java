@@ -1,7 +1,5 @@
 package io.evenjoin.storage.scan;
 
-import static io.evenjoin.core.batch.BytesColumn.SLACK_BYTES;
-
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.evenjoin.core.batch.Words;
 import java.io.IOException;
@@ -24,9 +22,10 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
     private final SchemaElement column;
     private final ColumnChunkInput input;
     private final InputStream zstd;
+    private final PageBuffer memory = new PageBuffer();
     private int unfetchedBytes;
     private int undecompressedBytes;
-    private ByteCursor buffer = new ByteCursor(new byte[BUFFER_BYTES + SLACK_BYTES], 0, 0);
+    private ByteCursor buffer = memory.reserve(0);
 
     /** @param input at the start of the page's body */
     StreamingDecoder(SchemaElement column, ColumnChunkInput input, int compressedBytes, int bytes) {
@@ -79,6 +78,7 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
 
     @Override
     public void close() {
+        memory.release();
         try {
             zstd.close();
         } catch (IOException failure) {
@@ -111,10 +111,8 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
         int kept = buffer.remaining();
         long wanted = Math.max(BUFFER_BYTES, kept < Integer.BYTES ? 0 : storedBytes(buffer.position()));
         int more = (int) Math.min(undecompressedBytes, Math.max(0, wanted - kept));
-        byte[] target = kept + more + SLACK_BYTES <= bytes().length
-                ? bytes()
-                : new byte[PageReader.capacityFor(kept + more + SLACK_BYTES)];
-        System.arraycopy(bytes(), buffer.position(), target, 0, kept);
+        memory.reserve(kept + more, buffer.position(), kept);
+        byte[] target = memory.bytes();
         try {
             MalformedFileException.check(
                     zstd.readNBytes(target, kept, more) == more, "a page is not as long as its header says");

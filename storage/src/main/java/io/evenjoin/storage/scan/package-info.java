@@ -4,9 +4,10 @@
  *
  * <pre>
  *   Splits             divides a table's rows into even tasks, each a list of RowRanges
- *   SplitReader        reads a task's batches
+ *   SplitReader        reads a task's batches: some columns for every row, and the others only for chosen rows
  *   ColumnReader       one column: definition levels, then a Decoder for the page's encoding, then a Conversion
  *   PageReader         one column chunk: page headers, checksums, decompression
+ *   PageBuffer         arrays for pages, which all the readers of a thread reuse
  *   InputParquetFile   the footer, and bytes by position
  * </pre>
  *

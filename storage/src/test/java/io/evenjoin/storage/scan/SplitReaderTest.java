@@ -1,17 +1,21 @@
 package io.evenjoin.storage.scan;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.RowSelector.Range;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
@@ -64,6 +69,7 @@ class SplitReaderTest {
                             .withDictionaryEncoding(dictionary)
                             .withDictionaryPageSize(1 << 26));
             assertThat(read(3)).isEqualTo(rows(400, text));
+            assertReadsLate(400, text, id -> id % 3 > 0);
         }
     }
 
@@ -79,6 +85,7 @@ class SplitReaderTest {
                         .withPageSize(1 << 28)
                         .withPageRowCountLimit(1_100_000));
         assertThat(read(5).equals(rows(1_200_000, text))).isTrue();
+        assertReadsLate(1_200_000, text, id -> id % 10_000 < 3);
     }
 
     /** Three pages, with empty values, values larger than the decoder's buffer, and nulls at their ends. */
@@ -92,6 +99,50 @@ class SplitReaderTest {
         for (int tasks : new int[] {1, 2, 7}) {
             assertThat(read(tasks).equals(rows(15_000, text))).isTrue();
         }
+        assertReadsLate(15_000, text, id -> id % 2500 < 10 || id % 97 == 0);
+    }
+
+    @Test
+    void readsNoPageOfALateColumnWithoutAKeptRow() throws IOException {
+        IntFunction<String> text = id -> (id / 100 % 4 == 1 ? "intact " : "broken ") + id;
+        write(1000, text, builder -> builder.withDictionaryEncoding(false).withPageRowCountLimit(100));
+        Files.writeString(file(), Files.readString(file(), ISO_8859_1).replace("broken", "BROKEN"), ISO_8859_1);
+
+        assertReadsLate(1000, text, id -> id / 100 % 4 == 1 && id % 100 % 33 == 0);
+        assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200)).hasMessageContaining("CORRUPT_INPUT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-5, -1, 100", "-5, 0, 0", "40, 41, 0", "99, 200, 0", "100, 200, 100"})
+    void skipsARowGroupOutsideARange(long min, long max, long skipped) throws IOException {
+        write(100, id -> "text", builder -> builder);
+
+        try (SplitReader reader =
+                new SplitReader(List.of(new RowRange(input(), 100, 0, 100)), COLUMNS, LIMITS, hadoop)) {
+            assertThat(reader.skipOutside(List.of(new Range(0, min, max)))).isEqualTo(skipped);
+            assertThat(reader.hasNext()).isEqualTo(skipped == 0);
+        }
+    }
+
+    /** A collection empties the pool, so the best of a few tasks counts. */
+    @Test
+    void aTaskReusesThePageBuffersOfTheOneBefore() throws IOException {
+        write(
+                20_000,
+                id -> "%1000d".formatted(id),
+                builder -> builder.withDictionaryEncoding(false).withPageSize(10 << 20));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long leastBytes = Long.MAX_VALUE;
+        for (int task = 0; task < 5; task++) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            try (SplitReader reader =
+                    new SplitReader(List.of(new RowRange(input(), 20_000, 0, 20_000)), COLUMNS, LIMITS, hadoop)) {
+                reader.forEachRemaining(batch -> {});
+            }
+            leastBytes = Math.min(leastBytes, threads.getCurrentThreadAllocatedBytes() - before);
+        }
+
+        assertThat(leastBytes).isLessThan(Files.size(file()) / 5);
     }
 
     @Test
@@ -230,16 +281,52 @@ class SplitReaderTest {
             while (reader.hasNext()) {
                 Batch batch = reader.next();
                 long[] ids = ((LongColumn) batch.column(0)).values();
-                BytesColumn text = (BytesColumn) batch.column(1);
-                assertThat(batch.rows() == 1 || text.offsets()[batch.rows()] <= LIMITS.bytes())
-                        .isTrue();
+                List<String> text = values(batch, 1);
                 for (int row = 0; row < batch.rows(); row++) {
-                    String value = new String(text.bytes(), text.offsets()[row], text.length(row), UTF_8);
-                    rows.add(ids[row] + " " + (text.isNull(row) ? null : value));
+                    rows.add(ids[row] + " " + text.get(row));
                 }
             }
         }
         return rows;
+    }
+
+    /** Reads the text of only some rows, in three tasks. */
+    private void assertReadsLate(int rows, IntFunction<String> text, IntPredicate keeps) throws IOException {
+        List<String> read = new ArrayList<>();
+        for (List<RowRange> split : Splits.divide(List.of(new RowRange(input(), rows, 0, rows)), 3)) {
+            try (SplitReader reader =
+                    new SplitReader(split, COLUMNS.subList(0, 1), COLUMNS.subList(1, 2), LIMITS, hadoop)) {
+                while (reader.hasNext()) {
+                    Batch batch = reader.next();
+                    long[] ids = ((LongColumn) batch.column(0)).values();
+                    int[] kept = IntStream.range(0, batch.rows())
+                            .filter(row -> keeps.test((int) ids[row]))
+                            .toArray();
+                    for (int done = 0; done < kept.length; ) {
+                        Batch late = reader.late(kept, done, kept.length);
+                        for (String value : values(late, 0)) {
+                            read.add(ids[kept[done++]] + " " + value);
+                        }
+                    }
+                }
+            }
+        }
+        assertThat(read.equals(IntStream.range(0, rows)
+                        .filter(keeps)
+                        .mapToObj(id -> id + " " + text.apply(id))
+                        .toList()))
+                .isTrue();
+    }
+
+    private static List<String> values(Batch batch, int column) {
+        BytesColumn text = (BytesColumn) batch.column(column);
+        assertThat(batch.rows() == 1 || text.offsets()[batch.rows()] <= LIMITS.bytes())
+                .isTrue();
+        return IntStream.range(0, batch.rows())
+                .mapToObj(row -> text.isNull(row)
+                        ? null
+                        : new String(text.bytes(), text.offsets()[row], text.length(row), UTF_8))
+                .toList();
     }
 
     private static ExampleParquetWriter.Builder inGiantPagesWithoutChecksums(ExampleParquetWriter.Builder builder) {

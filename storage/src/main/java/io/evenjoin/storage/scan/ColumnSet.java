@@ -1,0 +1,120 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Column;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.parquet.format.RowGroup;
+
+/** Some columns that are read in step. They decode a window of rows, and hand it out in batches of bounded size. */
+final class ColumnSet {
+    private final List<ScanColumn> columns;
+    private final ColumnReader[] readers;
+    private final long maxBatchBytes;
+    private InputParquetFile file;
+    private List<Footer.Source> sources;
+    private long rowsLeft;
+    private int windowRows;
+    private int takenRows;
+
+    ColumnSet(List<ScanColumn> columns, Function<ScanColumn, ColumnReader> newReader, long maxBatchBytes) {
+        this.columns = columns;
+        this.maxBatchBytes = maxBatchBytes;
+        readers = columns.stream().map(newReader).toArray(ColumnReader[]::new);
+    }
+
+    void openFile(InputParquetFile opened, Footer footer) {
+        file = opened;
+        sources = columns.stream()
+                .map(column -> footer.source(column).orElseThrow(() -> file.changed(null)))
+                .toList();
+    }
+
+    Footer.Source source(int column) {
+        return sources.get(column);
+    }
+
+    /** Prepares to read some of a row group's rows. Nothing is fetched until a window is decoded. */
+    void openGroup(RowGroup group, long firstRow, long rows) {
+        rowsLeft = rows;
+        for (int i = 0; i < readers.length; i++) {
+            readers[i].open(file, sources.get(i), group);
+            readers[i].skip(firstRow);
+        }
+    }
+
+    /** The rows of the row group that lie after the latest window. */
+    long rowsLeft() {
+        return rowsLeft;
+    }
+
+    void skip(long rows) {
+        rowsLeft -= rows;
+        for (ColumnReader reader : readers) {
+            reader.skip(rows);
+        }
+    }
+
+    /** How many of the next {@code most} rows one window can span. */
+    int nextWindowRows(int most) {
+        int rows = (int) Math.min(rowsLeft, most);
+        for (ColumnReader reader : readers) {
+            rows = Math.min(rows, reader.nextWindowRows(rowsLeft));
+        }
+        return rows;
+    }
+
+    /** See {@link ColumnReader#decode}. */
+    void decode(int rows, int[] positions, int kept) {
+        for (ColumnReader reader : readers) {
+            reader.decode(rows, positions, kept);
+        }
+        rowsLeft -= rows;
+        windowRows = kept;
+        takenRows = 0;
+    }
+
+    /** The window's rows that have not been taken. */
+    int untakenRows() {
+        return windowRows - takenRows;
+    }
+
+    /** The most rows of the window that the next batch can have. */
+    int nextBatchRows() {
+        int rows = untakenRows();
+        while (rows > 1 && valueBytes(takenRows, takenRows + rows) > maxBatchBytes) {
+            rows /= 2;
+        }
+        return rows;
+    }
+
+    Batch take(int rows) {
+        Column[] taken = new Column[readers.length];
+        Arrays.setAll(taken, i -> readers[i].take(takenRows, takenRows + rows));
+        takenRows += rows;
+        return new Batch(rows, List.of(taken));
+    }
+
+    long heldBytes() {
+        long bytes = 0;
+        for (ColumnReader reader : readers) {
+            bytes += reader.heldBytes();
+        }
+        return bytes;
+    }
+
+    void close() {
+        for (ColumnReader reader : readers) {
+            reader.close();
+        }
+    }
+
+    private long valueBytes(int from, int to) {
+        long bytes = 0;
+        for (ColumnReader reader : readers) {
+            bytes += reader.valueBytes(from, to);
+        }
+        return bytes;
+    }
+}
