@@ -3,7 +3,9 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.WorkUnit;
@@ -53,10 +55,28 @@ final class SplitJoin {
     }
 
     OutputBatches join(Iterator<Batch> batches) {
+        if (unit.onlyPads()) {
+            return OutputBatches.ofEach(() -> batches, this::pad)
+                    .thenRun(() -> CountCheck.require(
+                            unit.rowsToPad() - emitter.rows(large).received,
+                            "rows without a partner were not read again"));
+        }
         return OutputBatches.ofEach(() -> batches, this::add)
                 .then(this::joinSlice)
                 .thenRun(() -> emitter.report(large.other(), smallMatches))
                 .thenRun(smallSide::discard);
+    }
+
+    /** Pads a whole batch as it is, unless its values have yet to be looked up in their dictionaries. */
+    private OutputBatches pad(Batch batch) {
+        emitter.scanned(large, batch);
+        boolean hasIds = spec.dictionaries().on(large).keySet().stream()
+                .allMatch(column -> batch.column(column) instanceof DictionaryColumn);
+        if (!hasIds) {
+            slice.clear();
+            slice.append(batch);
+        }
+        return emitter.pairsAndPadding(joinOf(hasIds ? batch : slice.build(), smallSide), large);
     }
 
     private OutputBatches add(Batch batch) {
@@ -89,17 +109,17 @@ final class SplitJoin {
     }
 
     private OutputBatches joinSlice() {
-        BufferJoin join = joinOf(slice, smallSide);
+        BufferJoin join = joinOf(slice.build(), smallSide);
         return emitter.pairsAndPadding(join, large)
                 .thenRun(() -> smallMatches.addAll(join.matches(large.other())))
                 .then(() -> emitter.pairsAndPadding(
-                        joinOf(nullKeys, new SpillableBuffer(spec, large.other(), resources)), large))
+                        joinOf(nullKeys.build(), new SpillableBuffer(spec, large.other(), resources)), large))
                 .thenRun(slice::clear)
                 .thenRun(nullKeys::clear);
     }
 
-    private BufferJoin joinOf(BatchBuilder rows, SpillableBuffer partners) {
-        SpillableBuffer scanned = SpillableBuffer.of(spec, large, rows.build(), resources);
+    private BufferJoin joinOf(Batch rows, SpillableBuffer partners) {
+        SpillableBuffer scanned = SpillableBuffer.of(spec, large, rows, resources);
         return new BufferJoin(spec, filter, Both.of(side -> side == large ? scanned : partners), resources);
     }
 }

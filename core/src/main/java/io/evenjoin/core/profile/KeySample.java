@@ -26,8 +26,9 @@ import java.util.stream.Stream;
  *
  * @param rows how many the task has; zero in all its parts but the first, so that they are counted once
  * @param band likewise only in the first part
+ * @param lowKeys likewise
  */
-public record KeySample(int task, Side side, long rows, long rowsPerHash, long[] hashes, BandRows band)
+public record KeySample(int task, Side side, long rows, long rowsPerHash, long[] hashes, BandRows band, LowKeys lowKeys)
         implements Serializable {
     /** The fewest samples of a key that is listed. Fewer are mostly chance. */
     private static final int MIN_SAMPLES = 4;
@@ -37,7 +38,13 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
     /** Extrapolates the sample of some of a task's rows to this many. */
     public KeySample scaledTo(long allRows) {
         return new KeySample(
-                task, side, allRows, Math.round((double) rowsPerHash * allRows / Math.max(1, rows)), hashes, band);
+                task,
+                side,
+                allRows,
+                Math.round((double) rowsPerHash * allRows / Math.max(1, rows)),
+                hashes,
+                band,
+                lowKeys);
     }
 
     /** Divides the sample by hash. */
@@ -54,7 +61,8 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
                         part == 0 ? rows : 0,
                         rowsPerHash,
                         byPart.get(part).build().toArray(),
-                        part == 0 ? band : BandRows.NONE))
+                        part == 0 ? band : BandRows.NONE,
+                        part == 0 ? lowKeys : LowKeys.NONE))
                 .toList();
     }
 
@@ -89,7 +97,9 @@ public record KeySample(int task, Side side, long rows, long rowsPerHash, long[]
                         .orElse(0)),
                 keys,
                 Both.of(side -> BandRows.concat(
-                        tasksOf(side, samples).map(KeySample::band).toList())));
+                        tasksOf(side, samples).map(KeySample::band).toList())),
+                Both.of(side -> LowKeys.merge(
+                        tasksOf(side, samples).map(KeySample::lowKeys).toList())));
     }
 
     private static Stream<KeySample> tasksOf(Side side, List<KeySample> samples) {

@@ -30,6 +30,11 @@ public final class KeySampler {
     /** Beyond this many tasks a core, those of both sides together, each keeps fewer band values. */
     private static final int MAX_TASKS_PER_CORE = 16;
 
+    /** The most rows of {@link LowKeys} that all tasks keep together. */
+    private static final int LOW_ROWS = 1 << 15;
+
+    private static final int MIN_LOW_ROWS = 32;
+
     private final Side side;
     private final Key key;
     private final KeyHash hash;
@@ -38,6 +43,7 @@ public final class KeySampler {
     private long[] hashes = new long[0];
     private List<Integer> bandColumns = List.of();
     private long[][] bandValues = new long[0][];
+    private LowKeys.Sampler lowKeys = new LowKeys.Sampler(List.of(), MIN_LOW_ROWS);
     private int maxBandRows;
     private int sampleCount;
     private long stride;
@@ -60,6 +66,7 @@ public final class KeySampler {
     /** Also samples these columns, one for each bound of a band. Call it before the first batch. */
     public KeySampler withBand(List<Integer> columns, int cores, int tasks) {
         bandColumns = columns;
+        lowKeys = new LowKeys.Sampler(columns, Math.max(MIN_LOW_ROWS, LOW_ROWS / Math.max(MAX_TASKS_PER_CORE, tasks)));
         bandValues = new long[columns.size()][samples.length];
         int shares = 2 * Math.max(cores, tasks / MAX_TASKS_PER_CORE);
         maxBandRows = columns.isEmpty() ? 0 : Math.max(MIN_BAND_ROWS, BAND_ROWS / shares);
@@ -79,6 +86,7 @@ public final class KeySampler {
                 keep(batch, row);
             }
         }
+        lowKeys.add(batch, hashes, unmatchable);
         rows += batch.rows();
     }
 
@@ -93,12 +101,14 @@ public final class KeySampler {
                 Both.of(each -> each == side ? rows : 0L),
                 Both.of(each -> each == side ? Math.min(rows, stride) / 2 : 0L),
                 new ArrayList<>(keys.subList(0, Math.min(keys.size(), MAX_KEYS))),
-                Both.of(each -> each == side ? bandRows() : BandRows.NONE));
+                Both.of(each -> each == side ? bandRows() : BandRows.NONE),
+                Both.of(each -> each == side ? lowKeys.sample() : LowKeys.NONE));
     }
 
     /** Returns all the sampled hashes. */
     public KeySample sample() {
-        return new KeySample(task, side, rows, stride, Arrays.copyOf(samples, sampleCount), bandRows());
+        return new KeySample(
+                task, side, rows, stride, Arrays.copyOf(samples, sampleCount), bandRows(), lowKeys.sample());
     }
 
     private BandRows bandRows() {

@@ -21,13 +21,19 @@ import java.util.stream.IntStream;
  * @param unseenRows how many rows a key may have beyond its estimate
  * @param keys estimates for the frequent keys
  * @param band some rows of all keys, if the join has a band
+ * @param lowKeys all rows of some keys
  */
-public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys, Both<BandRows> band)
+public record Profile(
+        Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys, Both<BandRows> band, Both<LowKeys> lowKeys)
         implements Serializable {
     public static final Profile EMPTY = new Profile(new Both<>(0L, 0L), new Both<>(0L, 0L), List.of());
 
     public Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys) {
         this(rows, unseenRows, keys, Both.of(side -> BandRows.NONE));
+    }
+
+    public Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> keys, Both<BandRows> band) {
+        this(rows, unseenRows, keys, band, Both.of(side -> LowKeys.NONE));
     }
 
     /** Stands in for a sample that was given up. Once it is scaled, it has the right number of rows and no keys. */
@@ -45,7 +51,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                         .map(key -> new KeyCount(
                                 key.hash(), Math.round(key.leftRows() * factor), Math.round(key.rightRows() * factor)))
                         .toList(),
-                band);
+                band,
+                lowKeys);
     }
 
     /** Divides the keys by hash. All else is in the first part, so that the parts merge to this profile. */
@@ -54,7 +61,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
         return IntStream.range(0, parts)
                 .mapToObj(part -> {
                     Profile rest = part == 0 ? this : EMPTY;
-                    return new Profile(rest.rows, rest.unseenRows, byPart.getOrDefault(part, List.of()), rest.band);
+                    return new Profile(
+                            rest.rows, rest.unseenRows, byPart.getOrDefault(part, List.of()), rest.band, rest.lowKeys);
                 })
                 .toList();
     }
@@ -70,7 +78,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                         .sorted(heaviestFirst.thenComparingLong(KeyCount::hash))
                         .limit(mostKeys)
                         .toList(),
-                band);
+                band,
+                lowKeys);
     }
 
     /** Returns the profile of all the rows that these describe. */
@@ -85,6 +94,8 @@ public record Profile(Both<Long> rows, Both<Long> unseenRows, List<KeyCount> key
                         .sum()),
                 new ArrayList<>(keys.values()),
                 Both.of(side -> BandRows.concat(
-                        parts.stream().map(part -> part.band.on(side)).toList())));
+                        parts.stream().map(part -> part.band.on(side)).toList())),
+                Both.of(side -> LowKeys.merge(
+                        parts.stream().map(part -> part.lowKeys.on(side)).toList())));
     }
 }

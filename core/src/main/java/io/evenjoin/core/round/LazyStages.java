@@ -82,9 +82,7 @@ public final class LazyStages implements Stages {
         boolean allMatch = !spec.conditional() && counts.hasOneKeyOnEachRoute();
         IdentityHashMap<WorkUnit, TileOutcome> matched = match(tasks.stream()
                 .flatMap(task -> task.units().stream())
-                .filter(unit -> triesCondition
-                        ? !(unit instanceof WorkUnit.Padding)
-                        : unit.reportsMatches(spec.type()) && !allMatch)
+                .filter(unit -> triesCondition ? !unit.onlyPads() : unit.reportsMatches(spec.type()) && !allMatch)
                 .toList());
         List<Finished> finished = new ArrayList<>();
         for (Task task : tasks) {
@@ -143,7 +141,9 @@ public final class LazyStages implements Stages {
         }
         Deferral deferral = unit instanceof WorkUnit.Bucket bucket ? bucket.deferral() : Deferral.NONE;
         Both<TileOutcome.Rows> rows = Both.of(side -> {
-            long received = unit.fetch().expected().on(side).rows();
+            long received = unit instanceof WorkUnit.Scan scan && scan.side() == side
+                    ? scan.rowsToPad()
+                    : unit.fetch().expected().on(side).rows();
             long deferred = deferral.rows().on(side);
             return new TileOutcome.Rows(received, 0, unit.owns(side) ? received - deferred : 0, deferred);
         });

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.error.CountCheck;
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCount;
@@ -112,6 +113,14 @@ final class Round {
         paddingAfterTiles.add(plan.small(), smallSide);
         unshuffled.addAll(plan.tasks(counts.fetch(plan.small(), smallSide)));
         run(stages);
+    }
+
+    /** Adds the rows that the first round's mappers have left out. Call it before the round runs. */
+    void addUnrouted(List<UnroutedRows> bySplit) {
+        accounting.unrouted(bySplit);
+        bySplit.stream()
+                .filter(rows -> rows.arePadded(planner.spec()))
+                .forEach(rows -> unshuffled.add(rows.padding(planner.spec())));
     }
 
     /** Plans the stage "join". */

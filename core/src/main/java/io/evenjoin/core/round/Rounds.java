@@ -2,11 +2,14 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.broadcast.BroadcastPlan;
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The driver's main loop: it runs {@link Round rounds} until none defers any rows.
@@ -41,12 +44,25 @@ public final class Rounds {
     }
 
     public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting accounting) {
+        run(fromEstimates, profile, stages, accounting, List::of);
+    }
+
+    /** @param unrouted is asked once the input has been routed */
+    public static void run(
+            Planner fromEstimates,
+            Profile profile,
+            Stages stages,
+            RowAccounting accounting,
+            Supplier<List<UnroutedRows>> unrouted) {
         ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, stages, accounting);
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {
             accounting.beginRound(counts);
             Round round = new Round(planner, jobSize, counts, accounting);
+            if (counts.routes().round() == 1) {
+                round.addUnrouted(unrouted.get());
+            }
             stages.expect(jobSize.pairs());
             DeferredWork deferredWork = round.run(stages);
             accounting.endRound();

@@ -4,6 +4,7 @@ import static io.evenjoin.core.error.CountCheck.require;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Counts the job's rows from the results of the winning attempts, and fails the job unless the counts reconcile. For
@@ -26,6 +28,7 @@ import java.util.Map;
  *   <li>the rows that it routed are those that the previous round deferred;
  *   <li>the buckets received all that was routed to them;
  *   <li>the units of a broadcast join scanned as many rows as were counted, and each had the whole small side;
+ *   <li>the mappers got all the rows that may have a partner, and the others were scanned again if they are padded;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>the packed keys' chunks hold exactly their rows;
  *   <li>each row that may need padding was padded, found not to need it, or deferred, exactly once.
@@ -41,7 +44,7 @@ public final class RowAccounting {
     private final List<ShuffleCounts> rounds = new ArrayList<>();
     private final long[] undecidedRows = new long[2];
     private final long[] rowsDeferred = new long[2];
-    private final long[] rowsToScan = new long[2];
+    private final long[] unroutedRows = new long[2];
     private BigInteger uncoveredPairs = BigInteger.ZERO;
     private long expectedBucketRows;
     private long expectedScannedRows;
@@ -51,6 +54,7 @@ public final class RowAccounting {
     private long spilledBytes;
     private long sentBytes;
     private long scannedBytes;
+    private long droppedBytes;
     private boolean countsOutputAtOnce;
 
     public RowAccounting(JoinSpec spec) {
@@ -88,10 +92,27 @@ public final class RowAccounting {
      * {@code smallRows}.
      */
     void broadcast(Side large, long largeRows, long smallRows) {
-        rowsToScan[large.ordinal()] = largeRows;
+        unroutedRows[large.ordinal()] = largeRows;
         expectedScannedRows += largeRows;
         undecidedRows[large.ordinal()] += largeRows;
         uncoveredPairs = uncoveredPairs.add(BigInteger.valueOf(largeRows).multiply(BigInteger.valueOf(smallRows)));
+    }
+
+    /** Counts the rows that were read but not routed, and expects units to scan those that are padded. */
+    void unrouted(List<UnroutedRows> bySplit) {
+        for (UnroutedRows rows : bySplit) {
+            unroutedRows[rows.side().ordinal()] += rows.rows();
+            if (rows.arePadded(spec)) {
+                expectedScannedRows += rows.rows();
+                undecidedRows[rows.side().ordinal()] += rows.rows();
+            } else {
+                droppedBytes += (long) rows.volume().bytes();
+            }
+        }
+        bySplit.stream()
+                .collect(Collectors.groupingBy(UnroutedRows::side, Collectors.summingLong(UnroutedRows::keptRows)))
+                .forEach((side, kept) ->
+                        require(kept - rounds.get(0).rowsRead(side), side + " rows with a partner were not routed"));
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {
@@ -196,7 +217,7 @@ public final class RowAccounting {
     }
 
     private long rowsRead(Side side) {
-        return rounds.get(0).rowsRead(side) + rowsToScan[side.ordinal()];
+        return rounds.get(0).rowsRead(side) + unroutedRows[side.ordinal()];
     }
 
     /** Returns the hot keys of all rounds, heaviest first. */
@@ -218,7 +239,7 @@ public final class RowAccounting {
      * @param refetchedBytes the bytes that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
-        long plain = rounds.get(0).bytesRouted() + scannedBytes;
+        long plain = rounds.get(0).bytesRouted() + scannedBytes + droppedBytes;
         return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
     }
 }

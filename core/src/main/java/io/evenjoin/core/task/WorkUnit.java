@@ -103,15 +103,26 @@ public sealed interface WorkUnit extends Serializable {
     record Packed(Fetch fetch, long product) implements WorkUnit {}
 
     /**
-     * A split of the large side of a broadcast join, which the unit scans itself. It fetches the whole small side.
+     * A split of the large side of a broadcast join, which the unit scans itself. It fetches the whole small side. Or
+     * it fetches nothing, and its scan gives just the rows that were not routed because they have no partner.
      *
      * @param side the split's
      * @param sliceBytes how much of the split to join at a time
+     * @param rowsToPad how many rows were not routed; zero in a broadcast join
      */
-    record Scan(Fetch fetch, Side side, Split split, long sliceBytes) implements WorkUnit {
+    record Scan(Fetch fetch, Side side, Split split, long sliceBytes, long rowsToPad) implements WorkUnit {
+        public Scan(Fetch fetch, Side side, Split split, long sliceBytes) {
+            this(fetch, side, split, sliceBytes, 0);
+        }
+
+        @Override
+        public boolean onlyPads() {
+            return rowsToPad > 0;
+        }
+
         @Override
         public boolean owns(Side ofRows) {
-            return ofRows == side;
+            return ofRows == side || onlyPads();
         }
 
         @Override
@@ -125,6 +136,10 @@ public sealed interface WorkUnit extends Serializable {
             double slices = 2.0 * (double) sliceBytes / Math.max(1, split.size().bytes());
             return fetch.volume().plus(split.size().times(slices));
         }
+    }
+
+    default boolean onlyPads() {
+        return this instanceof Padding;
     }
 
     default double inputBytes() {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -24,9 +26,12 @@ final class Exchange implements AutoCloseable {
     private final SparkContext spark;
     private final StageRunner runner;
     private final List<ShuffleDependency<Integer, Frame, Frame>> shuffles = new ArrayList<>();
+    private final List<? extends Dependency<?>> otherShuffles;
     private final NavigableMap<Integer, ShuffleHandle> handleByRound = new TreeMap<>();
 
-    Exchange(SparkContext spark, StageRunner runner) {
+    /** @param otherShuffles those that the tasks read besides */
+    Exchange(SparkContext spark, StageRunner runner, List<? extends Dependency<?>> otherShuffles) {
+        this.otherShuffles = otherShuffles;
         this.spark = spark;
         this.runner = runner;
     }
@@ -41,7 +46,11 @@ final class Exchange implements AutoCloseable {
 
     /** Returns an RDD with one partition for each list of work. Spark makes lost blocks again for it. */
     <T> RDD<T> tasks(List<List<T>> work) {
-        return new ListRdd<>(spark, shuffles, work);
+        return new ListRdd<>(
+                spark,
+                Stream.<Dependency<?>>concat(otherShuffles.stream(), shuffles.stream())
+                        .toList(),
+                work);
     }
 
     Shuffles readers() {

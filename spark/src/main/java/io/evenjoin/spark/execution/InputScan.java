@@ -1,6 +1,7 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
 
@@ -35,22 +37,28 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
 
     static InputScan of(
             SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
+        return of(spark, inputs, layouts, spec, sources(inputs, layouts, spec, coverage));
+    }
+
+    static InputScan of(
+            SparkContext spark,
+            Both<JoinInput> inputs,
+            Both<SideLayout> layouts,
+            JoinSpec spec,
+            Both<RDD<BatchSource>> sources) {
         Tuning tuning = spec.tuning();
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, inputs.on(side), layouts.on(side), spec, coverage));
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, sources.on(side), layouts.on(side), tuning));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
             knownSizes.addAll(knownSizes(inputs.on(side), sides.on(side), tuning));
         }
         return new InputScan(
-                new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag()),
-                sides.left().getNumPartitions(),
-                knownSizes,
-                inputs.map(JoinInput::isFiltered));
+                union(spark, sides), sides.left().getNumPartitions(), knownSizes, inputs.map(JoinInput::isFiltered));
     }
 
     /** The scan of all the rows of one side alone. */
     static InputScan of(Side side, JoinInput input, SideLayout layout, JoinSpec spec) {
-        RDD<Rows> partitions = scan(side, input, layout, spec, Coverage.ALL);
+        RDD<Rows> partitions = scan(side, sources(side, input, layout, spec, Coverage.ALL), layout, spec.tuning());
         return new InputScan(
                 partitions,
                 side.of(partitions.getNumPartitions(), 0),
@@ -105,17 +113,41 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         return costs;
     }
 
-    private static RDD<Rows> scan(Side side, JoinInput input, SideLayout layout, JoinSpec spec, Coverage coverage) {
-        Tuning tuning = spec.tuning();
-        RDD<Batch> scanned = input.scan(layout.scanned(), spec.dictionaries().on(side), tuning, coverage);
-        return new MappedRdd<>(scanned, (batches, context) -> {
-            RetryPolicy.delayFailureOnMissingInput(context);
-            UnaryOperator<Batch> columnComputer = layout.columnComputer(tuning.batchRows());
-            Iterator<Batch> withComputed = Iterators.map(batches, batch -> {
-                TaskKill.throwIfKilled(context);
-                return columnComputer.apply(batch);
-            });
-            return List.of(new Rows(side, withComputed)).iterator();
+    static Both<RDD<BatchSource>> sources(
+            Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Coverage coverage) {
+        return Both.of(side -> sources(side, inputs.on(side), layouts.on(side), spec, coverage));
+    }
+
+    static <T> RDD<T> union(SparkContext spark, Both<RDD<T>> sides) {
+        return new UnionRDD<>(spark, Expressions.seq(List.of(sides.left(), sides.right())), MappedRdd.anyTag());
+    }
+
+    /** Adds the layout's computed columns to the batches that a task scans. */
+    static Iterator<Batch> withComputed(
+            Iterator<Batch> scanned, SideLayout layout, Tuning tuning, TaskContext context) {
+        RetryPolicy.delayFailureOnMissingInput(context);
+        UnaryOperator<Batch> columnComputer = layout.columnComputer(tuning.batchRows());
+        return Iterators.map(scanned, batch -> {
+            TaskKill.throwIfKilled(context);
+            return columnComputer.apply(batch);
         });
+    }
+
+    private static RDD<BatchSource> sources(
+            Side side, JoinInput input, SideLayout layout, JoinSpec spec, Coverage coverage) {
+        // The one partition of an input without rows has no source.
+        return new MappedRdd<>(
+                input.sources(layout.scanned(), spec.dictionaries().on(side), spec.tuning(), coverage),
+                (source, context) -> source.hasNext()
+                        ? source
+                        : List.<BatchSource>of(Collections::emptyIterator).iterator());
+    }
+
+    private static RDD<Rows> scan(Side side, RDD<BatchSource> sources, SideLayout layout, Tuning tuning) {
+        return new MappedRdd<>(
+                sources,
+                (source, context) -> List.of(
+                                new Rows(side, withComputed(source.next().all(), layout, tuning, context)))
+                        .iterator());
     }
 }

@@ -15,6 +15,7 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
+import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.size.SizeForecast;
 import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
@@ -64,6 +65,7 @@ public final class JoinRun implements AutoCloseable {
     private final Runnable check;
     private final long reportedMatchBytes;
     private final ProfiledInputs inputs;
+    private final String keysFirstMode;
     private DoubleConsumer pairsListener = pairs -> {};
 
     /**
@@ -94,6 +96,7 @@ public final class JoinRun implements AutoCloseable {
         Tuning tuning = TuningSettings.of(spark, conf, cluster, repeatable && !packing.aggregated());
         spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed))
                 .withNarrowerJoins(narrowerJoins);
+        keysFirstMode = Setting.KEYS_FIRST.choice(conf, "auto", "never", "filter", "bits");
         reportedMatchBytes = MatchShuffle.reportedBytes(spark, conf);
         accounting = new RowAccounting(spec);
         timeline = new Timeline(spark, spec, progress);
@@ -124,15 +127,23 @@ public final class JoinRun implements AutoCloseable {
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
         JoinSpec withIds = inputs.withDictionaries();
         SparkScans scans = inputs.scans(withIds);
+        Optional<KeysFirst> keysFirst = inputs.keysFirst(keysFirstMode, profile);
         Optional<BroadcastPlan> broadcast = spec.isLazy()
+                        || keysFirst
+                                .filter(chosen -> !keysFirstMode.equals("auto")
+                                        || chosen.plan().beatsBroadcast(profile))
+                                .isPresent()
                 ? Optional.empty()
                 : BroadcastPlanner.plan(
                         planner(profile),
                         profile,
                         scans,
                         Math.max(plannedWorkers, workers.now().size()));
+        KeysFirst.Routed routed = broadcast
+                .map(plan -> new KeysFirst.Routed(scans.smallSide(plan.small()), profile))
+                .orElseGet(() -> shuffled(keysFirst, profile));
         SparkStages<Projected<R>> stages = stages(
-                broadcast.map(plan -> scans.smallSide(plan.small())).orElseGet(() -> inputs.bothSides(withIds)),
+                routed.tables(),
                 new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads()),
                 spec.narrowerJoins() == 0
                         ? DiscardSink.FACTORY
@@ -141,8 +152,7 @@ public final class JoinRun implements AutoCloseable {
         accounting.countOutputAtOnce();
         try {
             broadcast.ifPresentOrElse(
-                    plan -> Rounds.run(spec, plan, stages, accounting),
-                    () -> Rounds.run(planner(profile), profile, stages, accounting));
+                    plan -> Rounds.run(spec, plan, stages, accounting), () -> runRounds(profile, routed, stages));
             check.run();
             List<Projected<R>> results = stages.taskResults();
             return new JoinOutcome<>(
@@ -168,9 +178,10 @@ public final class JoinRun implements AutoCloseable {
             boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
         try (timeline) {
             Profile profile = profile();
-            SparkStages<Boolean> stages = stages(new SinkOutput<>(DiscardSink.FACTORY));
+            KeysFirst.Routed routed = shuffled(inputs.keysFirst(keysFirstMode, profile), profile);
+            SparkStages<Boolean> stages = stages(routed.tables(), new SinkOutput<>(DiscardSink.FACTORY));
             LazyStages lazy = new LazyStages(spec, stages, accounting, triesCondition);
-            Rounds.run(planner(profile), profile, lazy, accounting);
+            runRounds(profile, routed, lazy);
             check.run();
             WorkerHistory history = workers.history();
             planned.accept(report(stages, history, 0));
@@ -188,8 +199,9 @@ public final class JoinRun implements AutoCloseable {
         try (timeline) {
             Profile profile = profile();
             PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
-            SparkStages<Boolean> stages = stages(groups);
-            Rounds.run(planner(profile), profile, stages, accounting);
+            KeysFirst.Routed routed = shuffled(inputs.keysFirst(keysFirstMode, profile), profile);
+            SparkStages<Boolean> stages = stages(routed.tables(), groups);
+            runRounds(profile, routed, stages);
             check.run();
             reader.accept(report(stages));
             return groups.rows(spark, output, spec.tuning().cores());
@@ -214,8 +226,20 @@ public final class JoinRun implements AutoCloseable {
         inputs.close();
     }
 
-    private <R extends Serializable> SparkStages<R> stages(TaskOutput<R> taskOutput) {
-        return stages(inputs.bothSides(inputs.withDictionaries()), taskOutput, DiscardSink.FACTORY);
+    /** Returns the tables of a join that shuffles both sides, after any stages that read their keys. */
+    private KeysFirst.Routed shuffled(Optional<KeysFirst> keysFirst, Profile profile) {
+        JoinSpec withIds = inputs.withDictionaries();
+        return keysFirst
+                .map(chosen -> chosen.run(withIds, profile))
+                .orElseGet(() -> new KeysFirst.Routed(inputs.bothSides(withIds), profile));
+    }
+
+    private void runRounds(Profile ofAllRows, KeysFirst.Routed routed, Stages stages) {
+        Rounds.run(planner(ofAllRows), routed.profile(), stages, accounting, routed.tables()::withoutPartner);
+    }
+
+    private <R extends Serializable> SparkStages<R> stages(RoutedTables tables, TaskOutput<R> taskOutput) {
+        return stages(tables, taskOutput, DiscardSink.FACTORY);
     }
 
     private <R extends Serializable> SparkStages<R> stages(

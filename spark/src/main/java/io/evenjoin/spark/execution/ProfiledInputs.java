@@ -138,6 +138,12 @@ final class ProfiledInputs implements AutoCloseable {
         return new SparkScans(spark, runner, withIds, inputs, operands);
     }
 
+    /** @param mode the value of the setting */
+    Optional<KeysFirst> keysFirst(String mode, Profile profile) {
+        Planner estimates = new Planner(withDictionaries(), planner(profile).rowBytes());
+        return KeysFirst.plan(spark, runner, mode, estimates, profile, operands, inputs);
+    }
+
     Planner planner(Profile profile) {
         return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
     }

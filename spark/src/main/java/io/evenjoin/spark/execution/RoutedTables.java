@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
@@ -16,6 +17,7 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
+import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class RoutedTables implements AutoCloseable {
     private final InputScan scan;
     private final List<TaskCost> scanCosts;
     private final RDD<Rows> unrouted;
+    private final Optional<TestedScan> tested;
     private final Exchange exchange;
     private final BucketCache bucketCache;
     private final MatchStore matchStore;
@@ -49,6 +52,24 @@ final class RoutedTables implements AutoCloseable {
             InputScan scan,
             List<TaskCost> scanCosts,
             RDD<Rows> unrouted) {
+        this(spark, runner, spec, operands, scan, scanCosts, unrouted, Optional.empty());
+    }
+
+    /** Tables of which only the rows that may have a partner are routed. */
+    RoutedTables(SparkContext spark, StageRunner runner, JoinSpec spec, Operands operands, TestedScan scan) {
+        this(spark, runner, spec, operands, scan.kept(), scan.costs(), scan.rejected(), Optional.of(scan));
+    }
+
+    private RoutedTables(
+            SparkContext spark,
+            StageRunner runner,
+            JoinSpec spec,
+            Operands operands,
+            InputScan scan,
+            List<TaskCost> scanCosts,
+            RDD<Rows> unrouted,
+            Optional<TestedScan> tested) {
+        this.tested = tested;
         this.unrouted = unrouted;
         this.spark = spark;
         this.runner = runner;
@@ -56,7 +77,8 @@ final class RoutedTables implements AutoCloseable {
         this.operands = operands;
         this.scan = scan;
         this.scanCosts = scanCosts;
-        exchange = new Exchange(spark, runner);
+        exchange = new Exchange(
+                spark, runner, tested.map(rows -> rows.source().shuffles()).orElse(List.of()));
         bucketCache = BucketCache.of(spark);
         matchStore = MatchStore.of(spark);
     }
@@ -74,6 +96,11 @@ final class RoutedTables implements AutoCloseable {
         }
         counts.scanned(scan.scanned());
         return counts;
+    }
+
+    /** Returns the rows that {@link #routeInput} has left out because they have no partner. */
+    List<UnroutedRows> withoutPartner() {
+        return tested.map(TestedScan::unrouted).orElse(List.of());
     }
 
     private ShuffleCounts routeScan(Routes routes) {
@@ -150,6 +177,7 @@ final class RoutedTables implements AutoCloseable {
         bucketCache.removeAll();
         removeKeptMatches();
         exchange.close();
+        tested.ifPresent(rows -> rows.source().remove(runner));
     }
 
     private ShuffleCounts route(Routes routes, RDD<List<Rows>> inputs, List<TaskCost> costs) {

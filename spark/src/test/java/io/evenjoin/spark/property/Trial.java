@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -59,6 +60,14 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         sizes.forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
         spark.conf().set(Setting.SEED.key(), query.sql().hashCode() | 1L);
         spark.conf().set(Setting.CLAIM_UNITS.key(), query.sql().hashCode() % 3 != 0);
+        if (sizes.containsKey(Setting.SAMPLE_STRIDE)) {
+            // Only with drawn sizes, since a test that chooses its own expects certain stages.
+            int form = Math.floorMod((query.sql() + new TreeMap<>(sizes)).hashCode() / 3, 4);
+            spark.conf()
+                    .set(
+                            Setting.KEYS_FIRST.key(),
+                            List.of("never", "filter", "auto", "bits").get(form));
+        }
         for (Side side : Side.values()) {
             spark.read().parquet(tables.path(side)).createOrReplaceTempView(side.of("l", "r"));
         }

@@ -1,0 +1,67 @@
+package io.evenjoin.core.filter;
+
+import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.key.Key;
+import java.io.Serializable;
+import java.nio.IntBuffer;
+import java.util.BitSet;
+
+/**
+ * A Bloom filter of entries, in which a lookup reads one word. An entry's high half chooses a part, so that each part
+ * can be built by another task. Its low half, the <i>fingerprint</i>, chooses a word of that part and four bits of it.
+ * The words do not depend on the order in which entries were added.
+ */
+public record KeyFilter(long[][] parts) implements Serializable {
+    /** Returns an empty filter of one part. */
+    public static KeyFilter ofWords(int words) {
+        return new KeyFilter(new long[1][words]);
+    }
+
+    static int partOf(long entry, int parts) {
+        return Key.reduce(entry, parts);
+    }
+
+    /** Adds a chunk of an {@link EntryLister} to a filter of one part. */
+    public void addAll(IntBuffer fingerprints) {
+        for (int index = 0; index < fingerprints.limit(); index++) {
+            add(fingerprints.get(index));
+        }
+    }
+
+    /** Returns which of a chunk's entries a filter of one part may have. */
+    public BitSet lookUp(IntBuffer fingerprints) {
+        long[] found = new long[fingerprints.limit() / Long.SIZE + 1];
+        for (int index = 0; index < fingerprints.limit(); index++) {
+            found[index >>> 6] |= (mayHave(fingerprints.get(index)) ? 1L : 0L) << index;
+        }
+        return BitSet.valueOf(found);
+    }
+
+    void add(long entry) {
+        long[] words = parts[partOf(entry, parts.length)];
+        words[wordOf(entry, words)] |= bitsOf(entry);
+    }
+
+    /** Adds the entries of a filter of the same size. */
+    void addAll(KeyFilter other) {
+        for (int part = 0; part < parts.length; part++) {
+            for (int word = 0; word < parts[part].length; word++) {
+                parts[part][word] |= other.parts[part][word];
+            }
+        }
+    }
+
+    boolean mayHave(long entry) {
+        long[] words = parts[partOf(entry, parts.length)];
+        return (bitsOf(entry) & ~words[wordOf(entry, words)]) == 0;
+    }
+
+    private static int wordOf(long entry, long[] words) {
+        return Key.reduce(entry << Integer.SIZE, words.length);
+    }
+
+    private static long bitsOf(long entry) {
+        long mixed = (int) entry * Words.GOLDEN_RATIO;
+        return 1L << (mixed >>> 58) | 1L << (mixed >>> 52) | 1L << (mixed >>> 46) | 1L << (mixed >>> 40);
+    }
+}

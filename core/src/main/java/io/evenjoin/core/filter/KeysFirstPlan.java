@@ -1,0 +1,89 @@
+package io.evenjoin.core.filter;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.spec.JoinType;
+import java.io.Serializable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How a join learns which rows have no partner.
+ *
+ * @param tested the sides whose rows are routed only if they may have one
+ * @param keptShares the estimated part of each side's rows that is routed
+ * @param cellBits see {@link KeyedRows}
+ * @param parts how many tasks build a part of each side's {@link KeyFilter}
+ * @param partWords the size of one such part
+ * @param onDriver whether the entries are so few that the driver builds the filters, which saves a stage
+ */
+public record KeysFirstPlan(
+        Form form,
+        Both<Boolean> tested,
+        Both<Double> keptShares,
+        int cellBits,
+        int parts,
+        Both<Integer> partWords,
+        boolean onDriver)
+        implements Serializable {
+    /** A broadcast join decodes every row, but shuffles none. */
+    private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.25;
+
+    public enum Form {
+        /** Every worker gets the whole filters. */
+        FILTER,
+
+        /** The filters' parts stay where they are built, and each scan task gets its {@link PartnerBits}. */
+        BITS
+    }
+
+    /** Whether the side's keys are read beforehand. */
+    public boolean lists(Side side) {
+        return form == Form.BITS || tested.on(side.other());
+    }
+
+    /** Whether some rejected rows are padded. */
+    public boolean pads(JoinType type) {
+        return Stream.of(Side.values()).anyMatch(side -> tested.on(side) && type.keepsUnmatched(side));
+    }
+
+    /** Whether so few rows are routed that a broadcast join is not worth looking into. */
+    public boolean beatsBroadcast(Profile profile) {
+        Side large = profile.rows().left() >= profile.rows().right() ? Side.LEFT : Side.RIGHT;
+        return keptShares.on(large) <= MOST_KEPT_TO_BEAT_BROADCAST;
+    }
+
+    /**
+     * Estimates the profile of the rows that are routed.
+     *
+     * @param filters null for a side whose filter the driver does not have
+     */
+    public Profile kept(Profile all, Both<KeyFilter> filters) {
+        List<KeyCount> keys = all.keys().stream()
+                .map(key -> new KeyCount(key.hash(), kept(key, Side.LEFT, filters), kept(key, Side.RIGHT, filters)))
+                .filter(key -> key.leftRows() + key.rightRows() > 0)
+                .toList();
+        Both<Long> rows = Both.of(side -> {
+            long ofSide = all.rows().on(side);
+            long rejected = frequentRows(all.keys(), side, ofSide) - frequentRows(keys, side, ofSide);
+            return Math.max(0, Math.round(keptShares.on(side) * (double) ofSide) - rejected);
+        });
+        return new Profile(rows, all.unseenRows(), keys, all.band());
+    }
+
+    /** The rows of the keys that are too few and too large for a sample of keys to stand for them. */
+    static long frequentRows(List<KeyCount> keys, Side side, long allRows) {
+        long sum = 0;
+        for (KeyCount key : keys) {
+            sum += key.rows(side) > allRows / 4096 ? key.rows(side) : 0;
+        }
+        return Math.min(allRows, sum);
+    }
+
+    private long kept(KeyCount key, Side side, Both<KeyFilter> filters) {
+        KeyFilter other = filters.on(side.other());
+        return other == null || cellBits != KeyedRows.NO_CELLS || other.mayHave(key.hash()) ? key.rows(side) : 0;
+    }
+}

@@ -1,0 +1,115 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BatchSource;
+import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.filter.KeyedRows;
+import io.evenjoin.core.filter.KeysFirstPlan;
+import io.evenjoin.core.filter.PartnerTest;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.rows.SideLayout;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.ToIntBiFunction;
+import java.util.function.UnaryOperator;
+import org.apache.spark.TaskContext;
+
+/** One split in a task, of which either the rows that may have a partner can be read, or all the others. */
+final class TestedRows {
+    private final JoinSpec spec;
+    private final KeysFirstPlan plan;
+    private final Side side;
+    private final SideLayout layout;
+    private final BatchSource source;
+    private final PartnerTest test;
+    private final KeyedRows keyed;
+    private long seen;
+    private long leftOut;
+
+    TestedRows(JoinSpec spec, KeysFirstPlan plan, Side side, SideLayout layout, BatchSource source, PartnerTest test) {
+        this.spec = spec;
+        this.plan = plan;
+        this.side = side;
+        this.layout = layout;
+        this.source = source;
+        this.test = test;
+        keyed = new KeyedRows(plan.cellBits());
+    }
+
+    Iterator<Batch> kept(TaskContext context) {
+        if (plan.tested().on(side)) {
+            return complete(source.select(new Selector(test::selectKept, ranges())), context);
+        }
+        return Iterators.map(complete(source.all(), context), batch -> {
+            test.pass(keyed.load(spec, side, layout.key(), batch));
+            seen += batch.rows();
+            return batch;
+        });
+    }
+
+    Iterator<Batch> rejected(TaskContext context) {
+        return complete(source.select(new Selector(test::selectRejected, List.of())), context);
+    }
+
+    Side side() {
+        return side;
+    }
+
+    long seen() {
+        return seen;
+    }
+
+    long leftOut() {
+        return leftOut;
+    }
+
+    private Iterator<Batch> complete(Iterator<Batch> scanned, TaskContext context) {
+        return Iterators.thenRun(InputScan.withComputed(scanned, layout, spec.tuning(), context), test::end);
+    }
+
+    /** No row may go unseen if the answers go by position, or if a computed column may have an error to count. */
+    private List<RowSelector.Range> ranges() {
+        return plan.form() == KeysFirstPlan.Form.FILTER && layout.computed().isEmpty() ? test.ranges() : List.of();
+    }
+
+    private final class Selector implements RowSelector {
+        private final SideLayout lead = layout.keysAndBand();
+        private final UnaryOperator<Batch> columnComputer =
+                lead.columnComputer(spec.tuning().batchRows());
+        private final ToIntBiFunction<KeyedRows, int[]> choice;
+        private final List<Range> ranges;
+
+        Selector(ToIntBiFunction<KeyedRows, int[]> choice, List<Range> ranges) {
+            this.choice = choice;
+            this.ranges = ranges;
+        }
+
+        @Override
+        public List<Integer> leadColumns() {
+            return lead.scanned().stream()
+                    .map(column -> SideLayout.indexOf(column, layout.scanned()))
+                    .toList();
+        }
+
+        @Override
+        public int select(Batch batch, int[] kept) {
+            int count = choice.applyAsInt(keyed.load(spec, side, lead.key(), columnComputer.apply(batch)), kept);
+            seen += batch.rows();
+            leftOut += batch.rows() - count;
+            return count;
+        }
+
+        @Override
+        public List<Range> ranges() {
+            return ranges;
+        }
+
+        @Override
+        public void skipped(long rows) {
+            seen += rows;
+            leftOut += rows;
+        }
+    }
+}
