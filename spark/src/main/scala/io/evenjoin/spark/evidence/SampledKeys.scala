@@ -49,20 +49,10 @@ private final class SampledKeys private (
   def rows: Double = entries.length * tableScale + repeated.values.map(_.count).sum
 
   /** A cache, because adaptive execution plans each join again after every stage of its query. */
-  private val joined = java.util.Collections.synchronizedMap(new java.util.WeakHashMap[SampledKeys, Evidence])
+  private val joined = java.util.Collections.synchronizedMap(new java.util.WeakHashMap[SampledKeys, java.lang.Double])
 
-  def joinedWith(right: SampledKeys): Evidence = joined.computeIfAbsent(right, evidenceWith)
-
-  private def evidenceWith(right: SampledKeys): Evidence = {
-    val heavy = (frequent.keySet ++ right.frequent.keySet).toSeq.map {
-      case NullKey => KeyRows(rowsOf(NullKey) + right.rowsOf(NullKey), 1)
-      case hash => KeyRows(rowsOf(hash), right.rowsOf(hash))
-    }
-    Evidence("a sample", rows + right.rows, heavy.map(_.pairs).sum.max(pairsWith(right)), heavy)
-  }
-
-  /** A key that is not frequent counts only as often as it was seen, and at least once. */
-  private def rowsOf(hash: Long): Double = frequent.getOrElse(hash, slicesOf(hash).length.max(1).toDouble)
+  /** A key that is not frequent counts only as often as it was seen. */
+  private def rowsOf(hash: Long): Double = frequent.getOrElse(hash, slicesOf(hash).length.toDouble)
 
   /**
    * Scales up the pairs between the two samples, which also shows a large product of many small keys. Each slice's
@@ -153,6 +143,17 @@ private object SampledKeys {
       key -> Repeated(its.size, its.count(group => group.hits == 2 && group.firstSlice != group.lastSlice))
     }
     new SampledKeys(entries.result().sorted, readScale, tableScale, repeated)
+  }
+
+  /** Each side is the union of some samples' tables. A key counts at least once on each. */
+  def joined(left: Seq[SampledKeys], right: Seq[SampledKeys]): Evidence = {
+    def rowsOf(side: Seq[SampledKeys], hash: Long) = side.map(_.rowsOf(hash)).sum.max(1)
+    val heavy = (left ++ right).flatMap(_.frequent.keys).distinct.map {
+      case NullKey => KeyRows(rowsOf(left, NullKey) + rowsOf(right, NullKey), 1)
+      case hash => KeyRows(rowsOf(left, hash), rowsOf(right, hash))
+    }
+    val pairs = for (one <- left; other <- right) yield one.joined.computeIfAbsent(other, _ => Double.box(one.pairsWith(other))).doubleValue
+    Evidence("a sample", (left ++ right).map(_.rows).sum, heavy.map(_.pairs).sum.max(pairs.sum), heavy)
   }
 
   private def counted(slices: Array[Int]): Map[Int, Long] = slices.toSeq.groupMapReduce(identity)(_ => 1L)(_ + _)

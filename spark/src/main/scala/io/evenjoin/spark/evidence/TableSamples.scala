@@ -12,6 +12,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.plans.{FullOuter, Inner, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.datasources.{DataSourceUtils, HadoopFsRelation, LogicalRelation}
@@ -33,6 +34,10 @@ import org.slf4j.LoggerFactory
  * }}}
  */
 object TableSamples extends PredicateHelper {
+
+  /** Of a larger union only the largest tables are sampled, since the query waits for that. */
+  private val MaxTables = 8
+
   private val MaxRemembered = 256
   private val remembered = java.util.Collections.synchronizedMap(new LRUMap[Any, SoftReference[Option[SampledKeys]]](MaxRemembered))
 
@@ -45,12 +50,14 @@ object TableSamples extends PredicateHelper {
    */
   def evidence(join: Join, onlyProducts: => Boolean, matters: Evidence => Boolean): Option[Evidence] = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, _, _, _) =>
-      def joined(left: Side, right: Side) = left.sample.flatMap(lefts => right.sample.map(lefts.joinedWith))
+      def tables(side: Side) = Some(traced(side).sortBy(-_.bytes).take(MaxTables)).filter(_.nonEmpty)
+      def samples(side: Seq[Side]) = Some(side.flatMap(_.sample)).filter(_.nonEmpty)
+      def joined(left: Seq[Side], right: Seq[Side]) = samples(left).flatMap(lefts => samples(right).map(SampledKeys.joined(lefts, _)))
       for {
-        left <- traced(Side(join.left, leftKeys))
-        right <- traced(Side(join.right, rightKeys))
-        if !onlyProducts || Seq(left, right).sortBy(_.plan.stats.sizeInBytes).forall(_.mayRepeatKeys)
-        if joined(left.wholeTable, right.wholeTable).exists(matters)
+        left <- tables(Side(join.left, leftKeys))
+        right <- tables(Side(join.right, rightKeys))
+        if !onlyProducts || Seq(left, right).sortBy(_.map(_.bytes).sum).forall(_.exists(_.mayRepeatKeys))
+        if joined(left.map(_.wholeTable), right.map(_.wholeTable)).exists(matters)
         found <- joined(left, right)
       } yield found
     case _ => None
@@ -68,7 +75,7 @@ object TableSamples extends PredicateHelper {
 
   /** Whether a sample of the table under a plan has no two rows with the same keys. False if there is no sample. */
   def showsNoRepeat(plan: LogicalPlan, keys: Seq[Expression]): Boolean =
-    traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
+    plan.collectLeaves().size == 1 && traced(Side(plan, keys)).flatMap(_.sample).exists(!_.hasRepeatedKey)
 
   /**
    * A side of a join in terms of a plan below it.
@@ -84,6 +91,8 @@ object TableSamples extends PredicateHelper {
 
     def below(child: LogicalPlan, change: Expression => Expression = identity): Side =
       Side(child, keys.map(change), filters.map(change), distinctBy.map(_.map(change)))
+
+    def bytes: BigInt = plan.stats.sizeInBytes
 
     def mayRepeatKeys: Boolean =
       !distinctBy.exists(ExpressionSet(_).subsetOf(ExpressionSet(keys))) && wholeTable.sample.exists(_.hasRepeatedKey)
@@ -113,13 +122,13 @@ object TableSamples extends PredicateHelper {
 
   private val Samples = TreeNodeTag[SamplesOfQuery]("evenjoin.samples")
 
-  /** Follows the side down to its one table. A join or a union below it ends the search. */
-  private def traced(side: Side): Option[Side] = side.plan match {
+  /** Follows the side down to its tables, of which a union has several. One that cannot be followed is left out. */
+  private def traced(side: Side): Seq[Side] = side.plan match {
     case stage: LogicalQueryStage => traced(side.below(stage.logicalPlan))
-    case project: Project => Inlining.of(project.projectList, side.expressions).map(side.below(project.child, _)).flatMap(traced)
+    case project: Project => Inlining.of(project.projectList, side.expressions).map(side.below(project.child, _)).toSeq.flatMap(traced)
     case Filter(condition, child) => traced(side.copy(child, filters = splitConjunctivePredicates(condition) ++ side.filters))
     case aggregate: Aggregate =>
-      Inlining.of(aggregate.aggregateExpressions, side.expressions).flatMap { inlined =>
+      Inlining.of(aggregate.aggregateExpressions, side.expressions).toSeq.flatMap { inlined =>
         val below = side.below(aggregate.child, inlined(_).transform(valueOfSomeRow))
         traced(below.copy(distinctBy = below.distinctBy.orElse(Some(aggregate.groupingExpressions))))
       }
@@ -128,13 +137,38 @@ object TableSamples extends PredicateHelper {
       val (onFunctions, others) = side.filters.partition(_.references.intersect(window.windowOutputSet).nonEmpty)
       traced(Side(window.child, side.keys, others, side.distinctBy.orElse(Option.when(onFunctions.nonEmpty)(window.partitionSpec))))
     case _: WindowGroupLimit | _: Sort | _: RepartitionOperation | _: RebalancePartitions => traced(side.below(side.plan.children.head))
+    case union: Union =>
+      union.children.flatMap { branch =>
+        val columns = AttributeMap(union.output.zip(branch.output))
+        traced(side.below(branch, _.transformUp { case column: Attribute => columns.getOrElse(column, column) }))
+      }
+    case join: Join => wholeSides(join).flatMap(kept => traced(side.below(kept)))
     case table @ (_: LogicalRelation | _: Range | _: LocalRelation) =>
       // A table knows its columns by their stored names, which a query may spell in another case.
       val stored = AttributeMap(table.output.map(column => column -> column))
       Option.when(side.expressions.forall(isSafeOnDriver(_, table))) {
         side.below(table, _.transform { case column: Attribute => stored(column) })
-      }
-    case _ => None
+      }.toSeq
+    case _ => Nil
+  }
+
+  /**
+   * The sides of which a join is likely to keep all rows. An inner join does if it looks them up in a whole table. One
+   * with a filtered table may keep very few, and a sample of the other side would then show skew that is not there.
+   */
+  private def wholeSides(join: Join): Seq[LogicalPlan] = join.joinType match {
+    case LeftOuter => Seq(join.left)
+    case RightOuter => Seq(join.right)
+    case FullOuter => join.children
+    case Inner => join.children.zip(join.children.reverse).collect { case (side, other) if isUnfiltered(other) => side }
+    case _ => Nil
+  }
+
+  private def isUnfiltered(plan: LogicalPlan): Boolean = plan match {
+    case stage: LogicalQueryStage => isUnfiltered(stage.logicalPlan)
+    case project: Project => isUnfiltered(project.child)
+    case Filter(condition, child) => splitConjunctivePredicates(condition).forall(_.isInstanceOf[IsNotNull]) && isUnfiltered(child)
+    case _ => plan.children.isEmpty
   }
 
   private val valueOfSomeRow: PartialFunction[Expression, Expression] = {

@@ -86,6 +86,8 @@ class EvidenceTest {
                 "FROM t a ANTI JOIN t b ON a.hot = b.hot AND a.id < b.id",
                 "FROM range(20000) a JOIN range(20000) b ON a.id div 20000 = b.id div 20000",
                 "FROM (SELECT DISTINCT * FROM t) JOIN t USING (hot)",
+                "FROM (SELECT hot FROM t JOIN range(3000) r ON many = r.id) JOIN t USING (hot)",
+                "FROM (SELECT a.hot, b.few FROM t a LEFT JOIN t b ON a.id = b.id AND b.day = 0) JOIN t USING (hot)",
                 "FROM (SELECT id, max_by(hot, few) hot FROM t GROUP BY id) JOIN t USING (hot)",
                 "FROM (SELECT id, first(hot) hot FROM t GROUP BY id) JOIN t USING (hot)",
                 "FROM (SELECT *, lag(id) OVER (PARTITION BY many ORDER BY id) FROM t) JOIN t USING (hot)",
@@ -98,6 +100,9 @@ class EvidenceTest {
     @Test
     void theEstimateIsClose() {
         assertThat(plan(spark, "FROM t a JOIN t b USING (hot)")).contains("about 20,000 x 20,000 rows");
+        String halves = "SELECT hot FROM t WHERE id % 2 = 0 UNION ALL SELECT hot FROM t WHERE id % 2 = 1";
+        assertThat(plan(spark, "FROM (%s) JOIN t USING (hot)".formatted(halves)))
+                .contains("about 20,000 x 20,000 rows");
     }
 
     @ParameterizedTest
@@ -110,6 +115,7 @@ class EvidenceTest {
                 "SELECT * FROM t a JOIN t b USING (hot) WHERE a.day < 2",
                 "SELECT * FROM t a JOIN t b USING (hot) WHERE a.id % 1000 = 0",
                 "FROM t a JOIN t b USING (hot) LIMIT 20",
+                "FROM (SELECT hot FROM t JOIN range(3000) r ON many = r.id AND r.id % 999 = 1) JOIN t USING (hot)",
                 "FROM (SELECT hot, max(id) FROM t GROUP BY hot) JOIN t USING (hot)",
                 "FROM (SELECT DISTINCT hot, id % 7 FROM t) JOIN t USING (hot)",
                 "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY hot ORDER BY id) n FROM t) JOIN t USING (hot) WHERE n = 1",
@@ -239,7 +245,7 @@ class EvidenceTest {
         }
     }
 
-    /** No sample can follow a side through a union. The counts are 6,000 x 6,000 and 294,000 x 1, with or without equal ids. */
+    /** No sample can follow a side through a generator. The counts are 6,000 x 6,000 and 294,000 x 1, with or without equal ids. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             count(*) + min(a.id) + min(b.id) | 36294000 | EvenJoinAggregate
@@ -248,8 +254,7 @@ class EvidenceTest {
     void sparksShuffleShowsAProductThatNoSampleCan(String value, long expected, String operator) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         Dataset<Row> report = spark.sql(
-                "SELECT " + value
-                        + " FROM (SELECT * FROM t WHERE day = 0 UNION ALL SELECT * FROM t WHERE day > 0) a JOIN t b USING (warm)");
+                "SELECT " + value + " FROM (SELECT explode(array(id)) id, warm FROM t) a JOIN t b USING (warm)");
 
         assertThat(report.collectAsList().get(0).getLong(0)).isEqualTo(expected);
         assertThat(report.queryExecution().simpleString())
