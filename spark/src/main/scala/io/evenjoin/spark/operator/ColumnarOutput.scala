@@ -4,6 +4,7 @@ import io.evenjoin.spark.rows.OutputVectors
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{ColumnarRule, ColumnarToRowExec, SparkPlan}
+import org.apache.spark.sql.types.{DataType, StringType}
 
 /**
  * Makes a join that feeds Spark's operators hand them columnar batches, which their generated code reads in place.
@@ -21,9 +22,13 @@ object ColumnarOutput extends ColumnarRule {
 
   override def postColumnarTransitions: Rule[SparkPlan] = _.transformUp {
     case join: EvenJoinExec
-        if join.getTagValue(FeedsSpark).nonEmpty && !join.columnar && join.output.map(_.dataType).forall(OutputVectors.supports) =>
+        if join.getTagValue(FeedsSpark).nonEmpty && !join.columnar && join.output.map(_.dataType).forall(isColumnar) =>
       val columnar = join.copy(columnar = true)
       columnar.copyTagsFrom(join)
       ColumnarToRowExec(columnar)
   }
+
+  /** If Spark's own join takes over after a bad value, its rows must become columns too. Spark cannot do that for a string with a collation. */
+  private def isColumnar(dataType: DataType): Boolean =
+    OutputVectors.supports(dataType) && (dataType == StringType || !dataType.isInstanceOf[StringType])
 }
