@@ -47,7 +47,15 @@ import scala.concurrent.duration.Duration;
  */
 public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> rows, Runnable check)
         implements BatchProducer {
+    private static final String MIXTURE =
+            "A shuffle was lost while its rows were written, and may have come out differently again.";
+
     private record Finished<R>(long attemptId, long rows, R result) implements Serializable {}
+
+    /** Whether it has failed only for that reason, so that the same rows can be asked for again. */
+    public static boolean isMixture(Throwable failure) {
+        return failure instanceof EvenJoinException error && error.problem().equals(MIXTURE);
+    }
 
     @Override
     public ResultShape shape() {
@@ -109,11 +117,7 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
             RDD<?> tasks, List<? extends Finished<?>> finished, IndeterminateShuffles under, Throwable cause) {
         long newestInput = StaleShuffles.newestUnder(tasks);
         if (finished.stream().anyMatch(task -> task.attemptId() < newestInput) || under.haveLostOutput()) {
-            throw new EvenJoinException(
-                    ErrorCode.NOT_REPEATABLE,
-                    "A shuffle was lost while its rows were written, and may have come out differently again.",
-                    "Run the query again.",
-                    cause);
+            throw new EvenJoinException(ErrorCode.NOT_REPEATABLE, MIXTURE, "Run the query again.", cause);
         }
     }
 

@@ -47,6 +47,9 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
     }
   }
 
+  /** Whether the node is of the one kind that this rule adds to Spark's. */
+  def hasMade(node: LogicalPlan): Boolean = node.isInstanceOf[PartialAggregation]
+
   private def isJoinOrPacked(plan: LogicalPlan): Boolean = plan match {
     case _: Join => true
     case table: LogicalRelation => table.relation.isInstanceOf[PackedRelation]

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.delta
 
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource}
 import io.evenjoin.spark.tableformat.StockPlan
 import io.evenjoin.storage.tableformat.{ForcedWrites, UnforcedFiles}
 import java.util.Optional
@@ -59,7 +59,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
   private def knownReason(plan: LogicalPlan): Option[String] = plan match {
     case write: V2WriteCommand =>
       val snapshot = tableOf(write).get.initialSnapshot
-      WrittenJoin.of(write.query.output, write.query).left.toOption
+      WriteSource.of(write.query.output, write.query).left.toOption
         .orElse(DeltaPolicy.fileOptions(spark, snapshot.deltaLog, snapshot.protocol, snapshot.metadata, options = None).left.toOption)
     case _ => None
   }

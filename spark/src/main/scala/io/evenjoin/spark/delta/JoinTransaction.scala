@@ -1,6 +1,6 @@
 package io.evenjoin.spark.delta
 
-import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource}
 import io.evenjoin.spark.tableformat.WriteDataFiles
 import io.evenjoin.storage.commit.StorageFailure
 import io.evenjoin.storage.tableformat.UnforcedFiles
@@ -42,7 +42,7 @@ private final class JoinTransaction(started: OptimisticTransaction)
       val (_, statistics) =
         getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
       val planned = for {
-        _ <- WrittenJoin.of(query.optimizedPlan.output, query.optimizedPlan)
+        _ <- WriteSource.of(query.optimizedPlan.output, query.optimizedPlan)
         fileOptions <- DeltaPolicy.fileOptions(query.sparkSession, deltaLog, protocol, metadata, options)
         files = new DeltaFiles(query.sparkSession, deltaLog, metadata, stored, constraints, statistics, fileOptions)
         write = query.sparkSession.sessionState.executePlan(WriteDataFiles(files, query.analyzed), CommandExecutionMode.SKIP)

@@ -1,8 +1,8 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.plan.{LateJoins, UnlessOff}
+import io.evenjoin.spark.plan.{LateJoins, UnlessOff, WholeStatements}
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.sql.{WriteFallbackReasons, WrittenJoin}
+import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource, WrittenJoin}
 import io.evenjoin.spark.tableformat.{StockPlan, WriteDataFiles}
 import org.apache.iceberg.spark.source.SparkTable
 import org.apache.spark.sql.SparkSession
@@ -35,7 +35,9 @@ final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
 
   private def planned(command: V2WriteCommand, built: Option[Write], options: Map[String, String]): Seq[SparkPlan] =
     built.filter(write => IcebergInternals.isTableWrite(write) && command.query.containsPattern(JOIN)).toSeq.flatMap { write =>
-      val query = withoutClustering(command.query, write.asInstanceOf[RequiresDistributionAndOrdering])
+      val plain = withoutClustering(command.query, write.asInstanceOf[RequiresDistributionAndOrdering])
+      // Spark's operators have no tiles to keep whole, and the shuffle gives fewer files.
+      val query = if (WholeStatements.areTaken && WrittenJoin.of(plain.output, plain).isLeft) command.query else plain
       IcebergFiles.of(write, query.schema, options).flatMap(files => files.writeOf(query).map(_ => files)) match {
         case Right(files) =>
           val stock = StockPlan.of(spark, command).asInstanceOf[V2ExistingTableWriteExec]
@@ -68,7 +70,7 @@ final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
  */
 final class PinIcebergWriteInputs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
-    case write: V2WriteCommand if isIceberg(write.table) && WrittenJoin.of(write.query.output, LateJoins.madeIn(write.query)).isRight =>
+    case write: V2WriteCommand if isIceberg(write.table) && WriteSource.of(write.query.output, LateJoins.madeIn(write.query)).isRight =>
       write.withNewQuery(ScannedFiles.withVersions(write.query))
     case _ => plan
   }

@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOper
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Generate, Join, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
-import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, JOIN}
+import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import scala.collection.compat._
@@ -22,7 +22,7 @@ import scala.collection.compat._
  * join for one of two reasons, and leaves Spark's plan for any other exactly as it is:
  *
  * {{{
- *   it feeds our write, and is large ---------------------------------------------+
+ *   it is under our write, and is large ------------------------------------------+
  *                                                                                 +--> ours
  *   before the join starts:      TableSamples --+-- evidence of a skewed key, ----+
  *   once Spark has shuffled it:  ShuffleSizes --+   or of a large product
@@ -33,9 +33,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** Left: why the join is Spark's. Right: why it is ours. */
   type Decision = Either[String, String]
-
-  /** A side that has been joined or aggregated is assumed to be this many times smaller than what it read. */
-  private val Shrinkage = 16
 
   /** A product is large if it has this many pairs for each input row. */
   private val LargeProduct = 4
@@ -74,6 +71,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (DeferredColumns.leavesFallible(join)) Left("Spark's broadcast join computes a column that may fail only where it is used")
     else if (fallibleJoinsMergedBy(join).exists(underSparksOperators(_).isRight))
       Right("it must be able to skip an error of evenjoin's join below it, as a merge join would")
+    else if (isLargeUnderWrite(join)) Right("it is large, and its statement ends in evenjoin's write")
     else evidence(join)(found => heavyKey(join, found).map(Right(_)).orElse(productOnEveryCore(join, found)))
       .orElse(hotKeyUnderBand(join).map(Right(_)))
       .getOrElse(Left(broadcast(join).getOrElse("nothing shows a skewed key or a large product")))
@@ -81,6 +79,16 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
 
   /** For a join that would feed our write, whatever kind of write that is. */
   def underOurWrite(join: Join): Decision = settled(join).getOrElse(bySizeOrEvidence(join, "it feeds evenjoin's write and is large"))
+
+  /**
+   * Whether a write anywhere above the join should have our writer and commit, whoever runs the join. It rests on the bytes
+   * of the tables, so that no estimate of a filter or of a lower join can take the commit away.
+   */
+  def earnsOurWrite(join: Join): Boolean = {
+    def isDeclined = unsupported(join).nonEmpty || mode == "never" || hints(join).contains(EvenJoinHint.Disable.name)
+    (mayTake(join) || !isDeclined) &&
+      (WholeStatements.mustBeCommitted || JoinSizes.storedBytes(join) >= minBytes || underOurWrite(join).isRight)
+  }
 
   private def bySizeOrEvidence(join: Join, ifLarge: String): Decision =
     alreadyExchanged(join).orElse(tooSmallToWrite(join)).toLeft(ifLarge).left.flatMap { small =>
@@ -147,13 +155,15 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
       case _ if mayFailBeyondLimit(join) && !TagNumberedRows.hasRepeatableValues(join) =>
         Some(Left("its condition, or that of a join below it, may fail on rows that a limit above it does not need"))
       case _ =>
-        Setting.MODE.choice(conf, "auto", "always", "never") match {
+        mode match {
           case "always" => forced(s"${Setting.MODE.key} is always")
           case "never" => Some(Left(s"${Setting.MODE.key} is never"))
           case _ => Option.when(mayFailOnUnmergedRows(join))(Left("its condition may fail on rows that a merge join above it does not need"))
         }
     }
   }
+
+  private def mode: String = Setting.MODE.choice(conf, "auto", "always", "never")
 
   /** Overflow does not count here, or no chain of time windows on one key would be ours. */
   private def mayFailOnUnmergedRows(join: Join): Boolean =
@@ -233,11 +243,18 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else if (canBuildBroadcastLeft(join.joinType) && canBroadcastBySize(join.left, conf)) Some("its left side is small enough to broadcast")
     else None
 
+  private def minBytes: Long = Setting.MIN_JOIN_BYTES.number(conf)
+
+  private def isLarge(join: Join): Boolean = join.children.map(JoinSizes.likelyBytes).sum >= minBytes
+
   private def tooSmallToWrite(join: Join): Option[String] = broadcast(join).filterNot(_ => writesAllOfOneTable(join)).orElse {
-    val minBytes = Setting.MIN_JOIN_BYTES.number(conf)
-    if (join.children.map(likelyBytes).sum < minBytes) Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
-    else Option.when(hasBucketedSide(join))("a side is already bucketed by the key")
+    if (!isLarge(join)) Some(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})")
+    else Option.when(!WholeStatements.areTaken && hasBucketedSide(join))("a side is already bucketed by the key")
   }
+
+  /** A value that depends on a row's position must be the same in a query without the write. */
+  private def isLargeUnderWrite(join: Join): Boolean =
+    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isTagged(join) && alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
 
   /**
    * Whether a broadcast join keeps every row of its large side, so that there is much to write. An inner join may keep
@@ -245,23 +262,6 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    */
   private def writesAllOfOneTable(join: Join): Boolean =
     (join.joinType == LeftOuter || join.joinType == RightOuter) && !join.children.exists(_.containsPattern(JOIN))
-
-  private def likelyBytes(side: LogicalPlan): BigInt =
-    if (side.containsAnyPattern(JOIN, AGGREGATE)) bytesRead(side) / Shrinkage else bytesRead(side)
-
-  /** Caps Spark's estimate, which without column statistics is the product of a join's sides. */
-  private def bytesRead(plan: LogicalPlan): BigInt = plan match {
-    // Spark has no size for a partitioned table that was never analysed.
-    case Filter(condition, table: LogicalRelation) if hasNoSize(table) => listedBytes(table, Some(condition))
-    case table: LogicalRelation if hasNoSize(table) => listedBytes(table, None)
-    case _ if plan.children.isEmpty => plan.stats.sizeInBytes
-    case _ => plan.stats.sizeInBytes.min(plan.children.map(bytesRead).sum)
-  }
-
-  private def hasNoSize(table: LogicalRelation): Boolean = table.stats.sizeInBytes >= conf.defaultSizeInBytes
-
-  private def listedBytes(table: LogicalRelation, condition: Option[Expression]): BigInt =
-    ScannedFiles.bytesOf(table, condition).fold(table.stats.sizeInBytes)(BigInt(_))
 
   private def hasBucketedSide(join: Join): Boolean = join match {
     case ExtractEquiJoinKeys(_, leftKeys, rightKeys, _, _, left, right, _) =>

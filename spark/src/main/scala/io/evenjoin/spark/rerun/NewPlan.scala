@@ -3,7 +3,7 @@ package io.evenjoin.spark.rerun
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
+import org.apache.spark.sql.execution.{CommandExecutionMode, QueryExecution, SparkPlan}
 import org.apache.spark.sql.execution.reuse.ReuseExchangeAndSubquery
 
 /**
@@ -12,4 +12,12 @@ import org.apache.spark.sql.execution.reuse.ReuseExchangeAndSubquery
  */
 private[spark] object NewPlan {
   def of(spark: SparkSession, query: LogicalPlan): SparkPlan = ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, query))
+
+  /** With adaptive execution, where the session uses it. */
+  def adaptive(spark: SparkSession, query: LogicalPlan): SparkPlan = new Optimized(spark, query).executedPlan
+
+  private final class Optimized(spark: SparkSession, query: LogicalPlan) extends QueryExecution(spark, query, mode = CommandExecutionMode.SKIP) {
+    override lazy val analyzed: LogicalPlan = query
+    override lazy val optimizedPlan: LogicalPlan = query
+  }
 }

@@ -21,7 +21,8 @@ object RecordWrittenShuffles extends ColumnarRule with SQLConfHelper {
   private val Written = TreeNodeTag[Unit]("evenjoin.written")
 
   /** Call it before the query is planned. Under adaptive execution this rule sees only one stage, hence the tag. */
-  def in(query: LogicalPlan): Unit = ScannedFiles.withoutStages(query).foreach(_.setTagValue(Written, ()))
+  def in(query: LogicalPlan): Unit =
+    ScannedFiles.withoutStages(query).collectWithSubqueries { case node => node }.foreach(_.setTagValue(Written, ()))
 
   override def postColumnarTransitions: Rule[SparkPlan] = _.transformUp {
     case shuffle: ShuffleExchangeExec

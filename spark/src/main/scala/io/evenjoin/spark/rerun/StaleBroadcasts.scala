@@ -1,6 +1,7 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.execution.RepeatedShuffles
 import io.evenjoin.spark.plan.TagSharedSides
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.MapOutputs
@@ -85,9 +86,10 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     "Run the query again.",
     new Found)
 
-  private def isInDoubt(result: SparkPlan): Boolean = differing(result).flatMap(nodes).exists {
-    case shuffle: ShuffleExchangeExec => hasRun(shuffle) && !MapOutputs.lost(shuffle.shuffleDependency).isEmpty
-    case _ => false
+  private def isInDoubt(result: SparkPlan): Boolean = {
+    val shuffles = differing(result).flatMap(nodes).collect { case shuffle: ShuffleExchangeExec if hasRun(shuffle) => shuffle }
+    shuffles.exists(each => !MapOutputs.lost(each.shuffleDependency).isEmpty) &&
+      !shuffles.forall(each => RepeatedShuffles.hasOneContent(each.shuffleDependency))
   }
 
   private def rddScans(result: SparkPlan): Seq[SparkPlan] = nodes(result).filter(RddLeaves.hasShuffles)
@@ -100,7 +102,7 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).forall(TagSharedSides.mayDiffer)
 
   /** Asking any other for its dependency would begin to compute it. */
-  private def hasRun(shuffle: ShuffleExchangeExec): Boolean = shuffle.metrics("dataSize").value > 0
+  private[rerun] def hasRun(shuffle: ShuffleExchangeExec): Boolean = shuffle.metrics("dataSize").value > 0
 
   private[rerun] def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
     case reused: ReusedExchangeExec => nodes(reused.child)

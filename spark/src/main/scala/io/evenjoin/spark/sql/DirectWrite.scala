@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.execution.SparkRowsProducer
+import io.evenjoin.spark.execution.{BatchProducer, SparkRowsProducer}
 import io.evenjoin.spark.input.SparkInput
 import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rerun.{RecordWrittenShuffles, SparksRun}
@@ -11,18 +11,18 @@ import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteReque
 import io.evenjoin.storage.commit.{Baseline, Committed}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.expressions.Alias
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
+import org.apache.spark.sql.execution.SparkPlan
 import scala.jdk.CollectionConverters._
 
 /**
- * A write over a join that goes straight from tiles to files, and then through our commit.
+ * A write over a join that goes through our writer, and then through our commit.
  *
  * @param baseline what it may replace, if that was noted before it runs
  */
-final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline: Option[Baseline] = None) {
+final case class DirectWrite(source: WriteSource, target: WriteTarget, baseline: Option[Baseline] = None) {
 
   /** The same write with the baseline of the command's first plan. Later plans of the command find it in a tag. */
   def asSubmitted(command: LogicalPlan): DirectWrite = {
@@ -31,6 +31,8 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
     command.setTagValue(DirectWrite.Submitted, first)
     copy(baseline = Some(first))
   }
+
+  def operator: SparkPlan = source.operator(this)
 
   /** Throws if the output is not one that we may write. */
   def check(spark: SparkSession): Unit = job(spark).checkOutput()
@@ -42,14 +44,14 @@ final case class DirectWrite(source: WrittenJoin, target: WriteTarget, baseline:
    * would delete the old result first, and then most likely fail too.
    */
   def runInSparkAfter(failure: Throwable, spark: SparkSession): Committed = SessionScope.run(spark) {
-    val columns = target.columns.map(column => Alias(column.transform { case alias: Alias => alias.child }, column.name)())
     RecordWrittenShuffles.in(target.query)
-    val plan = SparksRun.after(failure, spark, Project(columns, target.query), source.join)
-    val rows = new SparkRowsProducer(schema, () => SparkInput.rowsOf(plan), () => SparksRun.requireNoUnseenLoss(plan))
-    commit(spark)(_.runFrom(rows, JoinProgress.NONE))
+    val plan = SparksRun.after(failure, spark, WrittenRows.projection(target.columns, target.query), source.join)
+    runFrom(spark, new SparkRowsProducer(schema, () => SparkInput.rowsOf(plan), () => SparksRun.requireNoUnseenLoss(plan)))
   }
 
-  private def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
+  def runFrom(spark: SparkSession, rows: BatchProducer): Committed = SessionScope.run(spark)(commit(spark)(_.runFrom(rows, JoinProgress.NONE)))
+
+  private[sql] def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
 
   private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
     try target.finishInterrupted().getOrElse(run(job(spark).notCountingBadValues()))

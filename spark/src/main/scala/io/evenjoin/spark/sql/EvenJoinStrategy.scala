@@ -25,9 +25,10 @@ object EvenJoinStrategy extends SparkStrategy {
       decision.map { reason =>
         MatchesTogetherExec.over(join, DeferredColumns.around(join)(EvenJoinExec.forSpark(_, reason)))
       }.toSeq
+    case RowsToWrite(rows) => Seq(RowsToWriteExec(planLater(rows)))
     case other =>
       WritePolicy.plan(other) match {
-        case Some(Right(direct)) => Seq(EvenJoinWriteExec(direct.asSubmitted(other), direct.source.plan))
+        case Some(Right(direct)) => Seq(direct.asSubmitted(other).operator)
         case refused =>
           WriteFallbackReasons.noteIfWrite(other, refused.flatMap(_.left.toOption))
           Nil

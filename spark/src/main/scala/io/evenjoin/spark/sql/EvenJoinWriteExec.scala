@@ -1,55 +1,29 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.core.error.ErrorKind
-import io.evenjoin.spark.metrics.ApplicationMetrics
-import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.operator.ProjectedJoin
-import io.evenjoin.spark.rerun.{SparksRun, StaleBroadcasts}
+import io.evenjoin.spark.rerun.StaleBroadcasts
 import io.evenjoin.storage.commit.Manifest
-import io.evenjoin.storage.parquet.DataFile
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
-import org.apache.spark.sql.execution.metric.SQLMetric
-import scala.jdk.CollectionConverters._
+import org.apache.spark.sql.execution.SparkPlan
 import scala.util.control.NonFatal
 
-/**
- * Runs the join under it as the command line does: into our Parquet writer, followed by
- * our commit.
- */
-case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends UnaryExecNode {
+/** Runs the join under it as the command line does, so that its tiles reach the writer whole. */
+case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) extends CommittingExec {
   @transient private lazy val written: Array[InternalRow] = {
-    val (last, manifest) = StartOver.ifNeeded(this) { planned =>
-      val attempt = LookupsAsJoins.in(planned)
-      attempt -> attempt.write()
-    }
-    postMetrics(manifest.files.asScala.toSeq)
-    last.direct.target.afterCommit(session, manifest)
+    runToCommit()
     Array.empty
   }
 
-  override def output: Seq[Attribute] = Nil
-
-  /** The metrics of Spark's own write, except the commit times, which our commit does not have. */
-  override lazy val metrics: Map[String, SQLMetric] =
-    BasicWriteJobStatsTracker.metrics -- Seq(BasicWriteJobStatsTracker.TASK_COMMIT_TIME, BasicWriteJobStatsTracker.JOB_COMMIT_TIME)
+  private[sql] def source: WrittenJoin = direct.source.asInstanceOf[WrittenJoin]
 
   override def executeCollect(): Array[InternalRow] = written
 
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
-  private def write(): Manifest =
-    try writeOursOrSparks()
-    catch {
-      case NonFatal(failure) if SparksRun.isOfExpression(failure) =>
-        ApplicationMetrics.of(sparkContext).writeFailed(ErrorKind.USER)
-        throw failure
-    }
+  override protected def settled: CommittingExec = LookupsAsJoins.in(this)
 
-  private def writeOursOrSparks(): Manifest =
+  override protected def write(): Manifest =
     try write(ProjectedJoin.of(child))
     catch {
       case NonFatal(failure) => direct.runInSparkAfter(failure, session).manifest
@@ -60,14 +34,6 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
     val committed = direct.run(session, join)
     if (!committed.alreadyThere) join.operator.postMetrics(committed.manifest.report)
     committed.manifest
-  }
-
-  private def postMetrics(files: Seq[DataFile]): Unit = {
-    metrics("numFiles").set(files.size.toLong)
-    metrics("numOutputBytes").set(files.map(_.bytes).sum)
-    metrics("numOutputRows").set(files.map(_.rows).sum)
-    metrics("numParts").set(files.filter(_.isInFolder).map(_.folder).distinct.size.toLong)
-    JoinMetrics.post(sparkContext, metrics.values)
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): EvenJoinWriteExec = copy(child = newChild)

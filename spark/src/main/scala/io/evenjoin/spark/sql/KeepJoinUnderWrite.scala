@@ -73,11 +73,12 @@ object KeepJoinUnderWrite {
       case write: InsertIntoHadoopFsRelationCommand if write.exists(_.isInstanceOf[Barrier]) =>
         val kept = optimized(write.transformUp { case Barrier(side) => side })
         val moved = optimized(kept, PushDownLeftSemiAntiJoin, PushLeftSemiLeftAntiThroughJoin)
-        if (ours(moved).nonEmpty) moved else ours(kept).fold(moved)(direct => alsoMoved(kept, direct.source.reason))
+        if (ours(moved).nonEmpty) moved else ours(kept).fold(moved)(source => alsoMoved(kept, source.reason))
       case _ => plan
     }
 
-    private def ours(write: LogicalPlan): Option[DirectWrite] = WritePolicy.plan(UnbuiltScans.hiddenIn(write)).flatMap(_.toOption)
+    private def ours(write: LogicalPlan): Option[WrittenJoin] =
+      WritePolicy.plan(UnbuiltScans.hiddenIn(write)).collect { case Right(DirectWrite(source: WrittenJoin, _, _)) => source }
 
     /**
      * If the left side may fail on everyday values, a copy of the join moves as in Spark, and removes their rows first.

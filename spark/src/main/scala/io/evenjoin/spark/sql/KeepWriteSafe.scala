@@ -29,6 +29,8 @@ object KeepWriteSafe extends Rule[SparkPlan] {
 
   override def apply(plan: SparkPlan): SparkPlan = {
     plan match {
+      // Our commit deletes nothing before all rows are written.
+      case _: RowsToWriteExec =>
       case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, _) if DirectWrite.wasOurs(write) =>
         throw InvalidAQEPlanException("The write would no longer be evenjoin's", plan)
       case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, query) if write.mode == SaveMode.Overwrite =>

@@ -26,7 +26,7 @@ private object LookupsAsJoins extends Logging {
   def in(write: EvenJoinWriteExec): EvenJoinWriteExec = {
     val projected = ProjectedJoin.of(write.child)
     // A query over the same rows has Spark's broadcast join, and the write must give them the same positions.
-    val lookups = if (projected.dependsOnPositions) Nil else write.direct.source.lookups
+    val lookups = if (projected.dependsOnPositions) Nil else write.source.lookups
     val multiplying = if (lookups.isEmpty) Nil else lookups.zip(projected.lookupsMayMultiply).collect { case (lookup, true) => lookup }
     if (multiplying.isEmpty) write else SessionScope.run(write.session)(plannedAnew(write, multiplying)).getOrElse(write)
   }
@@ -39,7 +39,7 @@ private object LookupsAsJoins extends Logging {
       Some(withoutHints(command, taken)).filter(_ => taken.nonEmpty).flatMap { anew =>
         taken.foreach(join => logInfo(s"A broadcast ${join.joinType.sql} join under a write becomes evenjoin's, because $Reason"))
         joinsIn(anew, taken).foreach(JoinPolicy.keep(_, Reason))
-        joinsIn(anew, Seq(write.direct.source.join)).foreach(JoinPolicy.keep(_, write.direct.source.reason))
+        joinsIn(anew, Seq(write.source.join)).foreach(JoinPolicy.keep(_, write.source.reason))
         Some(NewPlan.of(write.session, anew)).collect { case again: EvenJoinWriteExec => again }
       }
     }

@@ -2,7 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.catalog.CatalogPartitions
 import io.evenjoin.spark.guard.RestoreTables
-import io.evenjoin.spark.plan.LateJoins
+import io.evenjoin.spark.plan.{LateJoins, WholeStatements}
 import io.evenjoin.storage.commit.{FolderOutput, PendingCatalog}
 import io.evenjoin.storage.store.Store
 import java.io.IOException
@@ -109,15 +109,17 @@ object ReplaceTableStrategy extends SparkStrategy {
   private def commandFor(plan: LogicalPlan): Option[ReplaceTable] =
     if (plan.nodeName != "SaveAsV1TableCommand") None
     else plan.productIterator.toList match {
-      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan)
-          if LateJoins.mayJoin(query) && table.provider.exists(_.equalsIgnoreCase("parquet")) =>
+      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan) if LateJoins.mayJoin(query) =>
         val spark = SparkSession.active
         val command = ReplaceTable(table.copy(identifier = spark.sessionState.catalog.qualifyIdentifier(table.identifier)), query)
-        Some(command).filter(mayReplace(spark, _)).filter { _ =>
+        val ours = Some(command).filter(mayReplace(spark, _)).filter { _ =>
           val doubt = dropMayDeleteFiles(spark, command.table)
           doubt.foreach(WriteFallbackReasons.noteDropsFirst(plan, _))
           doubt.isEmpty
         }
+        if (ours.isEmpty && WholeStatements.mustBeCommitted && spark.sessionState.catalog.tableExists(command.table.identifier))
+          WriteFallbackReasons.failIfRequired("Spark would drop the old table before it writes the new one.")
+        ours
       case _ => None
     }
 
@@ -147,8 +149,9 @@ object ReplaceTableStrategy extends SparkStrategy {
     }
     def isOurWrite = {
       val optimized = spark.sessionState.executePlan(command.query).optimizedPlan
-      WrittenJoin.of(optimized.output, optimized).isRight
+      WriteSource.of(optimized.output, optimized).isRight
     }
-    catalog.tableExists(name) && old.tableType == command.table.tableType && !readsIt && canMove && isOurWrite
+    command.table.provider.exists(_.equalsIgnoreCase("parquet")) &&
+      catalog.tableExists(name) && old.tableType == command.table.tableType && !readsIt && canMove && isOurWrite
   }
 }

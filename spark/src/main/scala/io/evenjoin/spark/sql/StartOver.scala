@@ -19,7 +19,7 @@ import scala.util.control.NonFatal
 private object StartOver extends Logging {
 
   /** Calls `run` for this write, and then for each new plan of it. */
-  def ifNeeded[T](write: EvenJoinWriteExec, restarts: Int = 0)(run: EvenJoinWriteExec => T): T =
+  def ifNeeded[T](write: CommittingExec, restarts: Int = 0)(run: CommittingExec => T): T =
     try run(write)
     catch {
       case NonFatal(failure) if restarts < FileVersion.MAX_RESTARTS && mayHelp(write, failure) =>
@@ -27,14 +27,16 @@ private object StartOver extends Logging {
         ifNeeded(plannedAnew(write).getOrElse(throw failure), restarts + 1)(run)
     }
 
-  private def mayHelp(write: EvenJoinWriteExec, failure: Throwable): Boolean =
+  private def mayHelp(write: CommittingExec, failure: Throwable): Boolean =
     FileVersion.mayBeOnlyTouched(failure) || JobFailures.isNotRepeatable(failure) || write.direct.target.hasLostItsNewFolder(failure)
 
   /** None if the write would no longer be ours: Spark's own would replace whatever it finds. */
-  private def plannedAnew(write: EvenJoinWriteExec): Option[EvenJoinWriteExec] = SessionScope.run(write.session) {
+  private def plannedAnew(write: CommittingExec): Option[CommittingExec] = SessionScope.run(write.session) {
     write.direct.source.keep()
+    // Adaptive execution would go around the other operator, and hide it.
+    val plan = if (write.isInstanceOf[EvenJoinWriteRowsExec]) NewPlan.adaptive _ else NewPlan.of _
     write.logicalLink
-      .map(command => NewPlan.of(write.session, ScannedFiles.withNewVersions(command)))
-      .collect { case again: EvenJoinWriteExec => again }
+      .map(command => plan(write.session, ScannedFiles.withNewVersions(command)))
+      .collect { case again: CommittingExec => again }
   }
 }

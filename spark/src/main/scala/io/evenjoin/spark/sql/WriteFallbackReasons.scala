@@ -1,6 +1,10 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.WholeStatements
+import io.evenjoin.spark.settings.Setting
+import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, V2CreateTableAsSelectPlan, V2WriteCommand}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
@@ -16,7 +20,7 @@ import org.apache.spark.sql.execution.datasources.{
  * Why a write falls back to Spark. The reason is stored in a tag when the write is planned, because
  * Spark describes a plan again while it runs, and the write has changed its folder by then.
  */
-private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
+private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with Logging {
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
   private val FormatsReason = TreeNodeTag[String]("evenjoin.tableFormatReason")
 
@@ -27,12 +31,12 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
    */
   def noteIfWrite(plan: LogicalPlan, refusal: Option[String]): Unit = {
     def ownWriter(query: LogicalPlan, target: String) =
-      note(plan, query, s"The write falls back to Spark: ${refusal.getOrElse(s"$target has its own writer and commit")}.")
+      fallBack(plan, query, s"The write falls back to Spark: ${refusal.getOrElse(s"$target has its own writer and commit")}.")
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     plan match {
       case write: InsertIntoHadoopFsRelationCommand =>
-        refusal.foreach(why => note(plan, write.query, s"The write falls back to Spark, and is not atomic: $why."))
+        refusal.foreach(why => fallBack(plan, write.query, s"The write falls back to Spark, and is not atomic: $why."))
       case write: V2WriteCommand => ownWriter(write.query, write.table.name)
       case write: V2CreateTableAsSelectPlan => ownWriter(write.query, s"the catalog of ${write.tableName}")
       case write: SaveIntoDataSourceCommand => ownWriter(write.query, write.dataSource.getClass.getSimpleName)
@@ -49,8 +53,15 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
     tag(plan, Reason, s"Spark drops the old table before the write, since a later drop might delete the new rows: $why.")
 
   /** Records why a table format's own writer takes a query's rows. `plan` is the command, or else the query. */
-  def noteOwnWriter(plan: LogicalPlan, why: String): Unit =
-    tag(plan, FormatsReason, s"The write falls back to the table format's own writer: $why.")
+  def noteOwnWriter(plan: LogicalPlan, why: String): Unit = {
+    val reason = s"The write falls back to the table format's own writer: $why."
+    failIfRequired(reason)
+    tag(plan, FormatsReason, reason)
+  }
+
+  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted) {
+    throw new EvenJoinException(ErrorCode.UNSUPPORTED_WRITE, reason, s"Change the statement, or set ${Setting.ON_WRITE_FALLBACK.key} to warn.")
+  }
 
   /**
    * The reason, if the operator is a write to a table format, over one of our joins, or one whose joins are not planned
@@ -60,6 +71,15 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper {
     operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap { write =>
       write.getTagValue(FormatsReason).orElse(write.getTagValue(Reason).filter(_ => operator.children.isEmpty || runsOurJoin(operator)))
     }
+
+  /** Only a write's first plan counts. Adaptive execution plans it again, and cannot take it from us then. */
+  private def fallBack(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = {
+    if (mayJoin(query) && !DirectWrite.wasOurs(write) && write.getTagValue(Reason).orElse(write.getTagValue(FormatsReason)).isEmpty) {
+      failIfRequired(reason)
+      if (write.isInstanceOf[DataWritingCommand] && WrittenRows.largeJoinIn(query).nonEmpty) logWarning(s"evenjoin: $reason")
+    }
+    note(write, query, reason)
+  }
 
   private def note(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = if (mayJoin(query)) tag(write, Reason, reason)
 

@@ -16,7 +16,7 @@ object WritePolicy {
   def plan(command: LogicalPlan): Option[Either[String, DirectWrite]] = targetOf(command).map { found =>
     for {
       target <- found
-      source <- WrittenJoin.of(target.columns, target.query)
+      source <- WriteSource.of(target.columns, target.query)
       direct = DirectWrite(source, target)
       _ <- unlessRefused(direct.check(SparkSession.active))
     } yield direct

@@ -3,7 +3,7 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.asof.AsOfJoins
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.EvenJoinExec
-import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, UnbuiltScans}
+import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.projection.Pipeline
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
 import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression}
@@ -29,15 +29,16 @@ final class WrittenJoin private (
     val reason: String,
     val query: LogicalPlan,
     val lookups: Seq[Join],
-    planned: SparkPlan => SparkPlan) {
+    planned: SparkPlan => SparkPlan)
+    extends WriteSource {
 
-  /** The child of the write's operator, which runs it as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
-  def plan: SparkPlan = planned(DeferredColumns.around(join)(EvenJoinExec.of(_, reason)))
+  /** The operator runs its child as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
+  override def operator(direct: DirectWrite): SparkPlan = {
+    WholeStatements.noteWriteAbove(query)
+    EvenJoinWriteExec(direct, planned(DeferredColumns.around(join)(EvenJoinExec.of(_, reason))))
+  }
 
-  /** Keeps the join ours if its query is planned again. */
-  def keep(): Unit = JoinPolicy.keep(join, reason)
-
-  def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
+  override def keep(): Unit = JoinPolicy.keep(join, reason)
 
   private def under(node: LogicalPlan)(physical: SparkPlan => SparkPlan) =
     new WrittenJoin(join, reason, node, lookups, planned.andThen(physical))

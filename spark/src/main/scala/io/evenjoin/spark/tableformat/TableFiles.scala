@@ -1,6 +1,6 @@
 package io.evenjoin.spark.tableformat
 
-import io.evenjoin.spark.sql.{DirectWrite, WriteTarget, WrittenJoin}
+import io.evenjoin.spark.sql.{DirectWrite, WriteSource, WriteTarget}
 import io.evenjoin.spark.write.{PartitionText, Partitioning}
 import io.evenjoin.storage.commit.{Manifest, Output}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
@@ -21,7 +21,7 @@ import scala.util.Try
  *   the format's commit  <-- each file's location, partition values and statistics
  *     WriteDataFiles
  *       rows             the table's constraints; its stored columns, then a column for each partition value
- *         query          projections and filters, over our join
+ *         query          any that our write takes
  * }}}
  */
 abstract class TableFiles extends SQLConfHelper with AliasHelper {
@@ -46,7 +46,7 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
   /** The write as ours, or why it must fall back to the format's own writer. */
   def writeOf(query: LogicalPlan): Either[String, DirectWrite] = {
     val target = new Target(rows(query))
-    WrittenJoin.of(target.columns, target.query).map(DirectWrite(_, target))
+    WriteSource.of(target.columns, target.query).map(DirectWrite(_, target))
   }
 
   override def toString: String = s"$output${if (partitionFields.isEmpty) "" else partitionFields.mkString(", by [", ", ", "]")}"

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.tableformat
 
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.sql.EvenJoinWriteExec
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryCommand}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -18,7 +17,7 @@ object WriteDataFilesStrategy extends SparkStrategy {
     case WriteDataFiles(files, query) =>
       // Only adaptive execution can find that the write is no longer ours. At this error it keeps the plan that it has.
       val direct = files.writeOf(query).fold(why => throw InvalidAQEPlanException(why, plan), identity)
-      Seq(EvenJoinWriteExec(direct, direct.source.plan))
+      Seq(direct.operator)
     case _ => Nil
   }
 }

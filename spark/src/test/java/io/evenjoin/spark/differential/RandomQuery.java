@@ -48,6 +48,23 @@ final class RandomQuery {
                 .get();
     }
 
+    /** A query to be written, with an operator after its join, or a layout of its files. */
+    String statement() {
+        String pairs = "(SELECT l.id a, r.id b, l.k, r.kind, l.s FROM %s%s)".formatted(join(pairType()), where());
+        String layout = dice.pick(
+                "COALESCE(1)", "COALESCE(2)", "REPARTITION(1)", "REPARTITION(3)", "REPARTITION(2, k)", "REBALANCE");
+        return dice.pick(
+                "SELECT /*+ %s */ * FROM %s".formatted(layout, pairs),
+                "SELECT /*+ %s */ * FROM (%s)".formatted(layout, selection()),
+                "SELECT k, count(*) n, sum(a) x, max(b) y FROM " + pairs + " GROUP BY k",
+                "SELECT kind, count(DISTINCT a) x, count(DISTINCT b) y FROM " + pairs + " GROUP BY ROLLUP (kind)",
+                "SELECT *, rank() OVER (PARTITION BY k ORDER BY b) n FROM " + pairs,
+                "SELECT a, explode_outer(array(b, a)) x FROM " + pairs,
+                "SELECT k, s FROM " + pairs + dice.pick(" UNION ALL", " UNION", " EXCEPT") + " SELECT k, s FROM t1",
+                "SELECT * FROM " + pairs + dice.pick(" SORT BY b", " ORDER BY b, s", " CLUSTER BY k"),
+                "SELECT a, b FROM " + pairs + " ORDER BY a, b " + dice.pick("LIMIT 9", "OFFSET 9", "LIMIT 9 OFFSET 2"));
+    }
+
     /** A form in which a bug was once found by reading, and which no other method makes. */
     String unusual() {
         String from = join(pairType());

@@ -6,13 +6,18 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.GoldenFile.Statement;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.HiveResult;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -30,12 +35,19 @@ class GoldenFilesSuite {
 
     private static final String EXPRESSION_ID = "#\\d+";
 
+    /** One query in this many is also written and read back. {@code -DwriteEvery=1} takes all. */
+    private static final int WRITE_EVERY = Integer.getInteger("writeEvery", 16);
+
+    private final AtomicInteger committed = new AtomicInteger();
     private final AtomicInteger statements = new AtomicInteger();
     private final AtomicInteger onOurOperator = new AtomicInteger();
     private final AtomicInteger withHotKeys = new AtomicInteger();
     private final AtomicInteger plansSkipped = new AtomicInteger();
     private final AtomicInteger onlyCounted = new AtomicInteger();
     private final AtomicInteger differOnThisSpark = new AtomicInteger();
+
+    @TempDir
+    Path results;
 
     @Test
     void everyStatementGivesTheRecordedOutput(@TempDir Path warehouse) throws IOException {
@@ -59,10 +71,12 @@ class GoldenFilesSuite {
                     plansSkipped,
                     onlyCounted,
                     differOnThisSpark);
+            System.out.println(committed + " results went through our commit");
             assertThat(mismatches)
                     .withFailMessage(() -> String.join("\n\n", mismatches))
                     .isEmpty();
             assertThat(onOurOperator).hasValueGreaterThan(500);
+            assertThat(committed).hasValueGreaterThan(300 / WRITE_EVERY);
         }
     }
 
@@ -77,6 +91,7 @@ class GoldenFilesSuite {
                         "org.apache.spark.sql.catalyst.optimizer.ConvertToLocalRelation")
                 .config("spark.sql.leafNodeDefaultParallelism", 2)
                 .config(Setting.MODE.key(), "always")
+                .config(Setting.WHOLE_STATEMENTS.key(), true)
                 .config(Setting.CORES.key(), 1)
                 .config(Setting.MIN_TASK_ROWS.key(), 1)
                 .config(Setting.BATCH_ROWS.key(), 3)
@@ -114,9 +129,35 @@ class GoldenFilesSuite {
                 mismatches.add("%s: %s%n-- expected%n%.600s%n-- found%n%.600s"
                         .formatted(file, statement.sql(), statement.output(), found));
             }
+            if (statement.sql().hashCode() % WRITE_EVERY == 0 && isWritable(statement, found)) {
+                String written = writtenAndRead(statement, spark);
+                if (!written.equals(found)) {
+                    mismatches.add("%s: %s%n-- written%n%.600s".formatted(file, statement.sql(), written));
+                }
+            }
             statements.incrementAndGet();
         }
         return mismatches;
+    }
+
+    private static boolean isWritable(Statement statement, String found) {
+        return statement.sql().matches("(?is)(SELECT|WITH)\\b.*")
+                && !statement.keepsAnyRows()
+                && !statement.schema().contains(":void")
+                && found.equals(sorted(statement.output()));
+    }
+
+    private String writtenAndRead(Statement statement, SparkSession spark) {
+        Dataset<Row> rows = spark.sql(statement.sql());
+        Dataset<Row> named = rows.toDF(IntStream.range(0, rows.columns().length)
+                .mapToObj(column -> "c" + column)
+                .toArray(String[]::new));
+        Path out = results.resolve(UUID.randomUUID().toString());
+        (statement.sql().length() % 3 == 0 ? named.coalesce(1) : named).write().parquet(out.toString());
+        committed.addAndGet(Files.exists(out.resolve("_manifest.json")) ? 1 : 0);
+        QueryExecution read =
+                spark.read().schema(named.schema()).parquet(out.toString()).queryExecution();
+        return sorted(String.join("\n", Expressions.list(HiveResult.hiveResultString(read.executedPlan()))));
     }
 
     private boolean agrees(Statement statement, String found) {

@@ -108,6 +108,22 @@ class DeltaWriteTest extends WriteContract {
     }
 
     @Test
+    void constraintsHoldForTheRowsOfASort() {
+        Lake.Table table =
+                lake.table("sorted").prepare(BY_DAY).prepare("ALTER TABLE $t ADD CONSTRAINT small CHECK (a < 990)");
+        lake.ours.conf().set(Setting.WHOLE_STATEMENTS.key(), true);
+        try {
+            assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t " + ROWS + " WHERE a >= 0 ORDER BY b")))
+                    .isInstanceOf(InvariantViolationException.class)
+                    .hasMessageContaining("small");
+            assertThat(table.files()).isEmpty();
+            table.write("INSERT INTO $t " + ROWS + " WHERE a + coalesce(b, 0) < 990 ORDER BY b");
+        } finally {
+            lake.ours.conf().unset(Setting.WHOLE_STATEMENTS.key());
+        }
+    }
+
+    @Test
     void generatedColumnsAreComputed() {
         Lake.Table table = lake.table("generated");
         for (String name : List.of(table.name, table.twin)) {

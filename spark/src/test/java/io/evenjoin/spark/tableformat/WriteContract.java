@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -62,6 +63,18 @@ abstract class WriteContract extends CommitContract {
         Lake.Table table = lake.table("replaced").prepare(CREATE).prepare(OLD_ROWS);
         table.write("REPLACE TABLE $t $using AS SELECT a, l.k, b " + JOIN);
         table.write("INSERT OVERWRITE $t SELECT t.a, t.k, r.b FROM $t t LEFT JOIN r ON t.a = r.b");
+    }
+
+    @Test
+    void writesTheRowsOfOperatorsAfterTheJoin() {
+        Lake.Table table = lake.table("grouped").prepare(BY_DAY).prepare(OLD_ROWS);
+        lake.ours.conf().set(Setting.WHOLE_STATEMENTS.key(), true);
+        try {
+            table.write("INSERT OVERWRITE $t SELECT a, max(text), count(DISTINCT b), day " + JOIN + " GROUP BY a, day");
+            table.write("REPLACE TABLE $t $using AS SELECT a, rank() OVER (PARTITION BY a ORDER BY b) n " + JOIN);
+        } finally {
+            lake.ours.conf().unset(Setting.WHOLE_STATEMENTS.key());
+        }
     }
 
     @Test

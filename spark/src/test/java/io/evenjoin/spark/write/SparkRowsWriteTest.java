@@ -4,12 +4,14 @@ import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.size.Refusal;
 import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.execution.SparkRowsProducer;
 import io.evenjoin.spark.failure.JobFailures;
@@ -51,6 +53,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SparkRowsWriteTest {
     private static final String JOIN =
             "SELECT %s FROM (%s) l JOIN range(120) r ON l.k = r.id AND only_in_spark(l.k + r.id) >= 0";
+    private static final String OUR_JOIN = "FROM range(0, 600, 1, 6) l(n) JOIN range(120) ON pmod(n, 120) = id";
     private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
     private static final AtomicBoolean LOSES = new AtomicBoolean();
     private static final Set<Long> FIRST_TASKS = ConcurrentHashMap.newKeySet();
@@ -67,6 +70,8 @@ class SparkRowsWriteTest {
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config("spark.sql.shuffle.partitions", 6)
                 .config(Setting.MODE.key(), "always")
+                .config("spark.sql.adaptive.coalescePartitions.enabled", false)
+                .config(Setting.WHOLE_STATEMENTS.key(), true)
                 .config(Setting.BATCH_ROWS.key(), 64)
                 .getOrCreate();
         spark.udf()
@@ -133,6 +138,35 @@ class SparkRowsWriteTest {
     }
 
     @Test
+    void aWindowOverOurJoinKeepsItsFinishedTasks() {
+        Dataset<Row> read = afterALoss("SELECT losing(count(*) OVER (PARTITION BY n % 50)) m " + OUR_JOIN);
+
+        assertThat(read.collectAsList()).hasSize(600).allMatch(row -> row.getLong(0) == 12);
+        assertThat(FIRST_TASKS).hasSize(1);
+    }
+
+    /** The filter passes 300 rows at first, so adaptive execution drops the limit. After the loss it passes all 600. */
+    @Test
+    void aPlanThatWasAdaptedToLostRowsIsMadeAnew() {
+        String growing =
+                "SELECT n " + OUR_JOIN + " WHERE n < 300 OR drift(n + id) > n + id + rand() * 0 DISTRIBUTE BY n";
+
+        assertThat(afterALoss("SELECT n FROM (%s) WHERE losing(n) > -1 - rand() LIMIT 400".formatted(growing))
+                        .count())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void sparksJoinCanTakeOverWithACollatedColumn() {
+        String left = "SELECT id k, cast(id AS string) COLLATE UTF8_LCASE c FROM range(100)";
+        assumeTrue(SparkLine.isAtLeast("4.0"));
+
+        assertThat(written(JOIN.formatted("/*+ EVENJOIN(r) */ c", left) + " LIMIT 20")
+                        .count())
+                .isEqualTo(20);
+    }
+
+    @Test
     void refusesOneRowOverTheLimit() {
         assertThatThrownBy(() -> writeAtMost(999)).hasMessageContainingAll("[RESULT_TOO_LARGE]", "999 rows");
         assertThat(folder).isEmptyDirectory();
@@ -166,6 +200,20 @@ class SparkRowsWriteTest {
     static SparkRowsProducer rowsOf(Dataset<Row> query) {
         return new SparkRowsProducer(
                 query.schema(), () -> query.queryExecution().toRdd(), () -> {});
+    }
+
+    private Dataset<Row> afterALoss(String query) {
+        useSparksChecksums(false);
+        LOSES.set(true);
+        HAS_FAILED.set(true);
+        FIRST_TASKS.clear();
+        Path out = folder.resolve("out");
+
+        spark.sql(query).write().parquet(out.toString());
+
+        assertThat(LOSES).as("the loss is yet to come").isFalse();
+        assertThat(out.resolve("_manifest.json")).exists();
+        return spark.read().parquet(out.toString());
     }
 
     private static String numbered(String column) {
