@@ -16,9 +16,18 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param columns where each field of the schema is in the batches
  * @param sides all the columns of each side's batches
+ * @param firstLeaves where those nested columns begin that the batches have as leaves
  */
 public record ResultShape(
-        StructType schema, List<ResultColumn> columns, Both<List<Attribute>> sides, boolean isPacked) {
+        StructType schema,
+        List<ResultColumn> columns,
+        Both<List<Attribute>> sides,
+        boolean isPacked,
+        List<ResultColumn> firstLeaves) {
+    public ResultShape(StructType schema, List<ResultColumn> columns, Both<List<Attribute>> sides, boolean isPacked) {
+        this(schema, columns, sides, isPacked, List.of());
+    }
+
     /** The Parquet layout of some of the fields. */
     public ResultLayout layout(IntPredicate isStored) {
         List<Integer> stored =
@@ -26,6 +35,7 @@ public record ResultShape(
         return ParquetLayouts.of(
                 new StructType(
                         stored.stream().map(field -> schema.fields()[field]).toArray(StructField[]::new)),
-                stored.stream().map(columns()::get).toList());
+                stored.stream().map(columns()::get).toList(),
+                firstLeaves);
     }
 }

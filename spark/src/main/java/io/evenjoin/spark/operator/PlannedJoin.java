@@ -26,6 +26,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import scala.Option;
 
 /**
  * A DataFrame's join on our operator, for a caller that consumes output batches rather than rows.
@@ -35,11 +36,16 @@ public final class PlannedJoin implements BatchProducer {
     private final ProjectedJoin join;
     private final ProjectionPlan projection;
     private final Packing packing;
+    private final boolean hasIndicator;
+    private final Option<LeafJoin> inLeaves;
 
-    private PlannedJoin(StructType schema, ProjectedJoin join, ProjectionPlan projection, Packing packing) {
+    private PlannedJoin(
+            StructType schema, ProjectedJoin join, boolean hasIndicator, Packing packing, Option<LeafJoin> inLeaves) {
         this.schema = schema;
         this.join = join;
-        this.projection = projection;
+        this.hasIndicator = hasIndicator;
+        this.inLeaves = inLeaves;
+        this.projection = join.projection(hasIndicator, inLeaves);
         this.packing = packing;
     }
 
@@ -50,19 +56,29 @@ public final class PlannedJoin implements BatchProducer {
 
     /** Wraps a join that is already planned. {@code schema} has a field for each of its columns. */
     public static PlannedJoin of(StructType schema, ProjectedJoin join) {
-        return new PlannedJoin(schema, join, join.projection(false), Packing.NONE);
+        return new PlannedJoin(schema, join, /* hasIndicator= */ false, Packing.NONE, Option.empty());
     }
 
     /** The same join with pandas' indicator as its last column. */
     public PlannedJoin withIndicator(String name) {
-        return new PlannedJoin(schema.add(name, DataTypes.StringType), join, join.projection(true), packing);
+        return new PlannedJoin(
+                schema.add(name, DataTypes.StringType), join, /* hasIndicator= */ true, packing, inLeaves);
     }
 
     /** The same join with a packed result: a large product is emitted as its two sides. It must compute no column. */
     public PlannedJoin packed() {
         long minPairs =
                 Math.max(0, Setting.MIN_PACKED_PAIRS.number(join.operator().conf()));
-        return new PlannedJoin(schema, join, projection, new Packing(minPairs));
+        return new PlannedJoin(schema, join, hasIndicator, new Packing(minPairs), inLeaves);
+    }
+
+    /**
+     * The same join for one run into our Parquet writer, with nested columns as their leaves wherever that is possible.
+     * It may read the footers.
+     */
+    public PlannedJoin inLeaves() {
+        Option<LeafJoin> planned = join.inLeaves();
+        return planned.isEmpty() ? this : new PlannedJoin(schema, join, hasIndicator, packing, planned);
     }
 
     public boolean isPacked() {
@@ -91,7 +107,12 @@ public final class PlannedJoin implements BatchProducer {
 
     @Override
     public ResultShape shape() {
-        return new ResultShape(schema, columns(), projection.attributes(), isPacked());
+        return new ResultShape(
+                schema,
+                columns(),
+                projection.attributes(),
+                isPacked(),
+                inLeaves.isEmpty() ? List.of() : inLeaves.get().firstLeaves());
     }
 
     public ProjectionPlan projection() {
@@ -121,7 +142,10 @@ public final class PlannedJoin implements BatchProducer {
 
     /** The same for some of the fields. Computed ones count for nothing: a sample is joined, but not projected. */
     public TileSizeEstimator sizeEstimator(IntPredicate isStored) {
-        Both<SideLayout> layouts = join.operator().operands().layouts();
+        Both<SideLayout> layouts = (inLeaves.isEmpty()
+                        ? join.operator().operands()
+                        : inLeaves.get().operands())
+                .layouts();
         return new ParquetSizeEstimator(shape().layout(isStored.and(field -> {
             ResultColumn column = columns().get(field);
             return column.index() < layouts.on(column.side()).scanned().size();
@@ -129,7 +153,7 @@ public final class PlannedJoin implements BatchProducer {
     }
 
     public JoinRun newRun(JoinProgress progress) {
-        return join.operator().newRun(packing, progress, join.dependsOnPositions());
+        return join.operator().newRun(packing, progress, join.dependsOnPositions(), inLeaves);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.spark.nested.NestedType;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.packed.PackedLayout;
@@ -48,13 +49,23 @@ public final class ParquetLayouts {
 
     /** The layout of a plain result. {@code columns} has one entry for each field of the schema. */
     public static ResultLayout of(StructType schema, List<ResultColumn> columns) {
+        return of(schema, columns, List.of());
+    }
+
+    /** @param firstLeaves where those nested columns begin that the batches have as leaves */
+    public static ResultLayout of(StructType schema, List<ResultColumn> columns, List<ResultColumn> firstLeaves) {
         StructField[] nullable = CatalystRules.asNullable(schema).fields();
         List<ResultField> fields = new ArrayList<>();
         for (int i = 0; i < nullable.length; i++) {
-            fields.add(
-                    isFlat(nullable[i].dataType())
-                            ? new ResultField.Flat(columns.get(i))
-                            : new ResultField.Shredded(columns.get(i), new SparkShredder(nullable[i])));
+            DataType type = nullable[i].dataType();
+            ResultColumn column = columns.get(i);
+            if (isFlat(type)) {
+                fields.add(new ResultField.Flat(column));
+            } else if (firstLeaves.contains(column)) {
+                fields.add(new ResultField.Leaves(column, new NestedType(type).presenceParts()));
+            } else {
+                fields.add(new ResultField.Shredded(column, new SparkShredder(nullable[i])));
+            }
         }
         WriteContext context = SparkParquet.of(new StructType(nullable)).context();
         ResultLayout layout = new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
@@ -67,17 +78,19 @@ public final class ParquetLayouts {
         return SparkParquet.of(schema).context().getSchema().getPaths();
     }
 
-    public static PackedLayout packed(StructType schema, List<ResultColumn> columns) {
+    public static PackedLayout packed(StructType schema, List<ResultColumn> columns, List<ResultColumn> firstLeaves) {
         if (Stream.of(schema.names()).anyMatch(PackedLayout.PRODUCT::equalsIgnoreCase)) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION,
                     "A packed result needs the column name " + PackedLayout.PRODUCT + " for itself.",
                     "Leave that column out with --select.");
         }
-        return new PackedLayout(of(schema, columns), Both.of(side -> chunks(side, schema, columns)));
+        return new PackedLayout(
+                of(schema, columns, firstLeaves), Both.of(side -> chunks(side, schema, columns, firstLeaves)));
     }
 
-    private static ResultLayout chunks(Side side, StructType schema, List<ResultColumn> columns) {
+    private static ResultLayout chunks(
+            Side side, StructType schema, List<ResultColumn> columns, List<ResultColumn> firstLeaves) {
         StructType own = new StructType();
         List<ResultColumn> sources = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
@@ -87,7 +100,7 @@ public final class ParquetLayouts {
             }
         }
         sources.add(new ResultColumn(side.other(), 0));
-        return of(own.add(PackedLayout.PRODUCT, DataTypes.LongType), sources);
+        return of(own.add(PackedLayout.PRODUCT, DataTypes.LongType), sources, firstLeaves);
     }
 
     /** Whether Spark holds a value of this type just as Parquet stores it. A time of day, for one, changes its unit. */

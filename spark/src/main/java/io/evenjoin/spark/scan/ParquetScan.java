@@ -7,10 +7,12 @@ import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.nested.LeafColumns;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.PreferredHosts;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.storage.scan.DictionarySampler;
@@ -25,6 +27,7 @@ import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +43,9 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -59,12 +64,16 @@ public final class ParquetScan {
     /** Every task gets a side's dictionaries, which take at most this much together. */
     private static final long DICTIONARY_BYTES = 4 << 20;
 
-    private static final int MAX_DICTIONARIES = 64;
+    private static final int MAX_DICTIONARIES = 128;
 
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final ScanListing listing;
-    private final Map<String, ScanColumn> flatByName = new HashMap<>();
+
+    /** What we read ourselves: the scan's flat columns, and those of {@link #leaves}. */
+    private final Map<ExprId, ScanColumn> ownColumns = new HashMap<>();
+
+    private final Map<ExprId, List<Attribute>> leaves = new HashMap<>();
     private final Broadcast<SerializableConfiguration> hadoop;
     private final List<FileRows> readableFiles;
     private final List<Checked> checked;
@@ -91,8 +100,20 @@ public final class ParquetScan {
         Map<InputFile, PrunedFile> pruned = new HashMap<>();
         checked.forEach(file -> pruned.put(file.rows().file(), PrunedFile.of(file.rows(), file.pruned()::get)));
         splits = new ScanSplits(readableFiles, pruned, listing);
-        eligibility.columns().forEach(column -> flatByName.put(column.name(), column));
-        checked.forEach(file -> file.unsupported().forEach(flatByName::remove));
+        Map<String, List<ScanColumn>> byName =
+                eligibility.columns().stream().collect(Collectors.groupingBy(ScanColumn::name));
+        checked.forEach(file -> file.unsupported().forEach(byName::remove));
+        List<Attribute> output = Expressions.list(scan.output());
+        for (int index = 0; index < fields.size(); index++) {
+            if (byName.containsKey(fields.get(index))) {
+                addOwn(output.get(index), byName.get(fields.get(index)));
+            }
+        }
+    }
+
+    /** Whether the session lets our reader take nested columns. */
+    public static boolean readsLeaves(SQLConf conf) {
+        return Boolean.parseBoolean(Setting.NESTED_LEAVES.choice(conf, "true", "false"));
     }
 
     /** Reads every footer, and is empty if the whole table needs Spark's scan. */
@@ -163,7 +184,7 @@ public final class ParquetScan {
         List<ScanColumn> candidates = columns.stream()
                 .flatMap(column -> flatColumn(column).stream())
                 .filter(column -> !ofKey.contains(column))
-                .filter(ScanColumn::isText)
+                .filter(column -> column.isText() || column.isRepeated())
                 .distinct()
                 .limit(MAX_DICTIONARIES)
                 .toList();
@@ -201,8 +222,27 @@ public final class ParquetScan {
         return splits.rows();
     }
 
+    /**
+     * The columns that stand for one of the scan's nested columns, and can be read in its place. None if only Spark's
+     * reader can read it.
+     */
+    public List<Attribute> leavesOf(Attribute column) {
+        return leaves.getOrDefault(column.exprId(), List.of());
+    }
+
     boolean readsItself(String column) {
-        return flatByName.containsKey(column);
+        return ownColumns.values().stream().anyMatch(own -> own.name().equals(column));
+    }
+
+    private void addOwn(Attribute column, List<ScanColumn> stored) {
+        if (stored.get(0).path() == null) {
+            ownColumns.put(column.exprId(), stored.get(0));
+            return;
+        }
+        List<Attribute> parts = LeafColumns.newColumns(column);
+        IntStream.range(0, parts.size())
+                .forEach(part -> ownColumns.put(parts.get(part).exprId(), stored.get(part)));
+        leaves.put(column.exprId(), parts);
     }
 
     /** A caller that runs no stages has not called {@link #measure}. It gets as much as the driver can find. */
@@ -217,36 +257,35 @@ public final class ParquetScan {
 
     /** The stored column behind one of the scan's, if we read it ourselves. */
     private Optional<ScanColumn> flatColumn(Attribute column) {
-        int index = SideLayout.indexOf(column, Expressions.list(scan.output()));
-        return index >= 0 && index < scan.requiredSchema().size()
-                ? Optional.ofNullable(
-                        flatByName.get(scan.requiredSchema().fields()[index].name()))
-                : Optional.empty();
+        return Optional.ofNullable(ownColumns.get(column.exprId()));
     }
 
     private TaskReader reader(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning) {
         List<Attribute> output = Expressions.list(scan.output());
         List<StructField> stored = List.of(scan.requiredSchema().fields());
-        List<Integer> wanted = columns.stream()
+        Map<ScanColumn, ScanColumn> withDictionary = new LinkedHashMap<>();
+        IntStream.range(0, columns.size())
+                .forEach(index -> flatColumn(columns.get(index))
+                        .ifPresent(column -> withDictionary.putIfAbsent(column, column.with(dictionaries.get(index)))));
+        List<ScanColumn> flat = List.copyOf(withDictionary.keySet());
+        List<Integer> afterFlat = columns.stream()
+                .filter(column -> flatColumn(column).isEmpty())
                 .map(column -> SideLayout.indexOf(column, output))
-                .toList();
-        Map<Boolean, List<Integer>> isFlat = wanted.stream()
-                .distinct()
                 .filter(index -> index < stored.size())
-                .collect(Collectors.partitioningBy(
-                        index -> readsItself(stored.get(index).name())));
-        List<StructField> others = isFlat.get(false).stream().map(stored::get).toList();
-        List<Integer> sideBySide = new ArrayList<>(isFlat.get(true));
-        sideBySide.addAll(isFlat.get(false));
-        IntStream.range(stored.size(), output.size()).forEach(sideBySide::add);
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<StructField> others = afterFlat.stream().map(stored::get).toList();
+        IntStream.range(stored.size(), output.size()).forEach(afterFlat::add);
+        List<Integer> wanted = columns.stream()
+                .map(column -> flatColumn(column)
+                        .map(flat::indexOf)
+                        .orElseGet(() -> flat.size() + afterFlat.indexOf(SideLayout.indexOf(column, output))))
+                .toList();
         return new TaskReader(
-                isFlat.get(true).stream()
-                        .map(index ->
-                                flatByName.get(stored.get(index).name()).with(dictionaries.get(wanted.indexOf(index))))
-                        .toList(),
+                List.copyOf(withDictionary.values()),
                 others.isEmpty() ? null : FallbackReader.of(scan, others),
                 scan.relation().partitionSchema(),
-                wanted.stream().map(sideBySide::indexOf).toList(),
+                wanted,
                 tuning.batchRows(),
                 RowGroupFilter.usesStatistics(
                         scan.relation().sparkSession().sessionState().conf(),

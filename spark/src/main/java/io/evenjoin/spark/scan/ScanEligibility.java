@@ -2,6 +2,8 @@ package io.evenjoin.spark.scan;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
+import io.evenjoin.spark.nested.NestedType;
+import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
@@ -68,7 +70,9 @@ record ScanEligibility(
         SQLConf conf = scan.relation().sparkSession().sessionState().conf();
         ParquetOptions options = new ParquetOptions(scan.relation().options(), conf);
         List<ScanColumn> columns = asJava(scan.requiredSchema()).stream()
-                .flatMap(field -> column(field).stream())
+                .flatMap(field -> NestedType.isNested(field.dataType()) && ParquetScan.readsLeaves(conf)
+                        ? leaves(field).stream()
+                        : column(field).stream())
                 .toList();
         boolean plain =
                 scan.requiredSchema().size() + scan.relation().partitionSchema().size()
@@ -135,15 +139,29 @@ record ScanEligibility(
      * a safe bound for milliseconds and microseconds. INT96 has no statistics, and so never passes.
      */
     private static boolean hasNoAncientValue(ScanColumn column, Footer footer) {
+        ColumnPath path = ColumnPath.get(footer.pathOf(column).toArray(String[]::new));
         return footer.withStatistics()
                 .filter(file -> file.getBlocks().stream()
                         .flatMap(group -> group.getColumns().stream())
-                        .filter(chunk -> chunk.getPath().equals(ColumnPath.get(column.name())))
+                        .filter(chunk -> chunk.getPath().equals(path))
                         .allMatch(chunk -> chunk.getStatistics().hasNonNullValue()
                                 ? chunk.getStatistics().genericGetMin() instanceof Number least
                                         && least.longValue() >= RebaseDateTime.lastSwitchJulianDay()
                                 : chunk.getStatistics().getNumNulls() == chunk.getValueCount()))
                 .isPresent();
+    }
+
+    /** The columns that stand for a nested field. None if our reader cannot read them all. */
+    private static List<ScanColumn> leaves(StructField field) {
+        List<NestedType.Part> parts = new NestedType(field.dataType()).parts();
+        List<ScanColumn> leaves = parts.stream()
+                .filter(part -> EntryFormat.fits(
+                        part.path().maxRepetition(), part.path().maxDefinition()))
+                .flatMap(part -> column(DataTypes.createStructField(field.name(), part.valueType(), true))
+                        .map(leaf -> leaf.at(part.path()))
+                        .stream())
+                .toList();
+        return leaves.size() == parts.size() ? leaves : List.of();
     }
 
     static Optional<ScanColumn> column(StructField field) {

@@ -35,7 +35,7 @@ final class BatchFiles implements FileProducer {
 
     @Override
     public Written write(PendingCommit commit, Runnable awaitWorkers, JoinProgress progress) {
-        BatchProducer producer = planner.apply(commit);
+        BatchProducer producer = blamingChangedInputs(() -> planner.apply(commit));
         StagingSinks sinks = StagingSinks.of(commit, producer.shape(), request);
         awaitWorkers.run();
         JoinOutcome<? extends List<DataFile>> outcome = withUnchangedInputs(() -> producer.run(sinks, progress));
@@ -60,21 +60,22 @@ final class BatchFiles implements FileProducer {
         return new Written(request.partitioning().place(sinks.complete(written)), outcome.report());
     }
 
-    /**
-     * Runs the work and checks that no input has changed. A change can cause any failure, so
-     * failures are checked too.
-     */
+    /** Runs the work and checks that no input has changed. */
     private <T> T withUnchangedInputs(Supplier<T> work) {
-        T outcome;
+        T outcome = blamingChangedInputs(work);
+        scans.forEach(ScannedFiles::requireUnchanged);
+        return outcome;
+    }
+
+    /** A change of an input can cause any failure, so failures are checked too. */
+    private <T> T blamingChangedInputs(Supplier<T> work) {
         try {
-            outcome = work.get();
+            return work.get();
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             if (JobFailures.mayComeOfChangedInput(failure)) {
                 scans.forEach(ScannedFiles::requireUnchanged);
             }
             throw failure;
         }
-        scans.forEach(ScannedFiles::requireUnchanged);
-        return outcome;
     }
 }

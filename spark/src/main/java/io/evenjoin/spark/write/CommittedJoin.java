@@ -145,7 +145,10 @@ public final class CommittedJoin {
             JoinProgress progress,
             AtomicReference<StagedJoin> staged) {
         BatchFiles files = new BatchFiles(
-                spark, inputs.query(), request, commit -> new Limited(asRequested(planner.get()), commit));
+                spark,
+                inputs.query(),
+                request,
+                commit -> new Limited(asRequested(planner.get()).inLeaves(), commit));
         return write.runAttempts(monitor, progress, latch -> {
             try (StagedJoin written = staged.getAndSet(null)) {
                 return written == null

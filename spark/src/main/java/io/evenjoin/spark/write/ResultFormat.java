@@ -28,8 +28,8 @@ public interface ResultFormat extends Serializable {
             return PartitionedFormat.of(shape, request.partitioning(), adopt);
         }
         return shape.isPacked()
-                ? new Packed(ParquetLayouts.packed(shape.schema(), shape.columns()))
-                : new Plain(adopt.apply(ParquetLayouts.of(shape.schema(), shape.columns())));
+                ? new Packed(ParquetLayouts.packed(shape.schema(), shape.columns(), shape.firstLeaves()))
+                : new Plain(adopt.apply(shape.layout(field -> true)));
     }
 
     long writerMemoryBytes();

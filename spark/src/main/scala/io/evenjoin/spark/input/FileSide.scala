@@ -4,6 +4,7 @@ import scala.annotation.tailrec
 import scala.collection.compat._
 import scala.jdk.OptionConverters._
 
+import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
 import io.evenjoin.spark.rows.{Expressions, Infallible, NullOnError}
 import io.evenjoin.spark.scan.ParquetScan
@@ -36,6 +37,14 @@ private[spark] final class FileSide(
   def open(): Option[ParquetScan] = {
     (nodes.flatMap(_.expressions) ++ scan.dataFilters).foreach(Subqueries.await)
     (if (keepsRows) ParquetScan.of(scan) else ParquetScan.pruned(scan)).toScala
+  }
+
+  /** The same side on an open reader. It reads a struct's field as that leaf, and has the leaves as further columns. */
+  def on(reader: ParquetScan): FileSide = {
+    val leaves = LeafColumns.of(scan.output)(reader.leavesOf)
+    val own = values.toSeq.map { case (column, value) => column -> leaves.readingLeaves(value) }
+    val further = leaves.parts.values.flatten.map(leaf => leaf -> (leaf: Expression))
+    new FileSide(scan, nodes, conjuncts.map(leaves.readingLeaves), AttributeMap(own ++ further))
   }
 
   /** The filter and projection that turn the scan's batches into these columns of the side. */

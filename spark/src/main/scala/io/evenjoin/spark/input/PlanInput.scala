@@ -5,6 +5,7 @@ import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.JoinInput
 import io.evenjoin.spark.metrics.JoinMetrics
+import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.stage.StageRunner
 import org.apache.spark.rdd.RDD
@@ -20,7 +21,7 @@ import org.apache.spark.sql.execution._
 final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends JoinInput {
   private val side = FileSide.of(child, droppedIfNull)
   private val plainScan = side.filter(_.isPlain)
-  private lazy val parquet = for (files <- side; reader <- files.open()) yield new FileInput(files, reader)
+  private lazy val parquet = for (files <- side; reader <- files.open()) yield new FileInput(files.on(reader), reader)
   private lazy val chosen: JoinInput = parquet.getOrElse(new SparkInput(child, plainScan))
 
   /** Reads the footers now, and not when they are first needed. */
@@ -28,6 +29,9 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
     val _ = parquet
     this
   }
+
+  /** Those of its nested columns whose leaves can be scanned in their place. It reads the footers. */
+  private[spark] def leaves: LeafColumns = parquet.fold(LeafColumns.Empty)(files => LeafColumns.of(child.output)(files.leavesOf))
 
   override def scan(
       columns: java.util.List[Attribute],

@@ -71,10 +71,11 @@ case class EvenJoinExec(
   def operands: Operands = errorCheck.operands
 
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
-  def openInputs(): Unit = {
-    val both = newInputs()
+  def openInputs(): Both[PlanInput] = {
+    val both = Option(opened.get).getOrElse(newInputs())
     Concurrently.map(Seq(both.left, both.right).asJava, (input: PlanInput) => input.open())
     opened.set(both)
+    both
   }
 
   /** Makes the output that goes to Spark's operators. They have read none of it yet, so the run may start over. */
@@ -82,9 +83,13 @@ case class EvenJoinExec(
     RetryPolicy.runUnread(() => output(newRun(packing, JoinProgress.NONE, repeatable = true)))
 
   /** @param repeatable see [[JoinRun]] */
-  def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean): JoinRun = {
+  def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean): JoinRun = newRun(packing, progress, repeatable, None)
+
+  private[operator] def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean, inLeaves: Option[LeafJoin]): JoinRun = {
+    val ahead = Option(opened.getAndSet(null))
     reruns.check()
-    inputs = Option(opened.getAndSet(null)).getOrElse(newInputs())
+    inputs = inLeaves.map(_.inputs).orElse(ahead).getOrElse(newInputs())
+    val operands = inLeaves.fold(this.operands)(_.operands)
     val now = ClusterSize.now(sparkContext, inputs.left.sourceBytes + inputs.right.sourceBytes)
     val cluster = getTagValue(EvenJoinExec.Fingerprint).filter(_ => repeatable && !packing.aggregated)
       .fold(now)(join => now.orFirstSeen(sparkContext, ("run", join)))

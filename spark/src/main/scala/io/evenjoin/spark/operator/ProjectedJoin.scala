@@ -3,6 +3,7 @@ package io.evenjoin.spark.operator
 import scala.annotation.tailrec
 
 import io.evenjoin.spark.input.Subqueries
+import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.plan.TagNumberedRows
 import io.evenjoin.spark.projection.{Pipeline, ProjectionPlan, ProjectionPlanner}
 import io.evenjoin.spark.shim.{BroadcastTable, SessionScope}
@@ -38,8 +39,13 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
     }
   }
 
-  def projection(indicator: Boolean): ProjectionPlan = SessionScope.run(operator.session) {
-    ProjectionPlanner.plan(operator.operands.layouts, operator.condition, nodes, plan.output, indicator)
+  /** Reads the footers, if it has nested columns. */
+  private[operator] def inLeaves(): Option[LeafJoin] =
+    SessionScope.run(operator.session)(LeafJoin.of(operator, Pipeline.of(nodes, plan.output, identity).evaluated))
+
+  private[operator] def projection(indicator: Boolean, inLeaves: Option[LeafJoin]): ProjectionPlan = SessionScope.run(operator.session) {
+    val (operands, leaves) = inLeaves.fold((operator.operands, LeafColumns.Empty))(join => (join.operands, join.leaves))
+    ProjectionPlanner.plan(operands.layouts, operator.condition, nodes, plan.output, indicator, leaves)
   }
 }
 

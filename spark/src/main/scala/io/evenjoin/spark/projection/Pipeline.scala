@@ -19,7 +19,17 @@ import org.apache.spark.sql.execution.metric.SQLMetric
  *
  * @param output the result's columns
  */
-private[spark] final case class Pipeline(operations: Seq[Pipeline.Operation], output: Seq[Expression])
+private[spark] final case class Pipeline(operations: Seq[Pipeline.Operation], output: Seq[Expression]) {
+
+  /** All that it evaluates. A column that it only hands on is not among that. */
+  def evaluated: Seq[Expression] = output.filterNot(_.isInstanceOf[Attribute]) ++ operations.flatMap {
+    case Pipeline.Define(column) => Seq(column.child)
+    case Pipeline.Keep(conjunct) => Seq(conjunct)
+    case lookup: Pipeline.LookUp => lookup.keys :+ lookup.condition
+    case python: Pipeline.CallPython => python.udfs
+    case _: Pipeline.Count => Nil
+  }
+}
 
 private[spark] object Pipeline extends PredicateHelper {
   sealed trait Operation

@@ -5,6 +5,7 @@ import scala.collection.mutable
 
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.result.ResultColumn
+import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Keep, LookUp}
 import io.evenjoin.spark.rows.{Expressions, SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
@@ -186,19 +187,21 @@ object ProjectionPlanner extends PredicateHelper {
    *
    * @param nodes the operators over the join, the lowest first
    * @param indicator whether the result has pandas' indicator after the columns `output`
+   * @param leaves the nested columns that the layouts have as leaves. The plan says where such a column's first leaf is.
    */
-  def plan(
+  private[spark] def plan(
       layouts: Both[SideLayout],
       condition: Expression,
       nodes: Seq[SparkPlan],
       output: Seq[Attribute],
-      indicator: Boolean): ProjectionPlan = {
+      indicator: Boolean,
+      leaves: LeafColumns): ProjectionPlan = {
     val planner = new ProjectionPlanner(layouts)
     def areKeys(left: Attribute, right: Attribute) =
       Seq(left, right).map(planner.locate(_).map(_.side)) == Seq(Some(Side.LEFT), Some(Side.RIGHT)) &&
         splitConjunctivePredicates(condition).exists(_.semanticEquals(EqualTo(left, right)))
     val coalesced = mutable.LinkedHashMap.empty[Both[Attribute], Attribute]
-    val pipeline = Pipeline.of(nodes, output, _.transformUp {
+    val pipeline = Pipeline.of(nodes, output, leaves.readingLeaves(_).transformUp {
       case key @ Coalesce(Seq(left: Attribute, right: Attribute)) if areKeys(left, right) =>
         coalesced.getOrElseUpdate(new Both(left, right), Alias(key, left.name)().toAttribute)
     })
@@ -207,6 +210,10 @@ object ProjectionPlanner extends PredicateHelper {
     val extra = Option.when(indicator)(planner.addIndicator())
     planner.addCoalescedKeys(coalesced.toSeq)
     pipeline.operations.foreach(planner.add)
-    planner.finish(pipeline.output ++ extra, keepsRows = !pipeline.operations.exists(_.isInstanceOf[Count]))
+    val columns = pipeline.output.map {
+      case column: Attribute => leaves.expand(column).head
+      case value => value
+    }
+    planner.finish(columns ++ extra, keepsRows = !pipeline.operations.exists(_.isInstanceOf[Count]))
   }
 }

@@ -16,7 +16,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import org.apache.spark.sql.types.{LongType, StructField, StructType}
 
 /**
- * Reads with Spark's reader the columns that ours cannot, such as nested ones. Spark reads whole
+ * Reads with Spark's reader the columns that ours cannot, such as variants. Spark reads whole
  * row groups, so the rows before the range are skipped. Each row's index in its file is checked,
  * since the row is zipped with our reader's columns.
  */

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.Row;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** What a query gave, as a case file shows it: its rows in sorted order, or the one line {@code error CLASS}. */
 record Outcome(List<String> lines, Throwable failure) {
@@ -58,6 +59,17 @@ record Outcome(List<String> lines, Throwable failure) {
             return IntStream.range(0, struct.size())
                     .mapToObj(field -> text(struct.get(field)))
                     .collect(Collectors.joining(",", "[", "]"));
+        }
+        if (value instanceof scala.collection.Map<?, ?> map) {
+            return CollectionConverters.asJava(map).entrySet().stream()
+                    .map(entry -> text(entry.getKey()) + " -> " + text(entry.getValue()))
+                    .sorted()
+                    .collect(Collectors.joining(",", "{", "}"));
+        }
+        if (value instanceof scala.collection.Seq<?> array) {
+            return CollectionConverters.asJava(array).stream()
+                    .map(Outcome::text)
+                    .collect(Collectors.joining(",", array.size() + "[", "]"));
         }
         return value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : String.valueOf(value);
     }

@@ -105,8 +105,13 @@ final class Sessions {
 
     /** Stores a query's rows as Parquet, to be read under this name. */
     void table(String name, String query) {
-        String path = newPath().toString();
-        stock.sql(query).write().parquet(path);
+        Path files = newPath();
+        stock.sql(query).write().parquet(files.toString());
+        table(name, files);
+    }
+
+    void table(String name, Path files) {
+        String path = files.toString();
         stock.read().parquet(path).createOrReplaceTempView(name);
         ours.read().schema(stock.table(name).schema()).parquet(path).createOrReplaceTempView(name);
     }

@@ -166,6 +166,7 @@ class SqlFuzzTest {
         settings.put(Setting.MAX_FAN_OUT.key(), dice.pick(2, 64));
         settings.put(Setting.SAMPLE_STRIDE.key(), dice.pick(1, 4, 1000));
         settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
+        settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
         return apply(sessions, settings);
     }
 

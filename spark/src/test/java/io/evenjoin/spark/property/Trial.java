@@ -68,6 +68,7 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
                             Setting.KEYS_FIRST.key(),
                             List.of("never", "filter", "auto", "bits").get(form));
         }
+        spark.conf().set(Setting.NESTED_LEAVES.key(), query.sql().hashCode() % 5 != 0);
         for (Side side : Side.values()) {
             spark.read().parquet(tables.path(side)).createOrReplaceTempView(side.of("l", "r"));
         }

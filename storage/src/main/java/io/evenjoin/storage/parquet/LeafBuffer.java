@@ -112,7 +112,7 @@ final class LeafBuffer implements Shredder.Leaf {
         nulls++;
     }
 
-    /** Adds rows to a top-level leaf. */
+    /** Adds rows to a top-level leaf, or rows without nulls to any leaf outside a list. */
     void gather(Column column, int[] rows, int from, int to) {
         if (column.nulls() != null) {
             gatherLevels(column.nulls(), rows, from, to);
@@ -120,14 +120,32 @@ final class LeafBuffer implements Shredder.Leaf {
         values.gather(column, rows, from, to);
     }
 
+    /** Adds entries whose levels are at the start of these arrays. A leaf outside any list needs no repetition levels. */
+    void gatherEntries(
+            Column column, int[] positions, int from, int to, int[] repetitionLevels, int[] definitionLevels) {
+        int count = to - from;
+        if (repeated) {
+            repetitions.addAll(repetitionLevels, 0, count);
+            addRowStarts(repetitionLevels, count);
+        }
+        int missing = 0;
+        for (int i = 0; i < count; i++) {
+            missing += (definitionLevels[i] - defined) >>> 31;
+        }
+        if (missing > 0) {
+            definitions.fillUpTo(values.count(), defined);
+            definitions.addAll(definitionLevels, 0, count);
+            nulls += missing;
+        }
+        values.gather(column, positions, from, to);
+    }
+
     /** Stores the entries of these rows in {@code entries}, in the same order and with the same repeats. */
     void listEntries(IndexList rows, IndexList entries) {
         entries.clear();
         int[] row = rows.indexes().array();
         for (int span = 0; span < rows.spans(); span++) {
-            for (int i = rows.from(span); i < rows.to(span); i++) {
-                entries.indexes().addRange(firstEntry(row[i]), firstEntry(row[i] + 1));
-            }
+            addEntries(row, rows.from(span), rows.to(span), entries.indexes());
             entries.endSpan(rows.times(span));
         }
     }
@@ -154,6 +172,16 @@ final class LeafBuffer implements Shredder.Leaf {
         kept.truncate(count);
     }
 
+    /** Most rows follow the one before them in the buffer, and their entries are then one range. */
+    private void addEntries(int[] rows, int from, int to, IntList entries) {
+        for (int start = from, end; start < to; start = end) {
+            for (end = start + 1; end < to && rows[end] == rows[end - 1] + 1; ) {
+                end++;
+            }
+            entries.addRange(firstEntry(rows[start]), firstEntry(rows[end - 1] + 1));
+        }
+    }
+
     private void startEntry(int repetition) {
         if (repeated) {
             repetitions.add(repetition);
@@ -161,6 +189,17 @@ final class LeafBuffer implements Shredder.Leaf {
                 rowStarts.add(values.count());
             }
         }
+    }
+
+    private void addRowStarts(int[] repetitionLevels, int count) {
+        int first = values.count();
+        int rows = rowStarts.extend(count);
+        int[] starts = rowStarts.array();
+        for (int i = 0; i < count; i++) {
+            starts[rows] = first + i;
+            rows += (repetitionLevels[i] - 1) >>> 31;
+        }
+        rowStarts.truncate(rows);
     }
 
     private void gatherLevels(boolean[] isNull, int[] rows, int from, int to) {

@@ -29,13 +29,17 @@ final class SideEncoder {
         /** The index of its first leaf among those of the whole schema. */
         final int firstLeaf;
 
-        /** Null for a flat field. */
+        /** Null unless the field is shredded. */
         final NestedField nested;
+
+        /** Null unless the field has a column for each leaf. */
+        final ResultField.Leaves inLeaves;
 
         boolean skipped;
 
-        Field(int column, List<ChunkEncoder> leaves, int firstLeaf, NestedField nested) {
-            this.column = column;
+        Field(ResultField field, List<ChunkEncoder> leaves, int firstLeaf, NestedField nested) {
+            this.column = field.source().index();
+            this.inLeaves = field instanceof ResultField.Leaves columns ? columns : null;
             this.leaves = leaves;
             this.firstLeaf = firstLeaf;
             this.nested = nested;
@@ -47,6 +51,9 @@ final class SideEncoder {
 
     /** The encoders of all leaves that are not skipped. */
     private final List<ChunkEncoder> chunks = new ArrayList<>();
+
+    /** Made when it is first needed. */
+    private LeafGatherer leafGatherer;
 
     private int bufferedRows;
 
@@ -70,7 +77,7 @@ final class SideEncoder {
                 NestedField nested = field instanceof ResultField.Shredded shredded
                         ? new NestedField(own, shredded.shredder(), leaves)
                         : null;
-                fields.add(new Field(field.source().index(), encoders, firstLeaf, nested));
+                fields.add(new Field(field, encoders, firstLeaf, nested));
                 chunks.addAll(encoders);
             }
             firstLeaf += own.getPaths().size();
@@ -104,8 +111,7 @@ final class SideEncoder {
     boolean fits(Chunk rows, long maxBytes) {
         long bytes = (long) LEVEL_BYTES * chunks.size() * rows.rows();
         for (Field field : fields) {
-            bytes +=
-                    field.skipped || rows.rows() == 0 ? 0 : bytesOf(rows.batch().column(field.column), rows);
+            bytes += field.skipped || rows.rows() == 0 ? 0 : bytesOf(field, rows);
         }
         return rows.rows() <= 1 || bytes <= maxBytes;
     }
@@ -164,6 +170,18 @@ final class SideEncoder {
         }
     }
 
+    private static long bytesOf(Field field, Chunk rows) {
+        if (field.inLeaves == null) {
+            return bytesOf(rows.batch().column(field.column), rows);
+        }
+        long bytes = 0;
+        for (int leaf = 0; leaf < field.leaves.size(); leaf++) {
+            int growth = field.leaves.get(leaf).leaf().isRepeated() ? LeafGatherer.MAX_GROWTH : 1;
+            bytes += growth * bytesOf(rows.batch().column(field.inLeaves.column(leaf)), rows);
+        }
+        return bytes;
+    }
+
     /**
      * Returns an upper bound on the rows' bytes in a column. If it has a dictionary of short entries, no id is read.
      */
@@ -180,11 +198,20 @@ final class SideEncoder {
             Column column = rows.batch().column(field.column);
             if (field.nested != null) {
                 field.nested.gather(column, rows.positions(), rows.from(), rows.to());
+            } else if (field.inLeaves != null) {
+                gatherLeaves(field, rows);
             } else if (!field.skipped) {
                 field.leaves.get(0).leaf().gather(column, rows.positions(), rows.from(), rows.to());
             }
         }
         bufferedRows += rows.rows();
         return bufferedRows - rows.rows();
+    }
+
+    private void gatherLeaves(Field field, Chunk rows) {
+        leafGatherer = leafGatherer == null ? new LeafGatherer() : leafGatherer;
+        for (int leaf = 0; leaf < field.leaves.size(); leaf++) {
+            leafGatherer.gather(field.inLeaves, leaf, field.leaves.get(leaf).leaf(), rows);
+        }
     }
 }

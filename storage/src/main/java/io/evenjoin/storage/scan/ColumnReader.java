@@ -42,7 +42,8 @@ final class ColumnReader {
     /** @param columns how many are read side by side */
     ColumnReader(ScanColumn column, int windowRows, int columns, Decompressor decompressor, Presence presence) {
         holdsBytes = column.holdsBytes();
-        pages = new PageReader(decompressor, column.dictionary(), columns);
+        // A list's dictionary is of whole rows, and not of the values in its pages.
+        pages = new PageReader(decompressor, column.isRepeated() ? null : column.dictionary(), columns);
         chunk = pages;
         dictionary = column.dictionary();
         ids = new int[dictionary == null ? 0 : windowRows];
@@ -151,7 +152,7 @@ final class ColumnReader {
         return others != 0;
     }
 
-    private static long totalLength(long[] ranges, int from, int to) {
+    static long totalLength(long[] ranges, int from, int to) {
         long total = 0;
         for (int i = from; i < to; i++) {
             total += ByteRange.length(ranges[i]);

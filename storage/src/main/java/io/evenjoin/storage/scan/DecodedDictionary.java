@@ -64,11 +64,16 @@ final class DecodedDictionary {
         valuesRead += values;
         if (job != null && !translated && valuesRead + values * WINDOWS_PER_CHUNK >= size) {
             translated = true;
-            for (int i = 0; i < size; i++) {
-                int length = ByteRange.length(entries[i]);
-                int id = job.idOf(bytes(), ByteRange.start(entries[i]), length);
-                entries[i] = id == Dictionary.ABSENT ? entries[i] : ByteRange.ofId(id, length);
-            }
+            translate(job, bytes(), entries, size);
+        }
+    }
+
+    /** Replaces each of the first ranges whose bytes the job's dictionary has by its id there. */
+    static void translate(Dictionary job, byte[] bytes, long[] ranges, int count) {
+        for (int i = 0; i < count; i++) {
+            int length = ByteRange.length(ranges[i]);
+            int id = job.idOf(bytes, ByteRange.start(ranges[i]), length);
+            ranges[i] = id == Dictionary.ABSENT ? ranges[i] : ByteRange.ofId(id, length);
         }
     }
 

@@ -37,6 +37,9 @@ public final class DictionarySampler {
     private static final int MAX_PAGES_PER_FILE = 32;
     private static final int MAX_PAGE_BYTES = 2 << 20;
 
+    private static final int LISTS_PER_FILE = 2048;
+    private static final int MAX_LIST_CHUNK_BYTES = 16 << 20;
+
     /** A dictionary pays only if the average value occurs in at least this many of the sampled rows. */
     private static final int MIN_ROWS_PER_VALUE = 4;
 
@@ -57,7 +60,7 @@ public final class DictionarySampler {
                             file,
                             hadoop,
                             (open, footer) -> Optional.of(columns.stream()
-                                    .map(column -> pages(open, footer, column, reader))
+                                    .map(column -> pages(open, footer, column, reader, decompressor))
                                     .toList()))
                     .orElse(none);
         } catch (UncheckedIOException | EvenJoinException unreadable) {
@@ -123,8 +126,12 @@ public final class DictionarySampler {
                 .toList();
     }
 
-    private static List<Page> pages(InputParquetFile file, Footer footer, ScanColumn column, PageReader reader) {
+    private static List<Page> pages(
+            InputParquetFile file, Footer footer, ScanColumn column, PageReader reader, Decompressor decompressor) {
         Footer.Source source = footer.source(column).orElseThrow(() -> file.changed(null));
+        if (column.isRepeated()) {
+            return firstLists(file, footer, source, column, decompressor);
+        }
         long meanRows = (long) Arrays.stream(footer.rowGroupRows()).average().orElse(0);
         int wanted = (int) Math.min(MAX_PAGES_PER_FILE, ROWS_PER_FILE / (meanRows + 1) + 1);
         List<Page> pages = new ArrayList<>();
@@ -135,5 +142,32 @@ public final class DictionarySampler {
                     .ifPresent(page -> pages.add(new Page(page.values(), group.getNum_rows())));
         }
         return pages;
+    }
+
+    /** No file has a dictionary of whole lists, so some rows are read. A large chunk may be one giant page. */
+    private static List<Page> firstLists(
+            InputParquetFile file, Footer footer, Footer.Source source, ScanColumn column, Decompressor decompressor) {
+        Optional<RowGroup> sampled = footer.rowGroups().stream()
+                .filter(group -> group.getNum_rows() > 0)
+                .filter(group -> group.getColumns()
+                                .get(source.chunkIndex())
+                                .getMeta_data()
+                                .getTotal_uncompressed_size()
+                        <= MAX_LIST_CHUNK_BYTES)
+                .findFirst();
+        if (sampled.isEmpty()) {
+            return List.of();
+        }
+        ColumnReader reader = new ColumnReader(column, LISTS_PER_FILE, 1, decompressor, new Presence(LISTS_PER_FILE));
+        try {
+            reader.open(file, source, sampled.get());
+            int rows = reader.nextWindowRows(LISTS_PER_FILE);
+            reader.decode(rows, null, rows);
+            return reader.valueBytes(0, rows) > MAX_PAGE_BYTES
+                    ? List.of()
+                    : List.of(new Page(new Batch(rows, List.of(reader.take(0, rows))), rows));
+        } finally {
+            reader.close();
+        }
     }
 }

@@ -35,16 +35,29 @@ public final class Footer {
     private final FileMetaData metadata;
     private final Map<String, List<Field>> fieldsByLowerCaseName = new HashMap<>();
     private Boolean disjoint;
+    private SchemaTree tree;
 
-    /** A top-level field, and the index of its first column chunk in each row group. */
-    private record Field(SchemaElement element, int chunkIndex) {}
+    /** A top-level field, its index in the schema, and that of its first column chunk in each row group. */
+    private record Field(SchemaElement element, int schemaIndex, int chunkIndex) {}
 
-    /** Where a wanted column is in this file, and how to read it. */
-    record Source(SchemaElement element, int chunkIndex, Conversion conversion) {
+    /**
+     * Where a wanted column is in this file, and how to read it.
+     *
+     * @param leaf null for a flat column
+     */
+    record Source(SchemaElement element, int chunkIndex, Conversion conversion, StoredLeaf leaf) {
         Pages open(PageReader pages, InputParquetFile file, RowGroup group) {
+            ColumnMetaData chunk = group.getColumns().get(chunkIndex).getMeta_data();
+            if (leaf != null) {
+                return leaf.open(pages, file, chunk, group.getNum_rows());
+            }
             int maxDefinition = element.getRepetition_type() == FieldRepetitionType.OPTIONAL ? 1 : 0;
-            pages.open(file, element, group.getColumns().get(chunkIndex).getMeta_data(), 0, maxDefinition);
+            pages.open(file, element, chunk, 0, maxDefinition);
             return pages;
+        }
+
+        List<String> names() {
+            return leaf == null ? List.of(element.getName()) : leaf.names();
         }
     }
 
@@ -67,11 +80,13 @@ public final class Footer {
                 "its row groups do not add up to its rows");
         int leaves = 0;
         int descendantsLeft = 0;
+        int schemaIndex = 0;
         for (SchemaElement element : metadata.getSchema().subList(1, metadata.getSchemaSize())) {
+            schemaIndex++;
             if (descendantsLeft == 0) {
                 fieldsByLowerCaseName
                         .computeIfAbsent(lowerCase(element.getName()), unused -> new ArrayList<>())
-                        .add(new Field(element, leaves));
+                        .add(new Field(element, schemaIndex, leaves));
             } else {
                 descendantsLeft--;
             }
@@ -177,6 +192,11 @@ public final class Footer {
                 && hasDisjointChunks();
     }
 
+    /** The path in this file's schema of a column that can be read. */
+    public List<String> pathOf(ScanColumn column) {
+        return source(column).orElseThrow().names();
+    }
+
     /** The position of a column chunk's first page. */
     static long startOf(ColumnMetaData chunk) {
         long dictionaryAt = chunk.getDictionary_page_offset();
@@ -211,18 +231,37 @@ public final class Footer {
      */
     Optional<Source> source(ScanColumn column) {
         List<Field> matches = fieldsByLowerCaseName.getOrDefault(lowerCase(column.name()), List.of());
-        if (matches.size() != 1) {
+        if (matches.size() != 1 || !matches.get(0).element().getName().equals(column.name())) {
             return Optional.empty();
         }
+        if (column.path() != null) {
+            return LeafSearch.find(tree().node(matches.get(0).schemaIndex()), column, this::firstChunkBytes)
+                    .map(StoredLeaf::source);
+        }
         SchemaElement element = matches.get(0).element();
-        if (!element.getName().equals(column.name())
-                || !element.isSetType()
+        if (!element.isSetType()
                 || !element.isSetRepetition_type()
                 || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
             return Optional.empty();
         }
         return column.conversionFrom(element)
-                .map(conversion -> new Source(element, matches.get(0).chunkIndex(), conversion));
+                .map(conversion -> new Source(element, matches.get(0).chunkIndex(), conversion, null));
+    }
+
+    private synchronized SchemaTree tree() {
+        if (tree == null) {
+            tree = new SchemaTree(schema());
+        }
+        return tree;
+    }
+
+    private long firstChunkBytes(SchemaTree.Node leaf) {
+        return rowGroups().stream()
+                .limit(1)
+                .map(group -> group.getColumns().get(leaf.chunkIndex()))
+                .mapToLong(chunk ->
+                        chunk.isSetMeta_data() ? chunk.getMeta_data().getTotal_uncompressed_size() : Long.MAX_VALUE)
+                .sum();
     }
 
     /** A damaged offset would give one column the pages of another, and nothing in a page says whose it is. */
@@ -247,16 +286,18 @@ public final class Footer {
         if (!chunk.isSetMeta_data() || chunk.isSetCrypto_metadata()) {
             return false;
         }
-        if (!chunk.getMeta_data()
-                .getPath_in_schema()
-                .equals(List.of(source.element().getName()))) {
+        StoredLeaf leaf = source.leaf();
+        if (!chunk.getMeta_data().getPath_in_schema().equals(source.names())
+                || (leaf != null && !leaf.canRead(chunk.getMeta_data()))) {
             return false;
         }
         MalformedFileException.check(
                 chunk.getMeta_data().getType() == source.element().getType(), "its footer's types disagree");
         // The footer has no checksum, and a count that is too small would drop rows unnoticed.
+        long surplus = chunk.getMeta_data().getNum_values() - group.getNum_rows();
         MalformedFileException.check(
-                chunk.getMeta_data().getNum_values() == group.getNum_rows(), "its footer's counts disagree");
+                surplus == 0 || (surplus > 0 && leaf != null && leaf.path().isRepeated()),
+                "its footer's counts disagree");
         // An encoding newer than the library is parsed as null.
         return !Decompressor.needsPlugIn(chunk.getMeta_data().getCodec())
                 && !chunk.getMeta_data().getEncodings().contains(null);

@@ -49,7 +49,16 @@ final class PageReader implements Pages {
             RleBitPackingDecoder repetitions,
             RleBitPackingDecoder levels,
             Decoder values,
-            int valueBytes) {}
+            int valueBytes) {
+        /** A page of values that are made as they are read. */
+        static Page withoutNulls(long rowsSkipped, int rows, Decoder values) {
+            return new Page(rowsSkipped, rows, null, null, values, 0);
+        }
+
+        Page withLevels(RleBitPackingDecoder others) {
+            return new Page(rowsSkipped, rows, repetitions, others, values, valueBytes);
+        }
+    }
 
     PageReader(Decompressor decompressor) {
         this(decompressor, null, 1);

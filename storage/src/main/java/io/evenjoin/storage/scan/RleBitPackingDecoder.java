@@ -28,6 +28,14 @@ final class RleBitPackingDecoder implements Decoder {
         this.widthBits = widthBits;
     }
 
+    /** Decodes that many packed bits, which have no header. */
+    static RleBitPackingDecoder ofBits(byte[] bits, int count) {
+        RleBitPackingDecoder decoder = new RleBitPackingDecoder(new ByteCursor(bits, 0, 0), 1);
+        decoder.packed = true;
+        decoder.leftInRun = count;
+        return decoder;
+    }
+
     @Override
     public void read(long[] values, int count) {
         for (int done = 0, end; done < count; done = end) {

@@ -9,6 +9,7 @@ import static org.apache.parquet.format.ConvertedType.UINT_32;
 import static org.apache.parquet.format.ConvertedType.UINT_8;
 
 import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.storage.nested.LeafPath;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Optional;
@@ -18,11 +19,12 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 
 /**
- * A top-level column to read, and the SQL type to read it as. Only a decimal has a precision and a scale.
+ * A top-level column or one of its leaves, and the SQL type to read it as. Only a decimal has a precision and a scale.
  *
  * @param dictionary if it is not null, the column's dictionary-encoded pages are read as ids in it
+ * @param path null for a flat column. Otherwise the name is that of the nested column, and the type is that of the leaf.
  */
-public record ScanColumn(String name, Kind kind, int precision, int scale, Dictionary dictionary)
+public record ScanColumn(String name, Kind kind, int precision, int scale, Dictionary dictionary, LeafPath path)
         implements Serializable {
     private static final int MAX_LONG_DIGITS = 18;
     private static final int UNSIGNED_LONG_DIGITS = 20;
@@ -48,12 +50,22 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
     }
 
     public ScanColumn(String name, Kind kind, int precision, int scale) {
-        this(name, kind, precision, scale, null);
+        this(name, kind, precision, scale, null, null);
     }
 
-    /** Only text may have a dictionary. */
+    /** Only text and lists may have a dictionary. */
     public ScanColumn with(Dictionary other) {
-        return new ScanColumn(name, kind, precision, scale, other);
+        return new ScanColumn(name, kind, precision, scale, other, path);
+    }
+
+    /** The leaf of this type at a place within the column. */
+    public ScanColumn at(LeafPath leaf) {
+        return new ScanColumn(name, kind, precision, scale, dictionary, leaf);
+    }
+
+    /** Whether it is a leaf within a list or a map. */
+    public boolean isRepeated() {
+        return path != null && path.isRepeated();
     }
 
     public boolean isText() {
@@ -61,6 +73,10 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
     }
 
     boolean holdsBytes() {
+        return isRepeated() || valuesAreBytes();
+    }
+
+    boolean valuesAreBytes() {
         return isText() || precision > MAX_LONG_DIGITS;
     }
 
@@ -98,9 +114,9 @@ public record ScanColumn(String name, Kind kind, int precision, int scale, Dicti
             return Optional.empty();
         }
         return switch (stored.getType()) {
-            case INT32, INT64 -> asStoredIf(!holdsBytes());
+            case INT32, INT64 -> asStoredIf(!valuesAreBytes());
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
-                Optional.of(holdsBytes() ? Conversion.BIG_ENDIAN_TO_SHORTEST : Conversion.BIG_ENDIAN_TO_LONG);
+                Optional.of(valuesAreBytes() ? Conversion.BIG_ENDIAN_TO_SHORTEST : Conversion.BIG_ENDIAN_TO_LONG);
             default -> Optional.empty();
         };
     }

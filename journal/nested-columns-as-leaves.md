@@ -1,0 +1,36 @@
+# Nested columns as leaves
+
+**Decision.** A nested column that only passes through a written join is replaced by ordinary columns: one for each leaf, and one for the presence of each innermost struct.
+A leaf within a list is a column of bytes, with each row's Parquet entries. Our reader makes those columns and our writer takes them; `core` and Spark's plan know nothing of it.
+
+## The problem
+
+Spark's reader read every nested column, we copied each value into an `UnsafeRow`, shuffled those bytes, and walked them again in the writer. That was
+[over half of the CPU time](profiles-of-logs.md) of `bid-requests`, and its shuffle was 6.5 times its input.
+
+## The options
+
+Only the last was built. The others were judged by reading the code.
+
+| option | why not |
+| --- | --- |
+| A new kind of column, with offsets and children | Every loop of the shuffle and the join would need a third case. |
+| One compact value for the whole field, in place of the `UnsafeRow` | A struct's text could not use the job's dictionaries, nor its numbers the bit packing. Every reader of Spark's form would pay for a conversion. |
+| A Catalyst rule that projects the leaves under the join and assembles them above it | Only the footers tell whether our reader can take a column. For all other files, each leaf would have to be cut out of Spark's form, which is slower than before. Plans and their digests would change too. |
+| Leaves below the plan, chosen for one run after the footers are read | |
+
+## How it works
+
+- `LeafSearch` follows the wanted type through each file's schema, and gives a table from the file's definition levels to the result's. So `required` fields, two-level lists
+  and reordered fields cost nothing later, and files of one table may differ in them.
+- `StructPages` and `ListPages` present a leaf as the pages of a flat column. So windows, bounded batches, dictionaries and selective reads exist once.
+- An entry of a list has one header byte, with both levels and the value's length (`EntryFormat`). The reader and the writer each run one loop over all entries, with no branch at a row's end.
+- `LeafJoin` chooses the columns. A field such as `device.geo.country` in a key, a filter or a projection is replaced by its leaf, so it does not keep the struct whole.
+  Any other use does, and so does the right side of an as-of join, whose ties are broken by the bytes of Spark's form.
+- A column stays with Spark's reader if any file lacks one of its fields, spells one in another case, needs its dates rebased, or has a type that our reader does not know.
+
+## Wrong guesses
+
+- `ScanColumn.holdsBytes` meant both that the values are bytes and that the column is. For a list of small decimals those differ, and the random types of `NestedFuzzTest` found wrong values at once.
+- Three cases in which the strings differed were Spark's fault: 4.3's vectorised reader returns other bytes of the page for `DELTA_BYTE_ARRAY` in uncompressed version 2 pages. pyarrow agreed with us on the one that we checked.
+- "The dictionary was missing" looked like a fault of Spark's page skipping. It was the test's: parquet-java's default `ValuesWriterFactory` is one object for all threads.
