@@ -63,8 +63,9 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.shuffle.compress", "false"),
             entry("spark.shuffle.checksum.enabled", "false"),
             // A reducer limits the bytes in flight by the reported block sizes. By default, a block of up to 100 MB is
-            // reported as one of average size.
-            entry("spark.shuffle.accurateBlockThreshold", "2m"),
+            // reported as one of average size. Every executor holds an entry for each block above this size, so it must
+            // be well above that of a large job's ordinary blocks. ShuffleCounts limits the spans of those in between.
+            entry("spark.shuffle.accurateBlockThreshold", "16m"),
             // Spark would give every task pages of 64 MB, each of them fresh memory to be zeroed.
             entry("spark.buffer.pageSize", "4m"),
             // A block then takes one system call, and not one for every 32 kB.

@@ -50,13 +50,18 @@ final class BucketJoin {
     private final List<KeyCount> deferred = new ArrayList<>();
     private Remainder remainder = Remainder.NONE;
 
+    /** Null unless they are collected. */
+    private final DeferredRows deferredRows;
+
     BucketJoin(
             JoinSpec spec,
             PairFilter filter,
             WorkUnit.Bucket bucket,
             TaskResources resources,
             TileEmitter emitter,
-            boolean dry) {
+            boolean dry,
+            DeferredRows deferredRows) {
+        this.deferredRows = deferredRows;
         this.dry = dry;
         this.spec = spec;
         this.filter = filter;
@@ -137,6 +142,9 @@ final class BucketJoin {
         BufferJoin join = new BufferJoin(spec, filter, buffers, resources);
         List<KeyCount> hot = new HotKeyDetector(spec, budget).in(join, buffers);
         deferred.addAll(hot);
+        if (deferredRows != null && !hot.isEmpty()) {
+            deferredRows.add(buffers, hot);
+        }
         Both<SpillableBuffer> cold = hot.isEmpty() ? buffers : without(buffers, isAmong(hot));
         BufferJoin ofCold = hot.isEmpty() ? join : new BufferJoin(spec, filter, cold, resources);
         Volume room = budget.output().minus(emitter.emitted());

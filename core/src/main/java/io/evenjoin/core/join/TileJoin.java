@@ -35,6 +35,7 @@ public final class TileJoin {
     private final boolean dry;
     private final TaskResources resources;
     private final TileEmitter emitter;
+    private DeferredRows deferredRows;
 
     public TileJoin(JoinSpec spec, PairFilter filter, WorkUnit unit, TaskResources resources) {
         this.spec = spec;
@@ -46,10 +47,15 @@ public final class TileJoin {
         emitter = new TileEmitter(spec, this.unit);
     }
 
+    /** Has a bucket add the rows of the keys that it defers to these. Call it before joining. */
+    public void collectDeferred(DeferredRows rows) {
+        deferredRows = rows;
+    }
+
     public OutputBatches join(Iterator<Frame> frames) {
         return emitter.measuring(
                 unit instanceof WorkUnit.Bucket bucket
-                        ? new BucketJoin(spec, filter, bucket, resources, emitter, dry).join(frames)
+                        ? new BucketJoin(spec, filter, bucket, resources, emitter, dry, deferredRows).join(frames)
                         : join(SpillableBuffer.receive(spec, unit.fetch(), frames, resources)));
     }
 

@@ -21,6 +21,7 @@ import org.roaringbitmap.RoaringBitmap;
  * @param bytesEmitted the sum of its output's {@link io.evenjoin.core.result.OutputBatch#bytes bytes}
  * @param keptMatches 0, or the {@link BlockMatches#checksum checksum} of matches that were too many for the driver,
  *     and have stayed on the worker
+ * @param deferredBytes the size of all the rows that it deferred if they were collected as {@link DeferredRows}, or else zero
  */
 public record TileOutcome(
         long pairs,
@@ -32,7 +33,8 @@ public record TileOutcome(
         long bytesScanned,
         double bytesEmitted,
         Remainder remainder,
-        long keptMatches)
+        long keptMatches,
+        long deferredBytes)
         implements Serializable {
     public TileOutcome(
             long pairs,
@@ -44,7 +46,7 @@ public record TileOutcome(
             long bytesScanned,
             double bytesEmitted,
             Remainder remainder) {
-        this(pairs, rows, matched, deferred, spilledBytes, packed, bytesScanned, bytesEmitted, remainder, 0);
+        this(pairs, rows, matched, deferred, spilledBytes, packed, bytesScanned, bytesEmitted, remainder, 0, 0);
     }
 
     /**
@@ -76,7 +78,32 @@ public record TileOutcome(
 
     public TileOutcome withKeptMatches(long checksum) {
         return new TileOutcome(
-                pairs, rows, Map.of(), deferred, spilledBytes, packed, bytesScanned, bytesEmitted, remainder, checksum);
+                pairs,
+                rows,
+                Map.of(),
+                deferred,
+                spilledBytes,
+                packed,
+                bytesScanned,
+                bytesEmitted,
+                remainder,
+                checksum,
+                deferredBytes);
+    }
+
+    TileOutcome withDeferredBytes(long bytes) {
+        return new TileOutcome(
+                pairs,
+                rows,
+                matched,
+                deferred,
+                spilledBytes,
+                packed,
+                bytesScanned,
+                bytesEmitted,
+                remainder,
+                keptMatches,
+                bytes);
     }
 
     public long rowsReceived() {

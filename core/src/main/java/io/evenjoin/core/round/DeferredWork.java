@@ -3,6 +3,7 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.join.DeferredRows;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeyCount;
@@ -105,14 +106,24 @@ final class DeferredWork {
         }
     }
 
-    /** Defers the rows that a bucket's task did not join. Its worker has cached the bucket, if it could. */
+    /** Defers the rows that a bucket's task did not join. Its worker has cached those or the bucket, if it could. */
     void addRemainder(Fetch bucket, TileOutcome outcome, String worker) {
         for (KeyCount part : outcome.deferred()) {
             KeyCount key = keys.merge(part.hash(), part, KeyCount::plus);
             jobSize.recordPairs(key.hash(), planner.spec().pairs(key.leftRows(), key.rightRows()));
         }
         joinedBelow[bucket.spans().get(0).partition()] = outcome.remainder().fromRank();
-        addSource(bucket, worker);
+        if (outcome.deferredBytes() == 0) {
+            addSource(bucket, worker);
+            return;
+        }
+        Both<Long> rows = outcome.rows().map(TileOutcome.Rows::deferred);
+        TaskCost cost = new TaskCost(rows.left() + rows.right(), 0, (double) outcome.deferredBytes(), List.of(worker));
+        sources.add(new Source(
+                bucket,
+                cost,
+                /* reduces= */ false,
+                new DeferredRows.Keys(outcome.deferred(), rows, outcome.deferredBytes())));
     }
 
     List<Source> sources() {

@@ -126,7 +126,8 @@ final class Round {
     /** Plans the stage "join". */
     private List<Task> firstTasks() {
         List<Task> units = new ArrayList<>(unshuffled);
-        hotKeys.forEach((key, blocks) -> units.addAll(tilesOf(key, blocks)));
+        Map<KeyCount, Tiling> tilings = tiler.tile(hotKeys);
+        hotKeys.forEach((key, blocks) -> units.addAll(tilesOf(key, blocks, tilings.get(key))));
         for (Side side : Side.values()) {
             paddingWithoutPartners.add(
                     side, counts.blocks(counts.routes().nullKeys().on(side)));
@@ -203,14 +204,13 @@ final class Round {
     }
 
     /** Returns the tasks that join a hot key in this round: none if it has only padding, or is deferred. */
-    private List<Task> tilesOf(KeyCount key, Both<List<ShuffleBlock>> blocks) {
+    private List<Task> tilesOf(KeyCount key, Both<List<ShuffleBlock>> blocks, Tiling decision) {
         if (key.leftRows() == 0 || key.rightRows() == 0) {
             paddingWithoutPartners.add(Side.LEFT, blocks.left());
             paddingWithoutPartners.add(Side.RIGHT, blocks.right());
             reportWithoutPartners(key);
             return List.of();
         }
-        Tiling decision = tiler.tile(key, blocks);
         if (decision instanceof Tiling.Packed packed) {
             accounting.packed(packed.key());
             return packed.tasks();

@@ -1,5 +1,6 @@
 package io.evenjoin.core.round;
 
+import io.evenjoin.core.join.DeferredRows;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Routes;
@@ -22,8 +23,13 @@ public interface Stages {
      *
      * @param reduces whether the mapper routes only what a {@link io.evenjoin.core.join.SemiJoinReduction} keeps of
      *     them
+     * @param keys null, or the only keys of the fetch that are routed, as {@link DeferredRows}
      */
-    record Source(Fetch fetch, TaskCost cost, boolean reduces) implements Serializable {
+    record Source(Fetch fetch, TaskCost cost, boolean reduces, DeferredRows.Keys keys) implements Serializable {
+        Source(Fetch fetch, TaskCost cost, boolean reduces) {
+            this(fetch, cost, reduces, null);
+        }
+
         Source(Fetch fetch, TaskCost cost) {
             this(fetch, cost, false);
         }

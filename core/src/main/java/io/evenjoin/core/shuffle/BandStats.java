@@ -12,6 +12,25 @@ public record BandStats(long[] least, long[] greatest, long[][] sample) implemen
     /** The statistics of every block in a join without a band. */
     public static final BandStats NONE = new BandStats(new long[0], new long[0], new long[0][]);
 
+    /** The driver keeps one sampled row of a block for as many rows as the shuffle has mappers, divided by this. */
+    private static final int MAPPERS_PER_SKIPPED_ROW = 32;
+
+    /**
+     * Returns what the driver keeps of a block's statistics. Beyond a thousand mappers that is a shorter sample, since a
+     * key then has many blocks.
+     */
+    BandStats thinned(long rows, int mappers) {
+        long size = Builder.MIN_SAMPLE + rows / Math.max(1, mappers / MAPPERS_PER_SKIPPED_ROW);
+        return sample.length == 0 || sample[0].length <= size ? this : withSample((int) size);
+    }
+
+    private BandStats withSample(int size) {
+        return new BandStats(
+                least,
+                greatest,
+                Arrays.stream(sample).map(values -> Arrays.copyOf(values, size)).toArray(long[][]::new));
+    }
+
     static final class Builder {
         private static final int MAX_SAMPLE = 64;
         private static final int MIN_SAMPLE = 4;
@@ -51,12 +70,7 @@ public record BandStats(long[] least, long[] greatest, long[][] sample) implemen
 
         BandStats build() {
             int size = (int) Math.min(rows, Math.min(MAX_SAMPLE, MIN_SAMPLE + rows / ROWS_PER_SAMPLE));
-            return new BandStats(
-                    least,
-                    greatest,
-                    Arrays.stream(sample)
-                            .map(values -> Arrays.copyOf(values, size))
-                            .toArray(long[][]::new));
+            return new BandStats(least, greatest, sample).withSample(size);
         }
     }
 }

@@ -7,12 +7,12 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.MapReport.Sent;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows and bytes that the mappers put in each bucket. They are kept for ranges of mappers, so that a bucket that is
@@ -20,40 +20,65 @@ import java.util.stream.IntStream;
  * driver's memory. Round 0 has so few buckets that it never does.
  */
 public final class BucketCounts {
-    /** The most statistics that are kept for ranges. Each takes 24 bytes. */
-    private static final int MAX_RANGE_STATS = 2 << 20;
+    /** The most statistics that are kept for ranges, unless there are very many buckets. Each takes 24 bytes. */
+    private static final int MAX_RANGE_STATS = 3 << 20;
+
+    private static final long MIN_STATS_PER_BUCKET = 32;
 
     /** A key becomes hot if it has at least this fraction of an oversized bucket's bytes. */
     private static final double DOMINANT_PART = 1.0 / 16;
 
     private final Routes routes;
     private final int mappers;
-    private final int rangeMappers;
-    private final Both<RowStats[]> totals;
-    /**
-     * The statistics by range of mappers, then by bucket as in {@link MapReport.Sent}; null for a range that has not
-     * read that side.
-     */
-    private final Both<long[][]> byRange;
-
+    private final Both<BucketWindow> totals = Both.of(side -> new BucketWindow());
     private final Map<Integer, Map<Long, Long>> dominantKeys = new HashMap<>();
+
+    /** The least power of two at which the statistics fit. It does not depend on the order of the reports. */
+    private int rangeMappers = 1;
+
+    private List<Both<BucketWindow>> byRange;
+    private long rangeStats;
 
     BucketCounts(Routes routes, int mappers) {
         this.routes = routes;
         this.mappers = mappers;
-        rangeMappers = routes.round() == 0 ? 1 : (int) ((long) mappers * routes.buckets() / MAX_RANGE_STATS + 1);
-        totals = Both.of(
-                side -> Collections.nCopies(routes.buckets(), RowStats.NONE).toArray(RowStats[]::new));
-        byRange = Both.of(side -> new long[mappers / rangeMappers + 1][]);
+        byRange = Stream.generate(() -> Both.of(side -> new BucketWindow()))
+                .limit(mappers)
+                .toList();
     }
 
-    void add(Side side, int mapper, int bucket, RowStats stats) {
-        totals.on(side)[bucket] = totals.on(side)[bucket].plus(stats);
-        int range = mapper / rangeMappers;
-        if (byRange.on(side)[range] == null) {
-            byRange.on(side)[range] = new long[routes.buckets() * Sent.STATS_WORDS];
+    /** Adds the first {@code count} partitions of a report, which are its buckets. */
+    void add(Side side, int mapper, Sent sent, int count) {
+        totals.on(side).add(sent, count);
+        BucketWindow range = byRange.get(mapper / rangeMappers).on(side);
+        rangeStats -= range.size();
+        range.add(sent, count);
+        rangeStats += range.size();
+        while (routes.round() > 0 && rangeStats > Math.max(MAX_RANGE_STATS, MIN_STATS_PER_BUCKET * routes.buckets())) {
+            doubleRanges();
         }
-        stats.addTo(byRange.on(side)[range], bucket);
+    }
+
+    private void doubleRanges() {
+        List<Both<BucketWindow>> merged = new ArrayList<>();
+        rangeStats = 0;
+        for (int range = 0; range < byRange.size(); range += 2) {
+            Both<BucketWindow> first = byRange.get(range);
+            if (range + 1 < byRange.size()) {
+                first.left().add(byRange.get(range + 1).left());
+                first.right().add(byRange.get(range + 1).right());
+            }
+            rangeStats += (long) first.left().size() + first.right().size();
+            merged.add(first);
+        }
+        byRange = merged;
+        rangeMappers *= 2;
+    }
+
+    /** Frees the memory of the ranges. Each bucket then has only one part. */
+    public void keepOnlyTotals() {
+        byRange = List.of(totals);
+        rangeMappers = Math.max(1, mappers);
     }
 
     void addDominantKey(long hash, long bytes) {
@@ -63,23 +88,13 @@ public final class BucketCounts {
     }
 
     public Fetch whole(int bucket) {
-        return fetch(bucket, 0, mappers, totals.map(stats -> stats[bucket]));
+        return fetch(bucket, 0, mappers, totals.map(all -> all.stats(bucket)));
     }
 
     /** Divides a bucket into parts of at most this size, or of one range. Each begins with a range that has rows. */
     public List<Fetch> parts(int bucket, Volume most) {
-        return parts(
-                bucket,
-                IntStream.iterate(0, from -> from < mappers, from -> from + rangeMappers)
-                        .boxed()
-                        .toList(),
-                most);
-    }
-
-    /** Like {@link #parts(int, Volume)}, for only the ranges that begin at these mappers. */
-    public List<Fetch> parts(int bucket, List<Integer> firstMappers, Volume most) {
         List<Fetch> parts = new ArrayList<>();
-        for (int from : firstMappers) {
+        for (int from = 0; from < mappers; from += rangeMappers) {
             Fetch range = range(bucket, from);
             if (range.rows() > 0) {
                 int last = parts.size() - 1;
@@ -89,6 +104,54 @@ public final class BucketCounts {
             }
         }
         return parts;
+    }
+
+    /**
+     * Divides what these mappers of round 0 wrote into fetches of one bucket each, and of at most this size or one block.
+     * Each block has a span of its own and the left ones come first, so a reader gets them in {@link StreamedFetch#ORDER}.
+     */
+    public List<Fetch> blocksInOrder(List<Integer> ofMappers, Volume most) {
+        int[] ordered = ofMappers.stream()
+                .sorted(Comparator.comparing(this::onlySide).thenComparingInt(mapper -> mapper))
+                .mapToInt(mapper -> mapper)
+                .toArray();
+        List<Fetch> fetches = new ArrayList<>();
+        for (int bucket = 0; bucket < routes.buckets(); bucket++) {
+            for (int from = 0; from < ordered.length; ) {
+                Fetch fetch = firstBlocks(bucket, ordered, from, most);
+                if (fetch.rows() > 0) {
+                    fetches.add(fetch);
+                }
+                from += fetch.blocks();
+            }
+        }
+        return fetches;
+    }
+
+    private Side onlySide(int mapper) {
+        Both<BucketWindow> written = byRange.get(mapper);
+        if (rangeMappers > 1 || (written.left().size() > 0 && written.right().size() > 0)) {
+            throw new IllegalStateException("The counts of mapper " + mapper + " are not those of one scan task");
+        }
+        return written.left().size() > 0 ? Side.LEFT : Side.RIGHT;
+    }
+
+    private Fetch firstBlocks(int bucket, int[] ordered, int from, Volume most) {
+        RowStats left = RowStats.NONE;
+        RowStats right = RowStats.NONE;
+        int to = from;
+        for (; to < ordered.length; to++) {
+            RowStats moreLeft = left.plus(byRange.get(ordered[to]).left().stats(bucket));
+            RowStats moreRight = right.plus(byRange.get(ordered[to]).right().stats(bucket));
+            if (left.rows() + right.rows() > 0
+                    && moreLeft.plus(moreRight).volume().exceeds(most)) {
+                break;
+            }
+            left = moreLeft;
+            right = moreRight;
+        }
+        return new Fetch(
+                routes.round(), new SingleBlockSpans(bucket, ordered, from, to), to - from, new Both<>(left, right));
     }
 
     /** Returns the keys that are known to have a large part of the bucket, each with an upper bound on its rows. */
@@ -104,8 +167,7 @@ public final class BucketCounts {
     }
 
     private Fetch range(int bucket, int fromMapper) {
-        Both<RowStats> stats = byRange.map(ranges -> ranges[fromMapper / rangeMappers])
-                .map(words -> words == null ? RowStats.NONE : RowStats.in(words, bucket));
+        Both<RowStats> stats = byRange.get(fromMapper / rangeMappers).map(range -> range.stats(bucket));
         return fetch(bucket, fromMapper, Math.min(mappers, fromMapper + rangeMappers), stats);
     }
 

@@ -3,8 +3,8 @@ package io.evenjoin.core.shuffle;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * What one mapper read, and how much it wrote for each partition.
@@ -31,14 +31,31 @@ public record MapReport(
         public RowStats stats(int index) {
             return RowStats.in(stats, index);
         }
+
+        long bytes() {
+            long bytes = 0;
+            for (int index = 0; index < partitions.length; index++) {
+                bytes += stats(index).bytes();
+            }
+            return bytes;
+        }
+
+        /** Relies on the partitions being in ascending order. */
+        int partitionsBelow(int partition) {
+            int found = Arrays.binarySearch(partitions, partition);
+            return found >= 0 ? found : -found - 1;
+        }
     }
 
     /** Sums up the counts and checksums of all its blocks. */
     long checksum() {
-        return LongStream.concat(
-                        LongStream.of(sent.left().stats()),
-                        LongStream.of(sent.right().stats()))
-                .sum();
+        long sum = 0;
+        for (Side side : Side.values()) {
+            for (long word : sent.on(side).stats()) {
+                sum += word;
+            }
+        }
+        return sum;
     }
 
     public long rowsRead() {

@@ -9,13 +9,12 @@ import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -25,12 +24,23 @@ import java.util.stream.IntStream;
 public final class ShuffleCounts {
     private static final String ANYWHERE = "";
 
+    /** With more partitions, Spark keeps only the average size of most of a mapper's blocks. */
+    private static final int ACCURATELY_SIZED_PARTITIONS = 2000;
+
+    /**
+     * Spark limits a reader's bytes in flight by that average, and so might fetch all the large blocks of a span at once.
+     * A span therefore ends once its blocks have this many bytes beyond {@link #SMALL_BLOCK_BYTES} each.
+     */
+    private static final long MAX_HIDDEN_BYTES = 16 << 20;
+
+    private static final long SMALL_BLOCK_BYTES = 2 << 20;
+
     private final Routes routes;
     private final boolean located;
     private final BucketCounts buckets;
-    private final Map<Integer, NavigableMap<Integer, ShuffleBlock>> blocksByPartition = new HashMap<>();
+    private final Map<Integer, SubPartitionCounts> blocksByPartition = new HashMap<>();
     private final Map<Long, HotKeyValue> hotKeyValues = new HashMap<>();
-    private final MapperInput[] mapperInputs;
+    private final AtomicReferenceArray<MapperInput> mapperInputs;
     private final long[] checksumByMapper;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
@@ -51,13 +61,13 @@ public final class ShuffleCounts {
         this.located = located;
         this.routes = routes;
         buckets = new BucketCounts(routes, mappers);
-        mapperInputs = new MapperInput[mappers];
+        mapperInputs = new AtomicReferenceArray<>(mappers);
         checksumByMapper = new long[mappers];
     }
 
     public synchronized void add(String worker, MapReport report) {
-        boolean first = mapperInputs[report.mapper()] == null;
-        mapperInputs[report.mapper()] = new MapperInput(worker, report.rowsRead(), report.bytesRead());
+        MapperInput input = new MapperInput(worker, report.rowsRead(), report.bytesRead());
+        boolean first = mapperInputs.getAndSet(report.mapper(), input) == null;
         rerunDiffered |= !first && checksumByMapper[report.mapper()] != report.checksum();
         if (first) {
             checksumByMapper[report.mapper()] = report.checksum();
@@ -73,21 +83,18 @@ public final class ShuffleCounts {
         rowsRead[side.ordinal()] += sent.rowsRead();
         rowsDropped[side.ordinal()] += sent.rowsDropped();
         maxRowBytes[side.ordinal()] = Math.max(maxRowBytes[side.ordinal()], sent.maxRowBytes());
-        for (int i = 0; i < sent.partitions().length; i++) {
+        bytesRouted[side.ordinal()] += sent.bytes();
+        int firstHot = sent.partitionsBelow(routes.buckets());
+        buckets.add(side, mapper, sent, firstHot);
+        for (int i = firstHot; i < sent.partitions().length; i++) {
             int partition = sent.partitions()[i];
-            bytesRouted[side.ordinal()] += sent.stats(i).bytes();
-            if (partition < routes.buckets()) {
-                buckets.add(side, mapper, partition, sent.stats(i));
-            } else {
-                blocksByPartition
-                        .computeIfAbsent(partition, any -> new TreeMap<>())
-                        .put(
-                                mapper,
-                                new ShuffleBlock(
-                                        new ShuffleBlock.Id(partition, mapper),
-                                        sent.stats(i),
-                                        sent.bandStats().getOrDefault(partition, BandStats.NONE)));
-            }
+            BandStats band = sent.bandStats().get(partition);
+            blocksByPartition
+                    .computeIfAbsent(partition, SubPartitionCounts::new)
+                    .add(
+                            mapper,
+                            sent.stats(i),
+                            band == null ? null : band.thinned(sent.stats(i).rows(), mapperInputs.length()));
         }
     }
 
@@ -101,7 +108,9 @@ public final class ShuffleCounts {
     }
 
     public synchronized List<MapperInput> mapperInputs() {
-        return List.of(mapperInputs);
+        return IntStream.range(0, mapperInputs.length())
+                .mapToObj(mapperInputs::get)
+                .collect(Collectors.toUnmodifiableList());
     }
 
     /** Notes what each mapper's split holds before its filter, as far as that is known. */
@@ -132,8 +141,8 @@ public final class ShuffleCounts {
         return location(block.id().mapper());
     }
 
-    public synchronized String location(int mapper) {
-        return located ? mapperInputs[mapper].worker() : ANYWHERE;
+    public String location(int mapper) {
+        return located ? mapperInputs.get(mapper).worker() : ANYWHERE;
     }
 
     public long rowsRead(Side side) {
@@ -189,15 +198,13 @@ public final class ShuffleCounts {
     }
 
     public List<ShuffleBlock> blocks(int partition) {
-        return blocks(new Span(partition, 0, mapperInputs.length));
+        return blocks(new Span(partition, 0, mapperInputs.length()));
     }
 
     /** Returns the blocks of a span. It returns none for a bucket, of which only sums are kept. */
     public List<ShuffleBlock> blocks(Span span) {
-        return List.copyOf(blocksByPartition
-                .getOrDefault(span.partition(), Collections.emptyNavigableMap())
-                .subMap(span.fromMapper(), span.toMapper())
-                .values());
+        SubPartitionCounts all = blocksByPartition.get(span.partition());
+        return all == null ? List.of() : all.blocks(span.fromMapper(), span.toMapper());
     }
 
     /** Returns the blocks that a fetch was made from. It relies on {@link #fetch} putting the left side's first. */
@@ -217,19 +224,18 @@ public final class ShuffleCounts {
                 - fetch.spans().stream()
                         .flatMap(span -> blocks(span).stream())
                         .filter(block ->
-                                mapperInputs[block.id().mapper()].worker().equals(worker))
+                                mapperInputs.get(block.id().mapper()).worker().equals(worker))
                         .mapToLong(block -> block.stats().bytes())
                         .sum();
     }
 
     public List<ShuffleBlock> blocks(Routes.SubPartitions subPartitions) {
-        return IntStream.range(subPartitions.firstPartition(), subPartitions.firstPartition() + subPartitions.count())
-                .boxed()
-                .flatMap(partition -> blocks(partition).stream())
-                .toList();
+        return new ConcatenatedBlocks(IntStream.range(0, subPartitions.count())
+                .mapToObj(index -> blocks(subPartitions.firstPartition() + index))
+                .toList());
     }
 
-    /** Returns a fetch of exactly these blocks, in as few spans as possible. */
+    /** Returns a fetch of exactly these blocks, in few spans. */
     public Fetch fetch(Both<List<ShuffleBlock>> blocks) {
         List<Span> spans = new ArrayList<>(spans(blocks.left()));
         spans.addAll(spans(blocks.right()));
@@ -250,19 +256,29 @@ public final class ShuffleCounts {
     }
 
     private List<Span> spans(List<ShuffleBlock> blocks) {
+        List<ShuffleBlock> sorted = new ArrayList<>(blocks);
+        sorted.sort(Comparator.comparingLong(block ->
+                (long) block.id().partition() << Integer.SIZE | block.id().mapper()));
+        long maxHidden = routes.partitions() > ACCURATELY_SIZED_PARTITIONS ? MAX_HIDDEN_BYTES : Long.MAX_VALUE;
         List<Span> spans = new ArrayList<>();
-        blocks.stream()
-                .map(ShuffleBlock::id)
-                .sorted(Comparator.comparingInt(ShuffleBlock.Id::partition).thenComparingInt(ShuffleBlock.Id::mapper))
-                .forEachOrdered(id -> {
-                    int last = spans.size() - 1;
-                    boolean adjacent = last >= 0
-                            && spans.get(last).partition() == id.partition()
-                            && blocksByPartition.get(id.partition()).lowerKey(id.mapper()) + 1
-                                    == spans.get(last).toMapper();
-                    int from = adjacent ? spans.remove(last).fromMapper() : id.mapper();
-                    spans.add(new Span(id.partition(), from, id.mapper() + 1));
-                });
+        for (int to = 0; to < sorted.size(); ) {
+            ShuffleBlock.Id first = sorted.get(to).id();
+            long hidden = 0;
+            do {
+                hidden += Math.max(0, sorted.get(to++).stats().bytes() - SMALL_BLOCK_BYTES);
+            } while (to < sorted.size()
+                    && hidden < maxHidden
+                    && areAdjacent(sorted.get(to - 1).id(), sorted.get(to).id()));
+            spans.add(new Span(
+                    first.partition(), first.mapper(), sorted.get(to - 1).id().mapper() + 1));
+        }
         return spans;
+    }
+
+    private boolean areAdjacent(ShuffleBlock.Id first, ShuffleBlock.Id second) {
+        SubPartitionCounts all = blocksByPartition.get(first.partition());
+        return first.partition() == second.partition()
+                && (first.mapper() + 1 == second.mapper()
+                        || all.blocksBefore(first.mapper()) + 1 == all.blocksBefore(second.mapper()));
     }
 }

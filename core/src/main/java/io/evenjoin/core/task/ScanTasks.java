@@ -1,10 +1,11 @@
 package io.evenjoin.core.task;
 
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
 import java.util.List;
 
-/** How finely the scan of one side is divided, once it is known what its tasks hold. */
+/** How finely the scan of one side is divided. */
 public final class ScanTasks {
     /** A task is left whole up to this many times a core's share of its side. */
     private static final double TOLERATED_SHARES = 1.5;
@@ -12,7 +13,27 @@ public final class ScanTasks {
     /** A piece is planned at half a share, since the rows may lie unevenly within the task too. */
     private static final int PIECES_PER_SHARE = 2;
 
+    /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
+    private static final long MAX_TASK_ROWS = 16_000_000;
+
+    /** However little memory a task has, smaller mappers would cost more in blocks than they save in spills. */
+    private static final long MIN_MAPPER_BYTES = 256 << 20;
+
     private ScanTasks() {}
+
+    /** Returns how many tasks scan a side of this size. */
+    public static int count(Volume side, int fewestPerCore, Tuning tuning) {
+        Volume largest = new Volume((double) Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()), maxMapperBytes(tuning));
+        long perCore = Math.max(fewestPerCore, 1 + (long) side.over(largest.times(tuning.cores())));
+        return (int) Math.min(perCore * tuning.cores(), 1 + (long) side.over(tuning.minTask()));
+    }
+
+    /** The most bytes of rows for a mapper. Spark's sorter holds that much, and would write more to disk twice. */
+    public static double maxMapperBytes(Tuning tuning) {
+        return tuning.hostShuffle().mode() == HostShuffle.Mode.OFF
+                ? Double.POSITIVE_INFINITY
+                : (double) Math.max(MIN_MAPPER_BYTES, tuning.taskMemoryBytes() / 2);
+    }
 
     /** Returns into how many pieces each task is to be cut. */
     public static List<Integer> pieces(List<Volume> tasks, Tuning tuning) {

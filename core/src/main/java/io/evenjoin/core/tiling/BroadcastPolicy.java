@@ -3,6 +3,7 @@ package io.evenjoin.core.tiling;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Chooses which of a round's keys that are hot in one table are joined by broadcast, so that their hot side stays where
@@ -29,14 +30,22 @@ public final class BroadcastPolicy {
         this.counts = counts;
     }
 
-    /** Decides whether to send the partners to each chunk in place, rather than both sides to the grid's tiles. */
-    boolean admit(List<ShuffleBlock> hot, List<ShuffleBlock> partners, Chunking inPlace, Chunking grid) {
-        int moreCopies = inPlace.count() - grid.count();
+    /** Returns the requests that a broadcast to these rows would make, or nothing if they are too many already. */
+    OptionalInt requests(List<ShuffleBlock> hot) {
         int otherWorkers = (int) hot.stream().map(counts::location).distinct().count() - 1;
-        boolean admitted = moreCopies * bytes(partners) < bytes(hot)
-                && moreCopies * cost(partners) < cost(hot)
-                && requests + otherWorkers <= MAX_REQUESTS;
-        requests += admitted ? otherWorkers : 0;
+        return requests + otherWorkers <= MAX_REQUESTS ? OptionalInt.of(otherWorkers) : OptionalInt.empty();
+    }
+
+    /** Whether it is cheaper to send the partners to each chunk in place than both sides to the grid's tiles. */
+    static boolean pays(List<ShuffleBlock> hot, List<ShuffleBlock> partners, Chunking inPlace, Chunking grid) {
+        int moreCopies = inPlace.count() - grid.count();
+        return moreCopies * bytes(partners) < bytes(hot) && moreCopies * cost(partners) < cost(hot);
+    }
+
+    /** Counts a broadcast's requests, unless they are too many. No other thread may use the policy meanwhile. */
+    boolean admit(int more) {
+        boolean admitted = requests + more <= MAX_REQUESTS;
+        requests += admitted ? more : 0;
         return admitted;
     }
 

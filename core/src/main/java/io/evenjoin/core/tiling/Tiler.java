@@ -19,8 +19,12 @@ import io.evenjoin.core.task.TaskLimits;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -43,41 +47,83 @@ import java.util.stream.Stream;
 public record Tiler(Planner planner, TaskLimits limits, ShuffleCounts counts, BroadcastPolicy broadcasts) {
     private static final int TOLERATED_OVERLOAD = 2;
 
-    /** Decides what this round does with a hot key that has rows on both sides. */
-    public Tiling tile(KeyCount key, Both<List<ShuffleBlock>> blocks) {
+    /** So many keys are laid out at once. Later ones then know whether a broadcast is still possible. */
+    private static final int KEYS_AT_ONCE = 128;
+
+    /** Fewer blocks are laid out in about the time that it takes to start threads. */
+    private static final int MIN_PARALLEL_BLOCKS = 10_000;
+
+    /** A key's tiling, and a cheaper one by broadcast, which is null if there is none. */
+    private record Options(Tiling plain, Supplier<Tiling> broadcast, int requests) {
+        Options(Tiling plain) {
+            this(plain, null, 0);
+        }
+    }
+
+    /**
+     * Decides what this round does with each hot key that has rows on both sides. The keys are laid out in parallel, and
+     * the result is as if they were taken one by one, in their order.
+     */
+    public Map<KeyCount, Tiling> tile(Map<KeyCount, Both<List<ShuffleBlock>>> blocksByKey) {
+        List<KeyCount> keys = blocksByKey.keySet().stream()
+                .filter(key -> key.leftRows() > 0 && key.rightRows() > 0)
+                .toList();
+        Map<KeyCount, Tiling> tilings = new HashMap<>();
+        for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
+            List<KeyCount> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+            long blocks = some.stream()
+                    .map(blocksByKey::get)
+                    .mapToLong(
+                            sides -> (long) sides.left().size() + sides.right().size())
+                    .sum();
+            List<Options> options = (blocks < MIN_PARALLEL_BLOCKS ? some.stream() : some.parallelStream())
+                    .map(key -> options(key, blocksByKey.get(key).map(List::copyOf)))
+                    .toList();
+            for (int index = 0; index < some.size(); index++) {
+                Options ofKey = options.get(index);
+                boolean admitted = ofKey.broadcast() != null && broadcasts.admit(ofKey.requests());
+                tilings.put(some.get(index), admitted ? ofKey.broadcast().get() : ofKey.plain());
+            }
+        }
+        return tilings;
+    }
+
+    private Options options(KeyCount key, Both<List<ShuffleBlock>> blocks) {
         TaskLimits ofKey = limits.forKey(ShuffleCounts.total(blocks.left())
                 .plus(ShuffleCounts.total(blocks.right()))
                 .volume());
         if (planner.spec().band().asOf()) {
-            return new AsOfTiler(planner.spec(), ofKey, counts, key).tile(blocks);
+            return new Options(new AsOfTiler(planner.spec(), ofKey, counts, key).tile(blocks));
         }
         if (planner.spec().band().exists()) {
-            return new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks);
+            return new Options(new BandTiler(planner.spec(), ofKey, counts).tile(key, blocks));
         }
         Grid grid = planner.grid(key, limits);
         if (isTooHeavy(key, grid, chunks(blocks, grid)) && canBeRepartitioned(key, grid, blocks)) {
-            return new Tiling.RepartitionByPosition();
+            return new Options(new Tiling.RepartitionByPosition());
         }
-        return tile(key, blocks, planner.grid(key, ofKey));
+        return options(key, blocks, planner.grid(key, ofKey));
     }
 
-    private Tiling tile(KeyCount key, Both<List<ShuffleBlock>> blocks, Grid grid) {
+    private Options options(KeyCount key, Both<List<ShuffleBlock>> blocks, Grid grid) {
         Both<Chunking> chunks = chunks(blocks, grid);
         Side hot = key.leftRows() >= key.rightRows() ? LEFT : RIGHT;
         KeyPath path = grid.path(key);
         if (planner.spec().packing().storesChunks()
                 && planner.spec().packs(key.leftRows(), key.rightRows())
                 && counts.isOneKey(key.hash())) {
-            return new PackedKeyPlanner(limits, counts).plan(key, path, blocks);
+            return new Options(new PackedKeyPlanner(limits, counts).plan(key, path, blocks));
         }
-        if (path == KeyPath.HOT_IN_ONE) {
+        Tiling plain = tiling(key, path, chunks, Optional.empty());
+        OptionalInt requests = path == KeyPath.HOT_IN_ONE ? broadcasts.requests(blocks.on(hot)) : OptionalInt.empty();
+        if (requests.isPresent()) {
             Chunking inPlace = Chunking.inPlace(blocks.on(hot), limits.input(idealRows(key, grid, hot)), counts);
-            if (broadcasts.admit(blocks.on(hot), blocks.on(hot.other()), inPlace, chunks.on(hot))) {
+            if (BroadcastPolicy.pays(blocks.on(hot), blocks.on(hot.other()), inPlace, chunks.on(hot))) {
                 Both<Chunking> broadcast = Both.of(side -> side == hot ? inPlace : chunks.on(side));
-                return tiling(key, path, broadcast, Optional.of(hot));
+                return new Options(plain, () -> tiling(key, path, broadcast, Optional.of(hot)), requests.getAsInt());
             }
         }
-        return tiling(key, path, chunks, Optional.empty());
+        return new Options(plain);
     }
 
     /** Returns how many candidate pairs a key's tiles will examine. */

@@ -12,6 +12,7 @@ import io.evenjoin.core.result.PackedChunk;
 import io.evenjoin.core.result.PackedTile;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
+import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.nio.file.Path;
@@ -96,6 +97,27 @@ class ExactnessTest {
 
         if (Seeds.runsAllCases()) {
             assertThat(twice).filteredOn(routed -> routed).hasSizeGreaterThan(twice.size() / 2);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shufflingByHostGivesTheTrueResult(JoinType type) {
+        List<Boolean> kept = Seeds.check(CASES_PER_TYPE / 2, random -> {
+            double[] speeds = random.doubles(pick(random, 1, 2, 3), 0.1, 1).toArray();
+            int cores = speeds.length * pick(random, 1, 4);
+            Job drawn = job(type, cores, random.nextInt(3) == 0, random);
+            HostShuffle.Mode mode =
+                    pick(random, HostShuffle.Mode.ALWAYS, HostShuffle.Mode.ALWAYS, HostShuffle.Mode.AUTO);
+            Tuning tuning = drawn.tuning().with(HostShuffle.of(mode, speeds.length, cores));
+            MemoryCluster cluster =
+                    check(new Job(type, drawn.condition(), drawn.nullsEqual(), tuning, drawn.tables()), speeds, random);
+            assertThat(cluster.routedTwice() || mode == HostShuffle.Mode.AUTO).isTrue();
+            return cluster.keptDeferredRows();
+        });
+
+        if (type.emitsPairs() && Seeds.runsAllCases()) {
+            assertThat(kept).filteredOn(each -> each).hasSizeGreaterThan(10);
         }
     }
 

@@ -58,7 +58,8 @@ record Job(
                 tuning.maxBuckets(),
                 true,
                 tuning.workers(),
-                tuning.maxTaskRows());
+                tuning.maxTaskRows(),
+                tuning.hostShuffle());
         return new Job(type, condition, nullsEqual, fixedOrder, tables, packing, asOf);
     }
 

@@ -1,5 +1,7 @@
 package io.evenjoin.core.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -7,6 +9,7 @@ import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.broadcast.Partners;
 import io.evenjoin.core.broadcast.Scans;
+import io.evenjoin.core.join.DeferredRows;
 import io.evenjoin.core.join.SemiJoinReduction;
 import io.evenjoin.core.join.SpillableBuffer;
 import io.evenjoin.core.join.TaskResources;
@@ -29,6 +32,8 @@ import io.evenjoin.core.shuffle.Mapper;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.shuffle.ShuffleCounts;
+import io.evenjoin.core.shuffle.StreamedFetch;
+import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.Task;
@@ -70,6 +75,8 @@ final class MemoryCluster implements Stages, Scans {
     private final int workers;
     private List<Side> routed = List.of(Side.values());
     private int reductions;
+    private final Map<Fetch, List<Frame>> deferredRows = new HashMap<>();
+    private boolean keptDeferredRows;
 
     /** @param speeds one for each worker */
     MemoryCluster(Job job, double[] speeds, Random random, Path spills, Consumer<OutputBatch> result) {
@@ -126,6 +133,10 @@ final class MemoryCluster implements Stages, Scans {
 
     double byteLoadRatio() {
         return scheduler.byteLoadRatio();
+    }
+
+    boolean keptDeferredRows() {
+        return keptDeferredRows;
     }
 
     boolean routedTwice() {
@@ -187,6 +198,16 @@ final class MemoryCluster implements Stages, Scans {
         }
         return route(routes, sources.stream().map(Source::cost).toList(), (mapper, resources) -> {
             Fetch fetch = sources.get(mapper).fetch();
+            if (StreamedFetch.reads(fetch)) {
+                StreamedFetch rows =
+                        new StreamedFetch(spec, fetch, framesOf(fetch).iterator());
+                return Stream.of(Side.values())
+                        .map(side -> input(side, rows.batches(side)))
+                        .toList();
+            }
+            if (sources.get(mapper).keys() != null) {
+                return deferredKeys(sources.get(mapper));
+            }
             Both<SpillableBuffer> buffers = SpillableBuffer.receive(spec, fetch, read(fetch), resources);
             if (sources.get(mapper).reduces()) {
                 SemiJoinReduction kept = new SemiJoinReduction(spec, job.condition()::retain, buffers, resources);
@@ -235,6 +256,10 @@ final class MemoryCluster implements Stages, Scans {
     private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
         try (TaskResources resources = resources()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
+            DeferredRows deferred = new DeferredRows(spec, bytes -> random.nextInt(50) > 0);
+            if (job.tuning().hostShuffle().mode() != HostShuffle.Mode.OFF && spec.defers()) {
+                join.collectDeferred(deferred);
+            }
             OutputBatches outputs = tile instanceof WorkUnit.Scan unit
                     ? join.join(read(tile.fetch()), scan(unit.split()))
                     : join.join(read(tile.fetch()));
@@ -255,7 +280,11 @@ final class MemoryCluster implements Stages, Scans {
             cover(
                     CodePath.SHARES,
                     tile instanceof WorkUnit.Chunks chunks && chunks.share().count() > 1);
-            return join.outcome();
+            TileOutcome outcome = deferred.reportIn(join.outcome());
+            if (outcome.deferredBytes() > 0) {
+                deferredRows.put(tile.fetch(), deferred.copy());
+            }
+            return outcome;
         }
     }
 
@@ -291,7 +320,27 @@ final class MemoryCluster implements Stages, Scans {
         return Table.batches(((Table.FileSplit) split).rows(), job.tuning().batchRows());
     }
 
+    /** Each run of a mapper may find the copy, or have lost it. */
+    private List<Mapper.Input> deferredKeys(Source source) {
+        keptDeferredRows = true;
+        List<Frame> copy = random.nextBoolean() ? deferredRows.get(source.fetch()) : List.of();
+        DeferredRows rows = DeferredRows.fromCopy(spec, source.keys(), copy.iterator())
+                .orElseGet(() -> {
+                    assertThat(copy).isEmpty();
+                    return DeferredRows.fromBucket(spec, source.keys(), source.fetch(), read(source.fetch()));
+                });
+        return Stream.of(Side.values())
+                .map(side -> new Mapper.Input(side, rows.batches(side), (batch, row) -> "", rows.skipped(side)))
+                .toList();
+    }
+
     private Iterator<Frame> read(Fetch fetch) {
+        List<Frame> frames = framesOf(fetch);
+        Collections.shuffle(frames, random);
+        return frames.iterator();
+    }
+
+    private List<Frame> framesOf(Fetch fetch) {
         List<Frame> frames = new ArrayList<>();
         for (Fetch.Span span : fetch.spans()) {
             shuffles.get(fetch.round()).getOrDefault(span.partition(), List.of()).stream()
@@ -299,8 +348,7 @@ final class MemoryCluster implements Stages, Scans {
                     .filter(frame -> frame.header().mapper() < span.toMapper())
                     .forEach(frames::add);
         }
-        Collections.shuffle(frames, random);
-        return frames.iterator();
+        return frames;
     }
 
     /** Grants a random part of the memory that was asked for, as Spark's memory manager may. */

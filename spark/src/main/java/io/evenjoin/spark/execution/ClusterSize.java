@@ -17,7 +17,7 @@ import org.apache.spark.SparkContext;
  * <p>That cluster includes executors that have yet to come, or to come back. Dynamic allocation starts as many as there are tasks
  * waiting, so a join that was planned for the few of the moment would never get more.
  */
-public record ClusterSize(int cores, int workers) {
+public record ClusterSize(int cores, int workers, int hosts) {
     private static final int REMEMBERED_JOINS = 100_000;
 
     /**
@@ -42,7 +42,10 @@ public record ClusterSize(int cores, int workers) {
 
     /** The executors that are up, or if they are fewer, those that a join of so many stored bytes wants and may get. */
     public static ClusterSize now(SparkContext spark, long inputBytes) {
-        ClusterSize present = new ClusterSize(ExecutorState.cores(spark), LiveWorkers.count(spark));
+        ClusterSize present = new ClusterSize(
+                ExecutorState.cores(spark),
+                LiveWorkers.count(spark),
+                LiveWorkers.hosts(spark).size());
         if (spark.isLocal()) {
             return present;
         }
@@ -56,8 +59,10 @@ public record ClusterSize(int cores, int workers) {
         int workers = Math.max(
                 Math.min(ExpectedWorkers.requested(spark), (int) Math.ceil(wantedCores / coresEach)),
                 ExecutorState.isDynamic(spark) ? 0 : ExpectedWorkers.of(spark));
+        // Executors that have yet to come are taken to share their hosts as the present ones do.
+        int hosts = present.workers == 0 ? workers : (int) ((long) workers * present.hosts / present.workers);
         return workers > present.workers && workers * coresEach >= present.cores
-                ? new ClusterSize(workers * coresEach, workers)
+                ? new ClusterSize(workers * coresEach, workers, hosts)
                 : present;
     }
 

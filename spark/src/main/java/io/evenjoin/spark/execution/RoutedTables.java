@@ -2,6 +2,7 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.round.Stages.Source;
+import io.evenjoin.core.round.TwoPassRouting;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -13,6 +14,7 @@ import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shuffle.BucketCache;
 import io.evenjoin.spark.shuffle.MapReports;
 import io.evenjoin.spark.shuffle.MatchStore;
+import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageProgress;
 import io.evenjoin.spark.stage.StageRunner;
@@ -79,7 +81,7 @@ final class RoutedTables implements AutoCloseable {
         this.scanCosts = scanCosts;
         exchange = new Exchange(
                 spark, runner, tested.map(rows -> rows.source().shuffles()).orElse(List.of()));
-        bucketCache = BucketCache.of(spark);
+        bucketCache = BucketCache.of(spark, spec);
         matchStore = MatchStore.of(spark);
     }
 
@@ -104,23 +106,26 @@ final class RoutedTables implements AutoCloseable {
     }
 
     private ShuffleCounts routeScan(Routes routes) {
+        boolean inGroups = routes.round() == 0 && spec.tuning().fixedOrder();
         return route(
                 routes,
                 new MappedRdd<>(
                         scan.partitions(),
                         (rows, context) -> List.of(List.of(rows.next())).iterator()),
-                scanCosts);
+                inGroups
+                        ? TwoPassRouting.onHostsOfGroups(scanCosts, LiveWorkers.hosts(spark), spec.tuning())
+                        : scanCosts);
     }
 
     ShuffleCounts routeAgain(Routes routes, List<Source> sources) {
-        TaskWork work = work();
+        SourceReader reader = new SourceReader(work());
         RDD<Source> ofMappers = tasks(sources.stream().map(List::of).toList());
         ShuffleCounts counts = route(
                 routes,
                 new MappedRdd<>(
                         ofMappers,
                         (source, context) ->
-                                List.of(work.reread(source.next(), context)).iterator()),
+                                List.of(reader.read(source.next(), context)).iterator()),
                 sources.stream().map(Source::cost).toList());
         bucketCache.removeAll();
         return counts;

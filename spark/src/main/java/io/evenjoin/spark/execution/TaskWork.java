@@ -157,6 +157,7 @@ record TaskWork(
             WorkUnit complete = unit instanceof WorkUnit.Padding padding ? withAllMatches(padding, context) : unit;
             TileJoin join = new TileJoin(spec, counting(condition, unit), complete, resources);
             Iterator<Frame> frames = input.frames().apply(kept + memory.getUsed());
+            DeferredRowsKeeper keeper = new DeferredRowsKeeper(spec, bucketCache, unit, join, context);
             // If the unit got all the memory that it wanted, its frames fit until it ends, and can then be cached.
             List<Frame> held = new ArrayList<>();
             if (bucketCache.enabled()
@@ -170,10 +171,7 @@ record TaskWork(
                     ? join.join(frames, ((SparkScans.ScanSplit) scan.split()).scan(unrouted, context))
                     : join.join(held.isEmpty() ? frames : held.iterator());
             return outputs.thenRun(() -> {
-                if (!held.isEmpty() && join.outcome().defersRows()) {
-                    bucketCache.keep(unit.fetch(), held);
-                }
-                outcomes.accept(join.outcome());
+                outcomes.accept(keeper.finish(held));
 
                 resources.close();
                 memory.close();

@@ -2,10 +2,12 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
+import java.util.Locale;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
@@ -30,7 +32,7 @@ public final class TuningSettings {
         long coreShareBytes = (long) (poolBytes / Math.max(1, cores / Math.max(1, workers)));
         int plannedCores =
                 Setting.CORES.number(conf) == 0 ? cores : (int) within(1, MAX_ALLOCATED_FOR, Setting.CORES, conf);
-        return new Tuning(
+        Tuning tuning = new Tuning(
                 plannedCores,
                 Setting.TASK_MEMORY_BYTES.number(conf) == 0
                         ? coreShareBytes
@@ -47,6 +49,16 @@ public final class TuningSettings {
                 Setting.MAX_TASK_ROWS.number(conf) == 0
                         ? Long.MAX_VALUE
                         : within(1, Long.MAX_VALUE, Setting.MAX_TASK_ROWS, conf));
+        HostShuffle.Mode mode = HostShuffle.Mode.valueOf(
+                Setting.HOST_SHUFFLE.choice(conf, "off", "auto", "always").toUpperCase(Locale.ROOT));
+        if (!MapStage.keepsShuffleOnWorkers(spark)) {
+            return tuning;
+        }
+        int hosts = cluster.hosts() == 0 ? plannedCores : cluster.hosts();
+        return tuning.with(
+                Setting.MAX_BUCKETS.number(conf) == 0
+                        ? HostShuffle.of(mode, hosts, plannedCores)
+                        : new HostShuffle(mode, hosts, tuning.maxBuckets()));
     }
 
     private static long within(long least, long most, Setting setting, SQLConf conf) {

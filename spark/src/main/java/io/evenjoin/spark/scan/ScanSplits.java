@@ -32,8 +32,6 @@ final class ScanSplits {
      * each costs more than it saves.
      */
     private static final int FEW_CORES = 64;
-    /** Bounds what a failure repeats, and how long the last task keeps the others waiting. */
-    private static final long MAX_TASK_ROWS = 16_000_000;
 
     private final List<FileRows> files;
     private final Map<InputFile, PrunedFile> pruned;
@@ -126,9 +124,6 @@ final class ScanSplits {
         // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
         int fewestPerCore =
                 largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
-        long perCore =
-                Math.max(fewestPerCore, 1 + rows / tuning.cores() / Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()));
-        long most = 1 + (long) new Volume((double) rows, (double) bytes).over(tuning.minTask());
-        return (int) Math.min(perCore * tuning.cores(), most);
+        return ScanTasks.count(new Volume((double) rows, (double) bytes), fewestPerCore, tuning);
     }
 }

@@ -112,6 +112,15 @@ public enum Setting {
             "maxBuckets",
             "0",
             "The most buckets, rounded up to as many for each core; 0 is 4,096, or 4 a core if that is more."),
+    /**
+     * With auto, a simulated driver plans 100 TB for 32,000 cores, which it cannot without. It is off because it has not
+     * yet been through the fault runs. Turn it on for joins of many terabytes. See journal/host-shuffle.md.
+     */
+    HOST_SHUFFLE(
+            "hostShuffle",
+            "off",
+            "With auto, map tasks are sized by bytes, a bucket keeps the rows of the keys that it defers, and a join with very"
+                    + " many shuffle blocks merges them by host in a second pass. With always, every shuffled join has that pass. The third value is off."),
     REPORTED_MATCH_BYTES(
             "reportedMatchBytes",
             "0",

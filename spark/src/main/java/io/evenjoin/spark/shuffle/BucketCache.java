@@ -2,6 +2,8 @@ package io.evenjoin.spark.shuffle;
 
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.core.spec.HostShuffle;
+import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.shim.LocalBlocks;
 import java.io.ByteArrayInputStream;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
+import org.apache.spark.executor.ShuffleReadMetrics;
 import org.apache.spark.util.LongAccumulator;
 
 /**
@@ -28,27 +31,41 @@ import org.apache.spark.util.LongAccumulator;
  * </pre>
  *
  * On a miss the bucket is fetched again. Cached frames are checked like fetched ones.
+ *
+ * @param keepsDeferred whether a bucket that defers only a few keys keeps just their rows, however large it is
  */
-public record BucketCache(LocalBlocks store, boolean enabled, LongAccumulator refetched) implements Serializable {
-    public static BucketCache of(SparkContext spark) {
-        return new BucketCache(LocalBlocks.create(spark), !spark.isLocal(), spark.longAccumulator());
+public record BucketCache(LocalBlocks store, boolean enabled, boolean keepsDeferred, LongAccumulator refetched)
+        implements Serializable {
+    public static BucketCache of(SparkContext spark, JoinSpec spec) {
+        // Whether a task has the memory for the rows decides their order in the next round.
+        boolean keepsDeferred = spec.tuning().hostShuffle().mode() != HostShuffle.Mode.OFF
+                && spec.defers()
+                && !spec.tuning().fixedOrder();
+        return new BucketCache(LocalBlocks.create(spark), !spark.isLocal(), keepsDeferred, spark.longAccumulator());
     }
 
     public void keep(Fetch bucket, List<Frame> frames) {
-        store.put(idOf(bucket), Iterators.map(frames.iterator(), BucketCache::toBytes));
+        put(idOf(bucket), frames);
     }
 
-    /** A task that has failed once ignores the cache, which may be what made it fail. */
+    public void keepDeferred(Fetch bucket, List<Frame> frames) {
+        put(idOf(bucket) + 1, frames);
+    }
+
     public Optional<Iterator<Frame>> find(Fetch fetch, TaskContext context) {
-        return fetch.round() == 1 && context.attemptNumber() == 0
-                ? store.get(idOf(fetch)).map(copy -> Iterators.map(copy, bytes -> toFrame((byte[]) bytes)))
-                : Optional.empty();
+        return fetch.round() == 1 ? get(idOf(fetch), context) : Optional.empty();
     }
 
-    /** Counts the bytes of a miss. To be called once a later round's mapper has received its rows. */
+    public Optional<Iterator<Frame>> findDeferred(Fetch bucket, TaskContext context) {
+        return get(idOf(bucket) + 1, context);
+    }
+
+    /** Counts the bytes of a miss that crossed the network. To be called once a later round's mapper has received its rows. */
     public void count(Fetch fetch, TaskContext context) {
-        if (context.taskMetrics().shuffleReadMetrics().remoteBytesRead() > 0) {
-            refetched.add(fetch.bytes());
+        ShuffleReadMetrics read = context.taskMetrics().shuffleReadMetrics();
+        if (read.remoteBytesRead() > 0) {
+            refetched.add(Math.round(
+                    (double) fetch.bytes() * ((double) read.remoteBytesRead() / (double) read.totalBytesRead())));
         }
     }
 
@@ -58,14 +75,25 @@ public record BucketCache(LocalBlocks store, boolean enabled, LongAccumulator re
 
     /** Runs in the background. */
     public void removeAll() {
-        if (enabled) {
+        if (enabled || keepsDeferred) {
             store.removeAll();
         }
     }
 
-    /** A bucket is one partition of the first round. */
+    private void put(int id, List<Frame> frames) {
+        store.put(id, Iterators.map(frames.iterator(), BucketCache::toBytes));
+    }
+
+    /** A task that has failed once ignores the cache, which may be what made it fail. */
+    private Optional<Iterator<Frame>> get(int id, TaskContext context) {
+        return context.attemptNumber() == 0
+                ? store.get(id).map(copy -> Iterators.map(copy, bytes -> toFrame((byte[]) bytes)))
+                : Optional.empty();
+    }
+
+    /** A bucket is one partition of the first round. Its deferred rows have the next id. */
     private static int idOf(Fetch fetch) {
-        return fetch.spans().get(0).partition();
+        return 2 * fetch.spans().get(0).partition();
     }
 
     private static byte[] toBytes(Frame frame) {

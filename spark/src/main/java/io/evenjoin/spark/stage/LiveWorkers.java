@@ -39,6 +39,11 @@ public final class LiveWorkers {
         return count;
     }
 
+    /** The hosts of the executors that are up, each once. */
+    public static List<String> hosts(SparkContext spark) {
+        return find(spark).stream().map(Worker::host).distinct().toList();
+    }
+
     /** The executors that are up, whether or not they are free. */
     public List<Worker> now() {
         Census census = census();

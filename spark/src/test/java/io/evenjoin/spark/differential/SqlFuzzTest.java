@@ -159,6 +159,8 @@ class SqlFuzzTest {
         settings.put("spark.sql.ansi.enabled", !dice.oneIn(4));
         settings.put("spark.sql.adaptive.enabled", dice.oneIn(2) || dice.seed() % 4 == 0);
         settings.put("spark.sql.codegen.factoryMode", dice.oneIn(10) ? "NO_CODEGEN" : "FALLBACK");
+        settings.put(
+                Setting.HOST_SHUFFLE.key(), List.of("off", "auto", "always").get(Math.floorMod(dice.seed(), 3)));
         settings.put(Setting.SEED.key(), dice.number());
         settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
         settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));

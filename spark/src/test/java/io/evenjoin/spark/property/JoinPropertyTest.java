@@ -212,6 +212,33 @@ class JoinPropertyTest {
                 .contains("join 1", "route 2", "route 3", "pad " + report.rounds());
     }
 
+    /** The first run of a mapper of round 2 reads a bucket's copy of its deferred rows. Its reruns have lost that copy. */
+    @ParameterizedTest
+    @CsvSource({"FULL, auto, route [^12]", "ANTI, always, route [^012]", "FULL, always, route [^0]"})
+    @Order(LAST)
+    void lostCopiesOfDeferredRowsAreMadeAgain(JoinType type, String hostShuffle, String routings) {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
+        Trial trial = Trial.of(spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2)).with(Setting.HOST_SHUFFLE, hostShuffle);
+
+        JoinReport report = trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingAllBefore("(join|pad) .*|" + routings));
+
+        assertThat(report.stages()).filteredOn(stage -> stage.name().matches(routings)).isNotEmpty().allMatch(stage -> stage.retries() > 0);
+    }
+
+    @Test
+    @Order(LAST)
+    void aDeferredKeyIsRoutedAgainWithoutItsBucket() {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query query = new Query(JoinType.INNER, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
+        Trial trial = Trial.of(spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16)).with(Setting.HOST_SHUFFLE, "auto");
+
+        JoinReport report = trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingMapOutputBefore("route 2"));
+
+        assertThat(report.rounds()).isGreaterThan(1);
+        assertThat(report.stages()).allMatch(stage -> stage.retries() == 0);
+    }
+
     @Test
     @Order(LAST)
     void aLostSmallSideIsRoutedAgain() {

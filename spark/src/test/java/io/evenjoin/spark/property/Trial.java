@@ -42,8 +42,11 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
     /** With sizes so small that a few hundred rows take every path. */
     static Trial of(SparkSession parent, Tables tables, JoinType type, Dice dice) {
         Map<Setting, Integer> sizes = tinySizes(dice);
-        return of(parent, tables, Query.of(type, tables, dice), sizes);
-    }
+        Query query = Query.of(type, tables, dice);
+return of(parent, tables, query, sizes).with(Setting.HOST_SHUFFLE, List.of("off", "auto", "always").get(Math.floorMod(query.sql().hashCode(), 3)));
+}
+
+Trial with(Setting setting, String value) { spark.conf().set(setting.key(), value); return this; }
 
     static Map<Setting, Integer> tinySizes(Dice dice) {
         return Map.of(
