@@ -22,7 +22,7 @@ import scala.Option;
 import scala.collection.immutable.Map.Map1;
 
 /**
- * Builds a Spark file index of exactly the files that we listed. Spark lists them once more, for their block locations.
+ * Builds a Spark file index of exactly the files that we listed. It poses as a cache, so that Spark lists nothing.
  */
 final class ListedFileIndex extends FileStatusCache {
     private final FileStatus[] files;
@@ -31,23 +31,16 @@ final class ListedFileIndex extends FileStatusCache {
         this.files = files;
     }
 
-    /** Leaves out a file that appeared between the two listings, and fails if one has disappeared. */
     static FileIndex of(SparkSession spark, TableFiles table, PartitionSpec partitions) {
-        Set<Path> listed = table.files().stream().map(FileStatus::getPath).collect(toSet());
-        FileStatus[] located = asJava(
-                        index(spark, table, partitions, NoopCache$.MODULE$).allFiles())
-                .stream()
-                .filter(file -> listed.contains(file.getPath()))
-                .toArray(FileStatus[]::new);
-        Set<Path> gone = new HashSet<>(listed);
-        Arrays.stream(located)
-                .filter(file -> file.getLen() > 0)
-                .map(FileStatus::getPath)
-                .forEach(gone::remove);
-        if (!gone.isEmpty()) {
-            throw FileVersion.changed(gone.iterator().next(), null);
-        }
-        return index(spark, table, partitions, new ListedFileIndex(located));
+        String recursive = String.valueOf(partitions.partitionColumns().isEmpty());
+        return new InMemoryFileIndex(
+                spark,
+                asScala(List.of(table.root())).toSeq(),
+                new Map1<>("recursiveFileLookup", recursive),
+                Option.empty(),
+                new ListedFileIndex(table.files().toArray(FileStatus[]::new)),
+                Option.apply(partitions),
+                Option.empty());
     }
 
     @Override
@@ -60,17 +53,4 @@ final class ListedFileIndex extends FileStatusCache {
 
     @Override
     public void invalidateAll() {}
-
-    private static InMemoryFileIndex index(
-            SparkSession spark, TableFiles table, PartitionSpec partitions, FileStatusCache known) {
-        String recursive = String.valueOf(partitions.partitionColumns().isEmpty());
-        return new InMemoryFileIndex(
-                spark,
-                asScala(List.of(table.root())).toSeq(),
-                new Map1<>("recursiveFileLookup", recursive),
-                Option.empty(),
-                known,
-                Option.apply(partitions),
-                Option.empty());
-    }
 }

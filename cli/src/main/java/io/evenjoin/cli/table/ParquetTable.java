@@ -1,5 +1,12 @@
 package io.evenjoin.cli.table;
 
+import java.io.Serializable;
+import java.util.IdentityHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import io.evenjoin.spark.scan.Footers;
+import io.evenjoin.storage.version.FileVersion;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.commons.io.function.Uncheck;
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
 
 import io.evenjoin.cli.schema.TableSchema;
@@ -38,17 +45,22 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.StructType;
 
 /**
- * A Parquet table whose footers have all been read. Spark itself would run a job to read only one footer. It would find
+ * A Parquet table whose footers are all read before the join. Spark itself would run a job to read only one footer. It would find
  * a truncated file halfway through the join, and silently drop a column that only newer files have.
- *
- * @param groups one for each schema and writer that the files have
  */
-record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, List<Group> groups)
-        implements FileTable {
+final class ParquetTable implements FileTable {
     /** Files of one schema and writer, with the footer of the first. */
     record Group(List<Path> files, Footer footer, boolean hasRows) {}
 
-    private record GroupKey(List<SchemaElement> schema, Object writer, boolean hasRows) {}
+    private record GroupKey(List<SchemaElement> schema, List<String> writer, boolean hasRows) implements Serializable {}
+
+    /** Gives equal keys as one object, so that a schema is held and sent once, and not for each file. */
+    private record KeyReader(FooterCache cache, Map<GroupKey, GroupKey> seen) implements Footers.Reader<GroupKey> {
+        @Override
+        public GroupKey read(InputFile file, Configuration hadoop) {
+            return seen.computeIfAbsent(keyOf(file, cache, hadoop), key -> key);
+        }
+    }
 
     private static final String SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata";
 
@@ -57,27 +69,40 @@ record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, 
 
     private static final int HEAP_PER_CACHED_BYTE = 64;
 
-    static ParquetTable open(Configuration hadoop, TableFiles files) throws IOException {
-        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
-                .withMetadataFilter(SKIP_ROW_GROUPS)
-                .build();
-        FileVersions versions = files.versions();
-        FooterCache cache = new FooterCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE);
-        Map<GroupKey, List<FileStatus>> bySchema = new LinkedHashMap<>();
-        Concurrently.map(files.files(), file -> Map.entry(keyOf(file, versions, cache, hadoop), file))
-                .forEach(each -> bySchema.computeIfAbsent(each.getKey(), any -> new ArrayList<>())
-                        .add(each.getValue()));
-        List<Group> groups = Concurrently.map(
-                List.copyOf(bySchema.entrySet()),
-                group -> new Group(
-                        group.getValue().stream().map(FileStatus::getPath).toList(),
-                        footer(group.getValue().get(0), group.getKey().schema(), versions, hadoop, schemaOnly),
-                        group.getKey().hasRows()));
-        return new ParquetTable(files, versions, cache, groups);
+    private final Configuration hadoop;
+    private final TableFiles files;
+    private final FileVersions versions;
+    private final FooterCache cache = new FooterCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE);
+
+    /** One for each schema and writer that the files have. Null until the footers have been read. */
+    private List<Group> groups;
+
+    private ParquetTable(Configuration hadoop, TableFiles files) {
+        this.hadoop = hadoop;
+        this.files = files;
+        versions = files.versions();
+    }
+
+    /** Reads the footers of a small table at once, while Spark starts. Those of a large one may be for the workers. */
+    static ParquetTable open(Configuration hadoop, TableFiles files) {
+        ParquetTable table = new ParquetTable(hadoop, files);
+        if (table.isSmall()) {
+            table.group(Footers.onDriver(table.inputs(), hadoop, table.keyReader()));
+        }
+        return table;
     }
 
     @Override
-    public Dataset<Row> read(SparkSession spark) {
+    public TableFiles files() {
+        return files;
+    }
+
+    @Override
+    public synchronized Dataset<Row> read(SparkSession spark) {
+        SQLConf conf = spark.sessionState().conf();
+        if (groups == null || (isSmall() && Footers.areReadByWorkers(spark.sparkContext(), conf, fileCount()))) {
+            group(Footers.read(spark.sparkContext(), conf, inputs(), hadoop, keyReader()));
+        }
         StoredColumns columns = new StoredColumns(spark.sessionState().conf());
         boolean isCurrent = StoredColumns.areCurrent(groups.stream().map(Group::footer));
         TableSchema schema = new TableSchema(groups.stream()
@@ -93,6 +118,34 @@ record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, 
         return scan(spark, stored, new VersionedParquet(versions, cache, schema.byFile()), Map.of());
     }
 
+    private boolean isSmall() {
+        return fileCount() <= Footers.MAX_DRIVER_FILES;
+    }
+
+    private KeyReader keyReader() {
+        return new KeyReader(cache, new ConcurrentHashMap<>());
+    }
+
+    private List<InputFile> inputs() {
+        return files.files().stream().map(file -> new InputFile(file.getPath().toUri(), file.getLen(), versions.find(file.getPath()).orElseThrow())).toList();
+    }
+
+    /** @param keys one for each file */
+    private synchronized void group(List<GroupKey> keys) {
+        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build();
+        Map<GroupKey, List<FileStatus>> bySchema = new LinkedHashMap<>();
+        IdentityHashMap<GroupKey, List<FileStatus>> byObject = new IdentityHashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
+            byObject.computeIfAbsent(keys.get(index), key -> bySchema.computeIfAbsent(key, any -> new ArrayList<>())).add(files.files().get(index));
+        }
+        groups = Uncheck.get(() -> Concurrently.map(
+                List.copyOf(bySchema.entrySet()),
+                group -> new Group(
+                        group.getValue().stream().map(FileStatus::getPath).toList(),
+                        footer(group.getValue().get(0), group.getKey().schema(), versions, hadoop, schemaOnly),
+                        group.getKey().hasRows())));
+    }
+
     private static Footer footer(
             FileStatus file,
             List<SchemaElement> schema,
@@ -103,7 +156,7 @@ record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, 
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
-            EvenJoinException error = explain(file, versions, hadoop, failure);
+            EvenJoinException error = explain(file.getPath(), versions.find(file.getPath()).orElseThrow(), hadoop, failure);
             if (error.code() == ErrorCode.CORRUPT_INPUT) {
                 Signatures.require("Parquet", List.of("PAR1", "PARE"), file.getPath(), hadoop);
                 UnknownFeatures.requireKnownTypes(schema, file.getPath());
@@ -116,31 +169,25 @@ record ParquetTable(TableFiles files, FileVersions versions, FooterCache cache, 
      * A key that is equal for files with the same schema. A file that our reader refuses gets a key of its own, so that
      * parquet-java reads its footer and reports any error.
      */
-    private static GroupKey keyOf(FileStatus file, FileVersions versions, FooterCache cache, Configuration hadoop) {
-        Path path = file.getPath();
-        InputFile input =
-                new InputFile(path.toUri(), file.getLen(), versions.find(path).orElseThrow());
+    private static GroupKey keyOf(InputFile file, FooterCache cache, Configuration hadoop) {
+        GroupKey own = new GroupKey(List.of(), List.of(file.path().toString()), true);
         try {
-            return cache.inspect(
-                            input,
-                            hadoop,
-                            footer -> Optional.of(new GroupKey(
+            return cache.inspect(file, hadoop, footer -> Optional.of(new GroupKey(
                                     footer.schema(),
-                                    List.of(footer.property(SPARK_SCHEMA), footer.createdBy()),
+                                    Stream.concat(Stream.of(footer.createdBy()), footer.property(SPARK_SCHEMA).stream()).toList(),
                                     LongStream.of(footer.rowGroupRows()).sum() > 0)))
-                    .orElse(new GroupKey(List.of(), path, true));
+                    .orElse(own);
         } catch (EvenJoinException refused) {
-            return new GroupKey(List.of(), path, true);
+            return own;
         } catch (UncheckedIOException failure) {
-            throw explain(file, versions, hadoop, failure.getCause());
+            throw explain(new Path(file.path()), file.version(), hadoop, failure.getCause());
         }
     }
 
-    private static EvenJoinException explain(
-            FileStatus file, FileVersions versions, Configuration hadoop, Exception failure) {
+    private static EvenJoinException explain(Path file, FileVersion version, Configuration hadoop, Exception failure) {
         if (JobFailures.mayComeOfChangedInput(failure)) {
-            versions.find(file.getPath()).orElseThrow().requireOf(file.getPath(), hadoop);
+            version.requireOf(file, hadoop);
         }
-        return JobFailures.ofReading(file.getPath().toString(), failure);
+        return JobFailures.ofReading(file.toString(), failure);
     }
 }

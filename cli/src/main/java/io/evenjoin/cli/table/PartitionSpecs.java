@@ -35,7 +35,7 @@ final class PartitionSpecs {
             return PartitionSpec.emptySpec();
         }
         Map<Path, PartitionPath> partitions = new LinkedHashMap<>();
-        for (FileStatus file : table.files()) {
+        for (FileStatus file : table.firstInEachFolder()) {
             partitions.computeIfAbsent(
                     file.getPath().getParent(), folder -> partition(folder, table.foldersOf(file), columns));
         }

@@ -38,7 +38,7 @@ final class TableLogs {
             }
             addWithAncestors(Location.of(table.root(), files.getConf()).path().getParent(), folders);
         }
-        Optional<Path> log = Concurrently.map(List.copyOf(folders), folder -> logOf(folder, files)).stream()
+        Optional<Path> log = Concurrently.map(List.copyOf(folders), folder -> logOf(folder, table)).stream()
                 .flatMap(Optional::stream)
                 .findFirst();
         if (log.isPresent()) {
@@ -56,10 +56,11 @@ final class TableLogs {
         }
     }
 
-    private static Optional<Path> logOf(Path folder, FileSystem files) throws IOException {
+    private static Optional<Path> logOf(Path folder, TableFiles table) throws IOException {
+FileSystem files = table.fileSystem();
         try {
             for (String log : LOGS) {
-                if (files.exists(new Path(folder, log))) {
+                if (table.listing().mayHaveHidden(folder, log) && files.exists(new Path(folder, log))) {
                     return Optional.of(new Path(folder, log));
                 }
             }

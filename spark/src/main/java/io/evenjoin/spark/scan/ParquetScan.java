@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.batch.BatchSource;
+import java.io.Serializable;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
@@ -92,9 +93,7 @@ public final class ParquetScan {
                 .newHadoopConfWithOptions(scan.relation().options());
         listing = new ScanListing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
-        checked = inParallel(listing.files(), file -> eligibility.check(file, filter, settings)).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        checked = eligibility.checkAll(scan, listing.files(), filter, settings);
         readableFiles = checked.stream().map(Checked::rows).toList();
         fields = eligibility.fields();
         Map<InputFile, PrunedFile> pruned = new HashMap<>();
@@ -118,7 +117,7 @@ public final class ParquetScan {
 
     /** Reads every footer, and is empty if the whole table needs Spark's scan. */
     public static Optional<ParquetScan> of(FileSourceScanExec scan) {
-        return of(scan, footer -> new BitSet());
+        return of(scan, (Function<Footer, BitSet> & Serializable) footer -> new BitSet());
     }
 
     /** The same without the row groups that the scan's filters rule out. The caller must still apply those filters. */

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.scan;
 
+import java.io.Serializable;
+import java.util.stream.IntStream;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.nested.NestedType;
@@ -43,7 +45,7 @@ record ScanEligibility(
         List<String> fields,
         List<ScanColumn> columns,
         String datetimeRebaseMode,
-        String int96RebaseMode) {
+        String int96RebaseMode) implements Serializable {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -58,7 +60,11 @@ record ScanEligibility(
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
-    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text) {}
+    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text) implements Serializable {
+        Checked about(InputFile file) {
+            return new Checked(new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()), unsupported, pruned, text);
+        }
+    }
 
     static Optional<ScanEligibility> of(FileSourceScanExec scan) {
         // Table formats such as Delta subclass Spark's format and change its rows, as with deletion
@@ -97,8 +103,19 @@ record ScanEligibility(
                 : Optional.empty();
     }
 
-    /** Reads a file's footer. Empty if the footer is encrypted. */
-    Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {
+    /**
+     * Reads the files' footers, and leaves out those that are encrypted.
+     *
+     * @param filter must be serialisable
+     */
+    List<Checked> checkAll(FileSourceScanExec scan, List<InputFile> files, Function<Footer, BitSet> filter, Configuration settings) {
+        // Workers do not send the file's path and version back, which would be most of their answer.
+        List<List<Checked>> found = Footers.read(scan.session().sparkContext(), scan.relation().sparkSession().sessionState().conf(), files, settings,
+                (file, hadoop) -> check(file, filter, hadoop).stream().map(checked -> checked.about(null)).toList());
+        return IntStream.range(0, files.size()).boxed().flatMap(index -> found.get(index).stream().map(checked -> checked.about(files.get(index)))).toList();
+    }
+
+    private Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {
         return footers.inspect(
                 file,
                 hadoop,

@@ -40,6 +40,11 @@ final class ScanSplits {
     /** The files' rows that are left after pruning, with their sizes. */
     private List<FileRows> remaining;
 
+    /** What has been worked out for each tuning. With many files that takes seconds, and every stage asks for it. */
+    private final Map<Tuning, Layout> layouts = new HashMap<>();
+
+    private record Layout(List<List<RowRange>> inFiles, List<Volume> sizes) {}
+
     /** The splits that were cut again, by the number of cores that they were made for. */
     private final Map<Integer, List<List<RowRange>>> divided = new HashMap<>();
 
@@ -52,6 +57,8 @@ final class ScanSplits {
 
     /** Takes measured sizes in place of the footers'. */
     synchronized void refine(List<Measured> measured) {
+if (measured.isEmpty() && remaining != null) { return; }
+layouts.clear();
         Map<InputFile, List<Measured>> byFile = measured.stream().collect(Collectors.groupingBy(Measured::file));
         remaining = files.stream()
                 .filter(file -> !pruned.get(file.file()).kept().isEmpty())
@@ -73,21 +80,30 @@ final class ScanSplits {
             finer.addAll(Splits.divide(splits.get(split), pieces.get(split)));
         }
         divided.put(tuning.cores(), finer);
+layouts.clear();
     }
 
     /** The rows that each task reads, by their numbers in the files. */
-    List<List<RowRange>> inFiles(Tuning tuning) {
-        return splits(tuning).stream()
+    List<List<RowRange>> inFiles(Tuning tuning) { return layout(tuning).inFiles(); }
+
+List<Volume> sizes(Tuning tuning) { return layout(tuning).sizes(); }
+
+private synchronized Layout layout(Tuning tuning) {
+  return layouts.computeIfAbsent(tuning, any -> {
+     List<List<RowRange>> splits = splits(tuning);
+     return new Layout(inFiles(splits), sizes(splits));
+  });
+}
+
+private List<List<RowRange>> inFiles(List<List<RowRange>> splits) { return splits.stream()
                 .map(split -> split.stream()
                         .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
                         .toList())
                 .toList();
     }
 
-    synchronized List<Volume> sizes(Tuning tuning) {
-        Map<InputFile, FileRows> byFile = new HashMap<>();
-        remaining.forEach(file -> byFile.put(file.file(), file));
-        return splits(tuning).stream()
+    private List<Volume> sizes(List<List<RowRange>> splits) { Map<InputFile, FileRows> byFile = new HashMap<>();
+        remaining.forEach(file -> byFile.put(file.file(), file)); return splits.stream()
                 .map(split -> split.stream()
                         .map(range -> new Volume(
                                 (double) range.rows(), byFile.get(range.file()).bytes(range)))

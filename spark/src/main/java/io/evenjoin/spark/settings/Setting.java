@@ -121,6 +121,15 @@ public enum Setting {
             "off",
             "With auto, map tasks are sized by bytes, a bucket keeps the rows of the keys that it defers, and a join with very"
                     + " many shuffle blocks merges them by host in a second pass. With always, every shuffled join has that pass. The third value is off."),
+    /**
+     * With auto, the driver opens no file of a large table; a million footers on HDFS would take it seven minutes. It is
+     * off because it has not yet been through the fault runs. Turn it on for tables of very many files. See
+     * journal/many-files.md.
+     */
+    FOOTERS_ON_WORKERS(
+            "footersOnWorkers",
+            "off",
+            "Whether the workers read Parquet footers in place of the driver: auto for a table of over 10,000 files, always or off."),
     REPORTED_MATCH_BYTES(
             "reportedMatchBytes",
             "0",

@@ -26,17 +26,27 @@ import org.apache.spark.sql.types.{DecimalType, StructType}
  *
  * @param scan its subqueries must have finished
  */
-private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.function.Function[Footer, BitSet] with PredicateHelper {
+private final class RowGroupFilter(@transient private val scan: FileSourceScanExec)
+    extends java.util.function.Function[Footer, BitSet] with PredicateHelper with Serializable {
 
   /** evenjoin gives a chunk with a NaN no bounds. These versions of parquet-java make NaN its maximum, which voids both. */
   private val CoversNaN = """(evenjoin version |parquet-mr version 1\.1[0-7]\.).*"""
 
-  private val session = scan.relation.sparkSession.sessionState
-  private val conf = session.conf
+  @transient private val session = scan.relation.sparkSession.sessionState
+  @transient private val conf = session.conf
   private val rebaseMode = new ParquetOptions(scan.relation.options, conf).datetimeRebaseModeInRead
   private val isEnabled = RowGroupFilter.usesStatistics(conf, session.newHadoopConfWithOptions(scan.relation.options))
   private val ifNaNIsCovered = safeFilters(coversNaN = true)
   private val ofAnyWriter = safeFilters(coversNaN = false)
+
+  // A worker that applies the filter has neither the scan nor the session's settings.
+  private val required = scan.requiredSchema
+  private val pushesDates = conf.parquetFilterPushDownDate
+  private val pushesTimestamps = conf.parquetFilterPushDownTimestamp
+  private val pushesDecimals = conf.parquetFilterPushDownDecimal
+  private val pushesStringPredicates = conf.parquetFilterPushDownStringPredicate
+  private val inFilterThreshold = conf.parquetFilterPushDownInFilterThreshold
+  private val caseSensitive = conf.caseSensitiveAnalysis
 
   override def apply(footer: Footer): BitSet = {
     // parquet-java's rewriter copies the statistics of the original writer, and records its name.
@@ -58,13 +68,13 @@ private final class RowGroupFilter(scan: FileSourceScanExec) extends java.util.f
 
   private def predicateFor(filters: Seq[Filter], footer: Footer, schema: MessageType): Option[FilterPredicate] = {
     val translator = new ParquetFilters(
-      new MessageType(schema.getName, schema.getFields.asScala.filterNot(isWidenedIn(scan.requiredSchema)).asJava),
-      conf.parquetFilterPushDownDate,
-      conf.parquetFilterPushDownTimestamp,
-      conf.parquetFilterPushDownDecimal,
-      conf.parquetFilterPushDownStringPredicate,
-      conf.parquetFilterPushDownInFilterThreshold,
-      conf.caseSensitiveAnalysis,
+      new MessageType(schema.getName, schema.getFields.asScala.filterNot(isWidenedIn(required)).asJava),
+      pushesDates,
+      pushesTimestamps,
+      pushesDecimals,
+      pushesStringPredicates,
+      inFilterThreshold,
+      caseSensitive,
       DataSourceUtils.datetimeRebaseSpec(footer.property(_).orElse(null), rebaseMode))
     filters.flatMap(translator.createFilter).reduceOption(FilterApi.and).map(LogicalInverseRewriter.rewrite)
   }

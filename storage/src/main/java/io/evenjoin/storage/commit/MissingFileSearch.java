@@ -130,6 +130,11 @@ public final class MissingFileSearch {
         return present;
     }
 
+    /** Whether an entry of this name can mean that files are set aside. A tree without any needs no search below its top. */
+    public static boolean isOfAJob(String name) {
+        return JobFolder.outputOf(name).isPresent();
+    }
+
     /** As Spark tells a glob from a plain path. */
     public static boolean isGlob(String path) {
         return path.chars().anyMatch(character -> "{}[]*?\\".indexOf(character) >= 0);

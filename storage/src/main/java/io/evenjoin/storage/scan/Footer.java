@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import java.io.Serializable;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.ByteArrayInputStream;
@@ -65,7 +66,7 @@ public final class Footer {
      * @param pageBytes the size of its pages, uncompressed
      * @param mayBeFarLarger whether its values may take far more than {@link #rowGroupBytes} says
      */
-    public record Text(long pageBytes, boolean mayBeFarLarger) {}
+    public record Text(long pageBytes, boolean mayBeFarLarger) implements Serializable {}
 
     Footer(byte[] stored) {
         this.stored = stored;

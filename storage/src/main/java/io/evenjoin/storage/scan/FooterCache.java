@@ -1,5 +1,6 @@
 package io.evenjoin.storage.scan;
 
+import java.io.Serializable;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +13,9 @@ import org.apache.hadoop.conf.Configuration;
  * scan, and fetching one from HDFS costs it 3 ms of CPU. A footer is kept under its file's version, so it is never that
  * of another file.
  */
-public final class FooterCache {
+public final class FooterCache implements Serializable {
+    private static final long serialVersionUID = 1;
+
     public static final FooterCache NONE = new FooterCache(0);
 
     private final Map<InputFile, byte[]> footers = new ConcurrentHashMap<>();
@@ -21,6 +24,11 @@ public final class FooterCache {
     /** @param maxBytes the most bytes to keep; any further footers are read each time */
     public FooterCache(long maxBytes) {
         bytesLeft = new AtomicLong(maxBytes);
+    }
+
+    /** A task gets an empty cache that keeps nothing. */
+    private Object writeReplace() {
+        return NONE;
     }
 
     /** Like {@link InputParquetFile#inspect}. The function may be applied twice. */

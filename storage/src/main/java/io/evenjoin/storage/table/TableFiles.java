@@ -1,5 +1,7 @@
 package io.evenjoin.storage.table;
 
+import java.util.Collection;
+import io.evenjoin.storage.version.FileVersion;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
@@ -29,7 +31,12 @@ import org.apache.hadoop.fs.UnsupportedFileSystemException;
  * The files of a Parquet table: one file, or all under a folder. As in Spark, files of no bytes and names that start
  * with a dot or an underscore do not count.
  */
-public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files) {
+public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files, TreeListing listing) {
+    /** For files that were found in another way. */
+    public TableFiles(FileSystem fileSystem, Path root, List<FileStatus> files) {
+        this(fileSystem, root, files, TreeListing.NONE);
+    }
+
     public static TableFiles list(Configuration hadoop, String location) throws IOException {
         try {
             return WholeTable.list(hadoop, location);
@@ -45,10 +52,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     static TableFiles listReadable(Configuration hadoop, String location) throws IOException {
         Path root = qualified(hadoop, location);
         FileSystem fileSystem = root.getFileSystem(hadoop);
-        List<FileStatus> files = new ArrayList<>();
-        new MissingFileSearch(hadoop).inTreesOf(Set.of(root));
-        try {
-            collect(fileSystem, fileSystem.getFileStatus(root), files);
+        TreeListing listing; try { listing = TreeListing.of(root, hadoop);
         } catch (FileNotFoundException missing) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
@@ -56,14 +60,15 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
                     remedyFor(location, fileSystem, root),
                     missing);
         }
-        if (files.isEmpty()) {
+        List<FileStatus> files = new ArrayList<>(listing.files());
+if (files.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
                     location + " holds no Parquet file, nor any other that has bytes.",
                     "Check the path. Even an empty table needs one file, for its columns.");
         }
         files.sort(Comparator.comparing(FileStatus::getPath));
-        TableFiles table = new TableFiles(fileSystem, root, files);
+        TableFiles table = new TableFiles(fileSystem, root, files, listing);
         table.requireOneLayout();
         return table;
     }
@@ -96,7 +101,8 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     }
 
     public FileVersions versions() {
-        return FileVersions.asListed(files, fileSystem.getConf());
+        Map<Path, FileVersion> listed = listing.versionsOf(files);
+return listed.size() == files.size() ? new FileVersions(listed) : FileVersions.asListed(files, fileSystem.getConf());
     }
 
     public boolean isLocal() {
@@ -106,8 +112,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     /** The columns that the folder names define, outermost first. */
     public List<PartitionColumn> partitionColumns() {
         Map<String, Set<String>> values = new LinkedHashMap<>();
-        files.stream()
-                .flatMap(file -> foldersOf(file).stream())
+        firstInEachFolder().stream().flatMap(file -> foldersOf(file).stream())
                 .filter(folder -> folder.contains("="))
                 .forEach(folder -> values.computeIfAbsent(
                                 folder.substring(0, folder.indexOf('=')), name -> new HashSet<>())
@@ -115,6 +120,16 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         return values.entrySet().stream()
                 .map(column -> new PartitionColumn(column.getKey(), PartitionType.of(column.getValue())))
                 .toList();
+    }
+
+    /** The first file of each folder that has any. It compares text, because finding a path's parent is slow. */
+    public Collection<FileStatus> firstInEachFolder() {
+        Map<String, FileStatus> byFolder = new LinkedHashMap<>();
+        for (FileStatus file : files) {
+            String path = file.getPath().toUri().getRawPath();
+            byFolder.putIfAbsent(path.substring(0, path.lastIndexOf('/')), file);
+        }
+        return byFolder.values();
     }
 
     /** The folders between the root and the file, outermost first. */
@@ -131,8 +146,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         List<String> layout = partitionColumns().stream()
                 .map(column -> column.escapedName() + "=...")
                 .toList();
-        for (FileStatus file : files) {
-            List<String> folders = foldersOf(file).stream()
+        for (FileStatus file : firstInEachFolder()) { List<String> folders = foldersOf(file).stream()
                     .map(folder -> folder.replaceFirst("=.*", "=..."))
                     .toList();
             if (!layout.isEmpty() && !folders.equals(layout)) {
@@ -144,35 +158,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
         }
     }
 
-    private static void collect(FileSystem fileSystem, FileStatus entry, List<FileStatus> files) throws IOException {
-        if (entry.isDirectory()) {
-            if (isLocal(entry.getPath())) {
-                SymbolicLinks.requireValidIn(entry.getPath().toUri().getPath(), TableFiles::isVisible);
-            }
-            for (FileStatus child : childrenOf(fileSystem, entry.getPath())) {
-                collect(fileSystem, child, files);
-            }
-        } else if (entry.getLen() > 0) {
-            files.add(entry);
-        }
-    }
-
-    /** On a local disk, lists until Hadoop has found every name that was there just before. See {@link LocalListing}. */
-    private static List<FileStatus> childrenOf(FileSystem fileSystem, Path folder) throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            String[] before = isLocal(folder) ? new File(folder.toUri().getPath()).list() : null;
-            List<FileStatus> children = List.of(fileSystem.listStatus(folder, path -> isVisible(path.getName())));
-            Set<String> found =
-                    children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
-            if (before == null
-                    || attempt == LocalListing.ATTEMPTS
-                    || Arrays.stream(before).filter(TableFiles::isVisible).allMatch(found::contains)) {
-                return children;
-            }
-        }
-    }
-
-    private static boolean isLocal(Path path) {
+    static boolean isLocal(Path path) {
         return path.toUri().getScheme().equals("file");
     }
 

@@ -65,8 +65,8 @@ public record FileVersion(long lengthBytes, long modifiedMillis, String identity
         }
     }
 
-    /** Lists a folder. On HDFS it asks for the files' blocks too. */
-    static List<FileStatus> list(Path folder, FileSystem files) throws IOException {
+    /** Lists a folder. On HDFS it asks for the files' blocks too, so that {@link #ofListed} gives their whole versions. */
+    public static List<FileStatus> list(Path folder, FileSystem files) throws IOException {
         return files instanceof DistributedFileSystem
                 ? List.copyOf(RemoteIterators.toList(files.listLocatedStatus(folder)))
                 : List.of(files.listStatus(folder));

@@ -1,0 +1,66 @@
+package io.evenjoin.spark.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.storage.scan.InputFile;
+import java.net.URI;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A file's length is its number. No file is opened. */
+class FootersTest {
+    private static final List<InputFile> FILES = IntStream.range(0, 200).mapToObj(file -> new InputFile(URI.create("file:/table/" + file), file)).toList();
+
+    private static SparkSession spark;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder().master("local[2]").config("spark.ui.enabled", false).config("spark.driver.host", "127.0.0.1")
+                .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
+                .config(Setting.FOOTERS_ON_WORKERS.key(), "always").getOrCreate();
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void theDriverReadsOnlyTheFilesOnWhichAWorkerFailed() {
+        List<String> read = read((file, hadoop) -> {
+            if (!onDriver() && file.lengthBytes() % 70 == 3) {
+                throw new IllegalStateException("no link");
+            }
+            return file.lengthBytes() + " " + onDriver();
+        });
+
+        assertThat(read).isEqualTo(IntStream.range(0, FILES.size()).mapToObj(file -> file + " " + (file % 70 == 3)).toList());
+    }
+
+    @Test
+    void theFirstBadFileGivesTheError() {
+        assertThatThrownBy(() -> read((file, hadoop) -> {
+                    if (file.lengthBytes() >= 150) {
+                        throw new IllegalArgumentException(file.path() + " is bad");
+                    }
+                    return "";
+                }))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessage("file:/table/150 is bad");
+    }
+
+    private static List<String> read(Footers.Reader<String> reader) {
+        return Footers.read(spark.sparkContext(), spark.sessionState().conf(), FILES, new Configuration(false), reader);
+    }
+
+    private static boolean onDriver() {
+        return Thread.currentThread().getName().startsWith("evenjoin-footers");
+    }
+}
