@@ -32,6 +32,7 @@ final class DriverAgent implements DriverPlugin {
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-failure-detector"));
     private final HealthCoordinator coordinator = new HealthCoordinator();
+    private final HeartbeatCodec.OfDriver codec = new HeartbeatCodec.OfDriver();
     private SparkContext spark;
     private Set<String> excluded = Set.of();
     private Set<String> dead = Set.of();
@@ -71,7 +72,7 @@ final class DriverAgent implements DriverPlugin {
 
     @Override
     public Object receive(Object message) throws IOException, ClassNotFoundException {
-        return Messages.serialize(coordinator.respond(Messages.deserialize(message, Heartbeat.class), withoutOutput));
+        return codec.answer(message, heartbeat -> coordinator.respond(heartbeat, withoutOutput));
     }
 
     @Override

@@ -37,6 +37,7 @@ final class ExecutorAgent implements ExecutorPlugin {
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-heartbeat"));
     private final AtomicBoolean diskFull = new AtomicBoolean();
     private final Idleness idleness = new Idleness();
+    private final HeartbeatCodec.OfExecutor codec = new HeartbeatCodec.OfExecutor();
     /** Null under a local master, which has no other machine to turn to. */
     private DiskProbe disk;
 
@@ -99,7 +100,7 @@ final class ExecutorAgent implements ExecutorPlugin {
 
     private HeartbeatResponse sendHeartbeat(PluginContext context, boolean badDisk) throws Exception {
         Heartbeat heartbeat = new Heartbeat(executor.asPeer(), executor.proxy(), reached, unreachable, badDisk);
-        return Messages.deserialize(context.ask(Messages.serialize(heartbeat)), HeartbeatResponse.class);
+        return codec.response(context.ask(codec.request(heartbeat)));
     }
 
     private void follow(HeartbeatResponse response) throws IOException {

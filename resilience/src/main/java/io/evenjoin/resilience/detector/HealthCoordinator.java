@@ -1,5 +1,7 @@
 package io.evenjoin.resilience.detector;
 
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
@@ -28,6 +30,7 @@ public final class HealthCoordinator {
     private final Set<String> removed = new HashSet<>();
     private final Set<String> addressesEverSeen = new HashSet<>();
     private List<Peer> peers = List.of();
+    private Set<String> targetIds = Set.of();
     private List<Peer> probeTargets = List.of();
     private Set<String> addressesToAvoid = Set.of();
 
@@ -41,9 +44,8 @@ public final class HealthCoordinator {
         if (heartbeat.badDisk()) {
             detector.recordBadDisk(from.id());
         }
-        Stream<Peer> someTargets = Stream.concat(known(heartbeat.unreachable()), probeTargets.stream())
-                .distinct()
-                .filter(any -> ThreadLocalRandom.current().nextDouble() * peers.size() < PROBES_PER_TARGET);
+        List<Peer> newTargets = known(heartbeat.unreachable()).filter(peer -> !targetIds.contains(peer.id())).toList();
+Stream<Peer> someTargets = Stream.concat(someOf(newTargets), someOf(probeTargets));
         List<Peer> toProbe = Stream.of(someTargets, known(proxies.suspectsServedBy(from.id())), randomPeers())
                 .flatMap(some -> some)
                 .filter(peer -> !peer.equals(from))
@@ -60,7 +62,8 @@ public final class HealthCoordinator {
 
         detector.tick(registered);
         peers = List.copyOf(peersById.values());
-        probeTargets = known(detector.probeTargets()).toList();
+        targetIds = detector.probeTargets();
+probeTargets = known(targetIds).toList();
         // Mere suspects are avoided too, so that every executor knows by the time that their tasks run again.
         Set<String> suspects = detector.suspects();
         List<String> healthy = peersById.keySet().stream()
@@ -97,6 +100,19 @@ public final class HealthCoordinator {
 
     private Stream<Peer> known(Set<String> ids) {
         return ids.stream().filter(peersById::containsKey).map(peersById::get);
+    }
+
+    /**
+     * Draws each target with the chance that gives it {@link #PROBES_PER_TARGET} probes from all executors together. It
+     * draws the gaps between the chosen ones, so that its time does not grow with the targets that it skips.
+     */
+    private Stream<Peer> someOf(List<Peer> targets) {
+        if (peers.size() <= PROBES_PER_TARGET) {
+            return targets.stream();
+        }
+        double rate = -Math.log1p(-PROBES_PER_TARGET / peers.size());
+        LongSupplier gap = () -> (long) (ThreadLocalRandom.current().nextExponential() / rate);
+        return LongStream.iterate(gap.getAsLong(), at -> at < targets.size(), at -> at + 1 + gap.getAsLong()).mapToObj(at -> targets.get((int) at));
     }
 
     private Stream<Peer> randomPeers() {

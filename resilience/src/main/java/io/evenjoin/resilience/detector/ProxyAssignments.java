@@ -1,5 +1,6 @@
 package io.evenjoin.resilience.detector;
 
+import java.util.HashSet;
 import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.resilience.fetch.FetchRoutes;
@@ -21,6 +22,7 @@ final class ProxyAssignments {
 
     private final Map<String, Proxy> byExecutor = new HashMap<>();
     private Map<String, List<Proxy>> ofSuspects = Map.of();
+    private final Map<Proxy, Set<String>> suspectsByProxy = new HashMap<>();
     private List<String> healthy = List.of();
 
     void register(Proxy proxy) {
@@ -47,13 +49,13 @@ final class ProxyAssignments {
                             .toList());
         });
         ofSuspects = updated;
+suspectsByProxy.clear();
+updated.forEach((suspect, proxies) -> proxies.forEach(proxy -> suspectsByProxy.computeIfAbsent(proxy, any -> new HashSet<>()).add(suspect)));
     }
 
     /** The suspects that this executor is a proxy for, and so must keep probing. */
     Set<String> suspectsServedBy(String executor) {
-        return ofSuspects.keySet().stream()
-                .filter(suspect -> ofSuspects.get(suspect).contains(byExecutor.get(executor)))
-                .collect(toSet());
+        return suspectsByProxy.getOrDefault(byExecutor.get(executor), Set.of());
     }
 
     /** An executor's own proxies are the next few healthy ones. */
