@@ -1,5 +1,6 @@
 package io.evenjoin.cli.verify;
 
+import io.evenjoin.reference.verify.KeyRange;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.JsonSummary;
@@ -85,6 +86,9 @@ public final class VerifyCommand implements Callable<Integer> {
             paramLabel = "NAME[,NAME]",
             description = "Columns that are not compared, such as random ones.")
     private String ignored = "";
+
+    @Option(names = "--key-range", paramLabel = "I/N", description = "Compares only the rows whose key is in the Ith of N equal ranges of its hash, such as 3/100.")
+    private String keyRange = KeyRange.ALL.toString();
 
     @Option(
             names = "--memory",
@@ -199,7 +203,7 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             Verifier verifier = new Verifier(
                     duckDb, hadoop, parquet.manifest(), workers, references.map(FingerprintCache::new), progress);
-            return Verdict.of(folder, verifier.verify(parquet.files(), restatements()));
+            return Verdict.of(folder, verifier.verify(parquet.files(), restatements(), KeyRange.parse(keyRange)));
         } catch (SQLException failure) {
             throw explained(failure);
         }

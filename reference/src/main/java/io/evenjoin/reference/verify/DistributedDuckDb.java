@@ -1,5 +1,6 @@
 package io.evenjoin.reference.verify;
 
+import io.evenjoin.storage.table.PartitionColumn;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.core.batch.Both;
@@ -77,7 +78,7 @@ public final class DistributedDuckDb {
         return jobs.start(tasks(table, 0).map(files -> {
                     try (DuckDb duckDb = DuckDb.forTask()) {
                         duckDb.execute("CREATE VIEW " + TASK_FILES + " AS FROM "
-                                + location.scan(files, files, duckDb).stored(duckDb));
+                                + location.scan(files, duckDb).stored(duckDb));
                         duckDb.confine(DuckDbScan.namesOf(files.stream()));
                         return duckDb.query(query);
                     }
@@ -111,10 +112,10 @@ public final class DistributedDuckDb {
         Map<String, String> types = input.types();
         SerializableTable location = new SerializableTable(hadoop, table.root());
         // The folders of all the files decide the partition columns' types.
-        Broadcast<List<FileStatus>> all = context.broadcast(new ArrayList<>(table.files()));
+        List<PartitionColumn> columns = table.partitionColumns();
         return tasks(table, partitions * INPUT_BYTES_PER_BLOCK).flatMapToPair(files -> {
             try (DuckDb duckDb = DuckDb.forTask()) {
-                String rows = location.scan(files, all.value(), duckDb).partitioned(duckDb);
+                String rows = location.scan(files, duckDb).partitioned(duckDb, columns);
                 duckDb.execute("CREATE VIEW " + TASK_FILES + " AS " + ReferenceSide.withTypes(duckDb, rows, types));
                 duckDb.execute(shuffle.setUp());
                 duckDb.confine(DuckDbScan.namesOf(files.stream()));
@@ -129,6 +130,7 @@ public final class DistributedDuckDb {
      */
     private JavaRDD<List<FileStatus>> tasks(TableFiles table, long minBytes) throws IOException {
         Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
+Map<Optional<String>, Long> bytesByHost = new HashMap<>();
         List<Tuple2<List<FileStatus>, Seq<String>>> tasks = new ArrayList<>();
         Map<Optional<String>, List<FileStatus>> unfilledByHost = new HashMap<>();
         for (FileStatus file : table.files()) {
@@ -139,7 +141,8 @@ public final class DistributedDuckDb {
                 tasks.add(new Tuple2<>(files, seq(holders)));
             }
             files.add(file);
-            if (files.stream().mapToLong(FileStatus::getLen).sum() >= minBytes) {
+            if (bytesByHost.merge(host, file.getLen(), Long::sum) >= minBytes) {
+bytesByHost.remove(host);
                 unfilledByHost.remove(host);
             }
         }
@@ -167,8 +170,8 @@ public final class DistributedDuckDb {
 
     /** A table's location, in a form that can be sent to a task. */
     private record SerializableTable(Broadcast<SerializableConfiguration> hadoop, Path root) implements Serializable {
-        DuckDbScan scan(List<FileStatus> files, List<FileStatus> among, DuckDb duckDb) throws IOException {
-            TableFiles table = new TableFiles(root.getFileSystem(hadoop.value().value()), root, among);
+        DuckDbScan scan(List<FileStatus> files, DuckDb duckDb) throws IOException {
+            TableFiles table = new TableFiles(root.getFileSystem(hadoop.value().value()), root, files);
             return DuckDbScan.of(table, files, duckDb.scratch());
         }
     }

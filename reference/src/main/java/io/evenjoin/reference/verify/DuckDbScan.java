@@ -51,9 +51,8 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
                 .formatted(instants(duckDb), pathList(), OPTIONS);
     }
 
-    /** A table expression of the stored columns and the partition columns. */
-    String partitioned(DuckDb duckDb) throws SQLException {
-        List<PartitionColumn> columns = table.partitionColumns();
+    /** A table expression of the stored columns and the partition columns, which are those of the whole table. */
+    String partitioned(DuckDb duckDb, List<PartitionColumn> columns) throws SQLException {
         if (columns.isEmpty()) {
             return stored(duckDb);
         }

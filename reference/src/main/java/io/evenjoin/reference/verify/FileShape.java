@@ -1,5 +1,6 @@
 package io.evenjoin.reference.verify;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
@@ -15,7 +16,8 @@ record FileShape(String schema, boolean hasRows) {
     /** The shape of each file, in the table's order. */
     static Map<FileStatus, FileShape> ofAll(TableFiles table, Configuration hadoop) throws IOException {
         Map<FileStatus, FileShape> shapes = new LinkedHashMap<>();
-        Concurrently.map(table.files(), file -> Map.entry(file, of(file, hadoop)))
+        Map<FileShape, FileShape> distinct = new ConcurrentHashMap<>();
+Concurrently.map(table.files(), file -> Map.entry(file, distinct.computeIfAbsent(of(file, hadoop), shape -> shape)))
                 .forEach(each -> shapes.put(each.getKey(), each.getValue()));
         return shapes;
     }

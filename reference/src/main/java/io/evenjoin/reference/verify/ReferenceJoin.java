@@ -41,7 +41,7 @@ record ReferenceJoin(
         JoinDefinition definition,
         ReferenceQuery query,
         Map<Side, ReferenceSide> sides,
-        PairColumns pairColumns) {
+        PairColumns pairColumns, KeyRange range) {
     private static final long BYTES_PER_GROUP = 200;
 
     Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
@@ -79,7 +79,7 @@ record ReferenceJoin(
                 Both.of(types::get),
                 setUp,
                 rangeBins.isPresent() ? groupJoin().withBins() : groupJoin());
-        return workers.join(Both.of(sides::get), inputRows, shuffle);
+        return workers.join(Both.of(sides::get), inputRows / range.count(), shuffle);
     }
 
     /** The key for {@link FingerprintCache}: DuckDB's version, the queries, and the version of each input file. */
@@ -106,12 +106,11 @@ record ReferenceJoin(
         }
         return 1
                 + rows
-                        * BYTES_PER_GROUP
-                        / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
+                        * BYTES_PER_GROUP / range.count() / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
     }
 
     /** The common type of each pair of key columns. Equal keys must hash alike, and so must have the same type. */
-    private List<String> keyTypes() throws SQLException {
+    List<String> keyTypes() throws SQLException {
         List<String> selects = new ArrayList<>();
         for (ReferenceSide side : sides.values()) {
             List<String> keys = definition.keys(side.side());
@@ -131,7 +130,7 @@ record ReferenceJoin(
                 SELECT %s%s, count(*) AS "#rows", sum(%s) AS "#first", sum(%s) AS "#second"
                 FROM (SELECT %s, %s AS "#matchable"%s, %s AS "#hash" FROM %s %s WHERE (%s
                 ))
-                WHERE %s GROUP BY ALL""".formatted(
+                WHERE %s AND %s GROUP BY ALL""".formatted(
                 keyList(),
                 tested,
                 firstHalf("\"#hash\""),
@@ -143,8 +142,7 @@ record ReferenceJoin(
                 rows,
                 DuckDb.identifier(ColumnNames.qualifier(which)),
                 query.filters().on(which).map(DuckDbExpression::sql).orElse("true"),
-                wanted);
-    }
+                wanted, range.contains(keyNames())); }
 
     private Optional<TimeWindow> window() throws SQLException {
         Side points = definition.how() == JoinKind.RIGHT ? Side.RIGHT : Side.LEFT;
@@ -162,9 +160,7 @@ record ReferenceJoin(
                 .collect(Collectors.joining(", "));
         return new GroupJoin(
                 definition.how().toString(),
-                IntStream.range(0, definition.leftKeys().size())
-                        .mapToObj(ReferenceJoin::key)
-                        .toList(),
+                keyNames(),
                 definition.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ",
                 query.condition().map(DuckDbExpression::sql).orElse(""),
                 window().map(TimeWindow::conjuncts).orElse(""),
@@ -188,7 +184,9 @@ record ReferenceJoin(
                 "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")::HUGEINT");
     }
 
-    private String keyList() {
+    private List<String> keyNames() { return IntStream.range(0, definition.leftKeys().size()).mapToObj(ReferenceJoin::key).toList(); }
+
+private String keyList() {
         return eachKey(", ", ReferenceJoin::key) + ", " + GroupJoin.MATCHABLE;
     }
 

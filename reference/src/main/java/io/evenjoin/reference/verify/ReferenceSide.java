@@ -30,11 +30,12 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
                 .filter(i -> shapes.get(i).hasRows())
                 .mapToObj(scan.paths()::get)
                 .toList();
-        String rows = (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb);
+        List<PartitionColumn> partitions = scan.table().partitionColumns();
+String rows = (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb, partitions);
         Map<String, String> found = duckDb.describe("FROM " + rows);
         // DuckDB would also make columns of folder names above the table's own.
         Map<String, String> types = duckDb.describe("FROM " + scan.stored(duckDb));
-        for (PartitionColumn column : scan.table().partitionColumns()) {
+        for (PartitionColumn column : partitions) {
             if (ColumnNames.find(column.name(), types.keySet()).isEmpty()) {
                 types.put(column.name(), found.get(column.name()));
             }
@@ -126,7 +127,7 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
         };
     }
 
-    private String typeOf(String name) {
+    String typeOf(String name) {
         return types.get(ColumnNames.require(name, side, types.keySet()));
     }
 

@@ -17,8 +17,12 @@ import java.util.Map;
 import java.util.function.DoubleConsumer;
 import org.apache.hadoop.fs.FileStatus;
 
-/** Computes the fingerprint of a result by reading every row with DuckDB. */
-record ResultScan(DuckDb duckDb, TableFiles result) {
+/**
+ * Computes the fingerprint of a result by reading every row with DuckDB.
+ *
+ * @param wanted SQL that is true for the rows that count
+ */
+record ResultScan(DuckDb duckDb, TableFiles result, String wanted) {
     /** The name of a view of one file, which gives the result's column names and types. */
     static final String FIRST_FILE = "first_result_file";
 
@@ -29,11 +33,14 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
     static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
         DuckDbScan first = DuckDbScan.of(result, result.files().subList(0, 1), duckDb.scratch());
         duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored(duckDb));
-        return new ResultScan(duckDb, result);
-    }
+        return new ResultScan(duckDb, result, "true"); }
+
+ResultScan where(String condition) { return new ResultScan(duckDb, result, condition); }
+
+Map<String, String> types() throws SQLException { return duckDb.describe("FROM " + FIRST_FILE); }
 
     List<String> columns() throws SQLException {
-        return List.copyOf(duckDb.describe("FROM " + FIRST_FILE).keySet());
+        return List.copyOf(types().keySet());
     }
 
     Fingerprint fingerprint(Map<Side, RowHash> hashes, PairColumns pairs, DoubleConsumer progress)
@@ -70,7 +77,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
     private String sums(String rows, Map<Side, RowHash> hashes, PairColumns pairs) {
         return """
                 SELECT count(*), sum(%s * %s%s), sum(%s * %s%s)
-                FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s)""".formatted(
+                FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s WHERE %s)""".formatted(
                         firstHalf("\"#h\""),
                         firstHalf("\"#g\""),
                         pairs.factorsInResult(Side.LEFT),
@@ -78,8 +85,7 @@ record ResultScan(DuckDb duckDb, TableFiles result) {
                         secondHalf("\"#g\""),
                         pairs.factorsInResult(Side.RIGHT),
                         hashes.get(Side.LEFT).ofResultRow(),
-                        hashes.get(Side.RIGHT).ofResultRow(),
-                        rows);
+                        hashes.get(Side.RIGHT).ofResultRow(), rows, wanted);
     }
 
     private List<List<FileStatus>> batches() {

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * The outcome of comparing a result with the reference.
  *
  * @param discrepancies one sentence for each difference; none if the result is exact
+ * @param range the keys whose rows were compared
  */
-public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<String> discrepancies) {
+public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<String> discrepancies, KeyRange range) {
     /**
      * Compares the two fingerprints, and the result's rows and files with its manifest.
      *
@@ -27,7 +28,7 @@ public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<
             Stream<TableFiles> tables,
             Fingerprint found,
             Fingerprint expected,
-            List<String> changedInputs) {
+            List<String> changedInputs, KeyRange range) {
         List<String> discrepancies = new ArrayList<>();
         if (!found.rows().equals(expected.rows())) {
             discrepancies.add("The result has %s rows, and DuckDB's join has %s."
@@ -38,7 +39,7 @@ public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<
         if (!discrepancies.isEmpty()) {
             discrepancies.addAll(changedInputs);
         }
-        if (!found.rows().equals(manifest.rows())) {
+        if (range.isAll() && !found.rows().equals(manifest.rows())) {
             discrepancies.add("The manifest promises " + Units.count(manifest.rows()) + " rows.");
         }
         Set<String> listed = manifest.files().stream().map(DataFile::name).collect(Collectors.toSet());
@@ -48,7 +49,7 @@ public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<
         if (!present.equals(listed)) {
             discrepancies.add("The folder's files are not those that the manifest lists.");
         }
-        return new VerificationResult(found.rows(), expected.rows(), discrepancies);
+        return new VerificationResult(found.rows(), expected.rows(), discrepancies, range);
     }
 
     public boolean isExact() {

@@ -66,7 +66,8 @@ public final class Verifier {
         this.progress = progress;
     }
 
-    public VerificationResult verify(TableFiles visible, Restatements restated) throws IOException, SQLException {
+    public VerificationResult verify(TableFiles visible, Restatements restated, KeyRange range) throws IOException, SQLException {
+if (manifest.packed() && !range.isAll()) { throw ResultKeys.refusal("The result is packed"); }
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
         List<OutputColumn> columns = OutputColumn.of(
@@ -91,10 +92,12 @@ public final class Verifier {
         new FloatCheck(duckDb, sides).require(query.translations());
         Map<Side, RowHash> hashes = query.hashes();
         PairColumns pairs = new PairColumns(indicator, query.pairHash());
-        CompletableFuture<Fingerprint> expected = expected(new ReferenceJoin(duckDb, definition, query, sides, pairs));
+        ReferenceJoin reference = new ReferenceJoin(duckDb, definition, query, sides, pairs, range);
+if (!range.isAll()) { scan = scan.where(range.contains(new ResultKeys(definition, sides, columns, scan.types()).as(reference.keyTypes()))); }
+CompletableFuture<Fingerprint> expected = expected(reference);
         if (products.isEmpty()) {
             return VerificationResult.of(
-                    manifest, stored.stream(), found(scan, hashes, pairs), expected.join(), changedInputs);
+                    manifest, stored.stream(), found(scan, hashes, pairs), expected.join(), changedInputs, range);
         }
         CompletableFuture<Fingerprint> packed = workers.isEmpty()
                 ? completedFuture(products.get().fingerprint(hashes))
@@ -102,9 +105,7 @@ public final class Verifier {
         return VerificationResult.of(
                 manifest,
                 stored.stream(),
-                found(scan, hashes, pairs).plus(packed.join()),
-                expected.join(),
-                changedInputs);
+                found(scan, hashes, pairs).plus(packed.join()), expected.join(), changedInputs, range);
     }
 
     private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {

@@ -1,5 +1,6 @@
 package io.evenjoin.storage.table;
 
+import java.io.Serializable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
  *
  * @param escapedName the name as the folders spell it
  */
-public record PartitionColumn(String escapedName, PartitionType type) {
+public record PartitionColumn(String escapedName, PartitionType type) implements Serializable {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
