@@ -1,5 +1,10 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.store.Concurrently;
+import java.util.Map;
+import java.util.TreeMap;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toCollection;
 
 import io.evenjoin.storage.parquet.DataFile;
@@ -17,6 +22,9 @@ import java.util.stream.Stream;
 final class PartitionFolders {
     private static final Pattern NAME = Pattern.compile("[^/=]+=[^/]*");
 
+    /** So few changes take no longer than starting threads for them. */
+    private static final int MAX_SERIAL_CHANGES = 16;
+
     private PartitionFolders() {}
 
     /**
@@ -24,13 +32,29 @@ final class PartitionFolders {
      * because a zombie task that could create folders could recreate a dead job's staging directory.
      */
     static void arrange(Store store, String result, List<DataFile> files) throws IOException {
-        for (String folder : of(files)) {
-            store.makeFolder(result + "/" + folder);
+        Map<Integer, List<String>> byDepth = of(files).stream().collect(groupingBy(folder -> ancestors(folder).size(), TreeMap::new, toList()));
+        for (List<String> level : byDepth.values()) {
+            changeAll(level, folder -> {
+                store.makeFolder(result + "/" + folder);
+                return folder;
+            });
         }
-        for (DataFile file : files) {
-            if (file.isInFolder() && !store.rename(result + "/" + file.baseName(), result + "/" + file.name())) {
+        changeAll(files.stream().filter(DataFile::isInFolder).toList(), file -> {
+            if (!store.rename(result + "/" + file.baseName(), result + "/" + file.name())) {
                 throw new IOException("Could not move " + file.name() + " into its folder");
             }
+            return file;
+        });
+    }
+
+    /** Makes changes that do not depend on each other. None takes effect after this has returned or thrown. */
+    static <F> void changeAll(List<F> items, Concurrently.FileTask<F, ?> change) throws IOException {
+        if (items.size() > MAX_SERIAL_CHANGES) {
+            Concurrently.change(items, change);
+            return;
+        }
+        for (F item : items) {
+            change.apply(item);
         }
     }
 
