@@ -3,7 +3,6 @@ package io.evenjoin.resilience;
 import static java.util.stream.Collectors.toSet;
 
 import io.evenjoin.resilience.detector.HealthCoordinator;
-import io.evenjoin.resilience.detector.Heartbeat;
 import io.evenjoin.resilience.hdfs.DataNodeExclusion;
 import io.evenjoin.resilience.shim.ResilientShuffleManager;
 import io.evenjoin.resilience.shim.SchedulerControl;

@@ -17,14 +17,16 @@ import java.util.function.Function;
  * that part has a version, is serialised once, and is sent only to an executor that has another version.
  */
 final class HeartbeatCodec {
-    private record Failures(Set<String> addressesToAvoid, Map<String, List<Proxy>> ofSuspects, Set<String> dead) implements Serializable {
+    private record Failures(Set<String> addressesToAvoid, Map<String, List<Proxy>> ofSuspects, Set<String> dead)
+            implements Serializable {
         static final Failures NONE = new Failures(Set.of(), Map.of(), Set.of());
     }
 
     private record Request(Heartbeat heartbeat, long knownVersion) implements Serializable {}
 
     /** @param failures null if the executor has this version */
-    private record Reply(List<Peer> peersToProbe, List<Proxy> proxies, long version, byte[] failures) implements Serializable {}
+    private record Reply(List<Peer> peersToProbe, List<Proxy> proxies, long version, byte[] failures)
+            implements Serializable {}
 
     private HeartbeatCodec() {}
 
@@ -33,12 +35,14 @@ final class HeartbeatCodec {
         private byte[] serialized;
         private long version;
 
-        byte[] answer(Object bytes, Function<Heartbeat, HeartbeatResponse> coordinator) throws IOException, ClassNotFoundException {
+        byte[] answer(Object bytes, Function<Heartbeat, HeartbeatResponse> coordinator)
+                throws IOException, ClassNotFoundException {
             Request request = Messages.deserialize(bytes, Request.class);
             return Messages.serialize(reply(request, coordinator));
         }
 
-        private synchronized Reply reply(Request request, Function<Heartbeat, HeartbeatResponse> coordinator) throws IOException {
+        private synchronized Reply reply(Request request, Function<Heartbeat, HeartbeatResponse> coordinator)
+                throws IOException {
             HeartbeatResponse response = coordinator.apply(request.heartbeat());
             FetchRoutes routes = response.routes();
             Failures now = new Failures(response.addressesToAvoid(), routes.ofSuspects(), routes.dead());
@@ -48,7 +52,11 @@ final class HeartbeatCodec {
             }
             // Until the next tick, comparing them then takes only three comparisons of references.
             failures = now;
-            return new Reply(response.peersToProbe(), routes.others(), version, request.knownVersion() == version ? null : serialized);
+            return new Reply(
+                    response.peersToProbe(),
+                    routes.others(),
+                    version,
+                    request.knownVersion() == version ? null : serialized);
         }
     }
 
@@ -66,7 +74,10 @@ final class HeartbeatCodec {
                 failures = Messages.deserialize(reply.failures(), Failures.class);
                 version = reply.version();
             }
-            return new HeartbeatResponse(reply.peersToProbe(), failures.addressesToAvoid(), new FetchRoutes(failures.ofSuspects(), reply.proxies(), failures.dead()));
+            return new HeartbeatResponse(
+                    reply.peersToProbe(),
+                    failures.addressesToAvoid(),
+                    new FetchRoutes(failures.ofSuspects(), reply.proxies(), failures.dead()));
         }
     }
 }

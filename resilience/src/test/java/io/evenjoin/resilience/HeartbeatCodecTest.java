@@ -52,16 +52,25 @@ class HeartbeatCodecTest {
 
     @Test
     void eachSuspectIsProbedByAboutSixteenExecutorsATick() {
-        List<String> probed = IntStream.range(0, 3).boxed().flatMap(second -> tick().stream()).map(Peer::id).filter(id -> id.endsWith("0")).toList();
+        List<String> probed = IntStream.range(0, 3)
+                .boxed()
+                .flatMap(second -> tick().stream())
+                .map(Peer::id)
+                .filter(id -> id.endsWith("0"))
+                .toList();
 
         assertThat(Set.copyOf(probed)).hasSize(EXECUTORS / 10);
         assertThat(probed.size() / 3 / (EXECUTORS / 10)).isBetween(14, 18);
     }
 
     private List<Peer> tick() {
-        coordinator.tick(IntStream.range(0, EXECUTORS).mapToObj(Integer::toString).collect(toSet()));
+        coordinator.tick(
+                IntStream.range(0, EXECUTORS).mapToObj(Integer::toString).collect(toSet()));
         List<Peer> probed = new ArrayList<>();
-        IntStream.range(0, EXECUTORS).filter(id -> id % 10 != 0).forEach(id -> probed.addAll(coordinator.respond(heartbeat(id), Set.of()).peersToProbe()));
+        IntStream.range(0, EXECUTORS)
+                .filter(id -> id % 10 != 0)
+                .forEach(id -> probed.addAll(
+                        coordinator.respond(heartbeat(id), Set.of()).peersToProbe()));
         return probed;
     }
 

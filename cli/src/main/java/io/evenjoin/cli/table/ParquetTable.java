@@ -1,35 +1,34 @@
 package io.evenjoin.cli.table;
 
-import java.io.Serializable;
-import java.util.IdentityHashMap;
-import java.util.concurrent.ConcurrentHashMap;
-import io.evenjoin.spark.scan.Footers;
-import io.evenjoin.storage.version.FileVersion;
-import org.apache.spark.sql.internal.SQLConf;
-import org.apache.commons.io.function.Uncheck;
 import static org.apache.parquet.format.converter.ParquetMetadataConverter.SKIP_ROW_GROUPS;
 
 import io.evenjoin.cli.schema.TableSchema;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
+import io.evenjoin.spark.scan.Footers;
 import io.evenjoin.spark.scan.VersionedParquet;
 import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.UnknownFeatures;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
+import io.evenjoin.storage.version.FileVersion;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -42,6 +41,7 @@ import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructType;
 
 /**
@@ -127,16 +127,24 @@ final class ParquetTable implements FileTable {
     }
 
     private List<InputFile> inputs() {
-        return files.files().stream().map(file -> new InputFile(file.getPath().toUri(), file.getLen(), versions.find(file.getPath()).orElseThrow())).toList();
+        return files.files().stream()
+                .map(file -> new InputFile(
+                        file.getPath().toUri(),
+                        file.getLen(),
+                        versions.find(file.getPath()).orElseThrow()))
+                .toList();
     }
 
     /** @param keys one for each file */
     private synchronized void group(List<GroupKey> keys) {
-        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop).withMetadataFilter(SKIP_ROW_GROUPS).build();
+        ParquetReadOptions schemaOnly = HadoopReadOptions.builder(hadoop)
+                .withMetadataFilter(SKIP_ROW_GROUPS)
+                .build();
         Map<GroupKey, List<FileStatus>> bySchema = new LinkedHashMap<>();
         IdentityHashMap<GroupKey, List<FileStatus>> byObject = new IdentityHashMap<>();
         for (int index = 0; index < keys.size(); index++) {
-            byObject.computeIfAbsent(keys.get(index), key -> bySchema.computeIfAbsent(key, any -> new ArrayList<>())).add(files.files().get(index));
+            byObject.computeIfAbsent(keys.get(index), key -> bySchema.computeIfAbsent(key, any -> new ArrayList<>()))
+                    .add(files.files().get(index));
         }
         groups = Uncheck.get(() -> Concurrently.map(
                 List.copyOf(bySchema.entrySet()),
@@ -156,7 +164,8 @@ final class ParquetTable implements FileTable {
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromStatus(file, hadoop), options)) {
             return new Footer(file.getPath(), reader.getFooter());
         } catch (IOException | RuntimeException failure) {
-            EvenJoinException error = explain(file.getPath(), versions.find(file.getPath()).orElseThrow(), hadoop, failure);
+            EvenJoinException error =
+                    explain(file.getPath(), versions.find(file.getPath()).orElseThrow(), hadoop, failure);
             if (error.code() == ErrorCode.CORRUPT_INPUT) {
                 Signatures.require("Parquet", List.of("PAR1", "PARE"), file.getPath(), hadoop);
                 UnknownFeatures.requireKnownTypes(schema, file.getPath());
@@ -172,9 +181,13 @@ final class ParquetTable implements FileTable {
     private static GroupKey keyOf(InputFile file, FooterCache cache, Configuration hadoop) {
         GroupKey own = new GroupKey(List.of(), List.of(file.path().toString()), true);
         try {
-            return cache.inspect(file, hadoop, footer -> Optional.of(new GroupKey(
+            return cache.inspect(
+                            file,
+                            hadoop,
+                            footer -> Optional.of(new GroupKey(
                                     footer.schema(),
-                                    Stream.concat(Stream.of(footer.createdBy()), footer.property(SPARK_SCHEMA).stream()).toList(),
+                                    Stream.concat(Stream.of(footer.createdBy()), footer.property(SPARK_SCHEMA).stream())
+                                            .toList(),
                                     LongStream.of(footer.rowGroupRows()).sum() > 0)))
                     .orElse(own);
         } catch (EvenJoinException refused) {

@@ -57,7 +57,7 @@ final class TableLogs {
     }
 
     private static Optional<Path> logOf(Path folder, TableFiles table) throws IOException {
-FileSystem files = table.fileSystem();
+        FileSystem files = table.fileSystem();
         try {
             for (String log : LOGS) {
                 if (table.listing().mayHaveHidden(folder, log) && files.exists(new Path(folder, log))) {

@@ -17,16 +17,19 @@ record Verdict(String status, int exitCode, String sentence, JsonSummary json) {
 
     static Verdict of(String folder, VerificationResult result) {
         String status = result.isExact() ? "verified" : "mismatch";
-String scope = result.range().isAll() ? "" : " Only the key range " + result.range() + " was compared.";
-return new Verdict(
+        String scope = result.range().isAll() ? "" : " Only the key range " + result.range() + " was compared.";
+        return new Verdict(
                 status,
                 result.isExact() ? 0 : MISMATCH,
                 result.isExact()
-                        ? "Verified: all " + Units.count(result.rows()) + " rows are exactly those of DuckDB's join." + scope
-                        : "MISMATCH. " + String.join(" ", result.discrepancies()) + scope, JsonSummary.withStatus(status)
+                        ? "Verified: all " + Units.count(result.rows()) + " rows are exactly those of DuckDB's join."
+                                + scope
+                        : "MISMATCH. " + String.join(" ", result.discrepancies()) + scope,
+                JsonSummary.withStatus(status)
                         .with("rows", result.rows())
                         .with("expected_rows", result.expectedRows())
-                        .with("discrepancies", result.discrepancies()).with("key_range", result.range().toString())
+                        .with("discrepancies", result.discrepancies())
+                        .with("key_range", result.range().toString())
                         .with("out", folder));
     }
 

@@ -1,6 +1,5 @@
 package io.evenjoin.cli.verify;
 
-import io.evenjoin.reference.verify.KeyRange;
 import io.evenjoin.cli.console.Console;
 import io.evenjoin.cli.console.Interruption;
 import io.evenjoin.cli.console.JsonSummary;
@@ -16,6 +15,7 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.reference.verify.DistributedDuckDb;
 import io.evenjoin.reference.verify.FingerprintCache;
+import io.evenjoin.reference.verify.KeyRange;
 import io.evenjoin.reference.verify.Restatements;
 import io.evenjoin.reference.verify.Verifier;
 import io.evenjoin.spark.failure.JobFailures;
@@ -87,7 +87,11 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "Columns that are not compared, such as random ones.")
     private String ignored = "";
 
-    @Option(names = "--key-range", paramLabel = "I/N", description = "Compares only the rows whose key is in the Ith of N equal ranges of its hash, such as 3/100.")
+    @Option(
+            names = "--key-range",
+            paramLabel = "I/N",
+            description =
+                    "Compares only the rows whose key is in the Ith of N equal ranges of its hash, such as 3/100.")
     private String keyRange = KeyRange.ALL.toString();
 
     @Option(

@@ -1,6 +1,5 @@
 package io.evenjoin.cli.table;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
@@ -12,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -42,7 +42,8 @@ class ManyFilesTest {
             if (folder.getName().startsWith("day=")) {
                 LISTED.add(folder.getName());
                 LISTING.get().countDown();
-                assertThat(Failable.getAsBoolean(() -> LISTING.get().await(1, TimeUnit.MINUTES))).isTrue();
+                assertThat(Failable.getAsBoolean(() -> LISTING.get().await(1, TimeUnit.MINUTES)))
+                        .isTrue();
             }
             return super.listStatus(folder);
         }
@@ -89,7 +90,16 @@ class ManyFilesTest {
     }
 
     private Run join(String footersOnWorkers) {
-        return Run.of("join", "remote://" + work.path("left"), work.path("right"), "--out", work.out(), "--master=local[2]", "--on=k", "--select=v, day", "--left-filter=v > 1",
+        return Run.of(
+                "join",
+                "remote://" + work.path("left"),
+                work.path("right"),
+                "--out",
+                work.out(),
+                "--master=local[2]",
+                "--on=k",
+                "--select=v, day",
+                "--left-filter=v > 1",
                 "--conf=spark.hadoop.fs.remote.impl=" + Remote.class.getName(),
                 "--conf=spark.evenjoin.footersOnWorkers=" + footersOnWorkers);
     }

@@ -1,6 +1,5 @@
 package io.evenjoin.reference.verify;
 
-import io.evenjoin.storage.table.PartitionColumn;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.core.batch.Both;
@@ -8,6 +7,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.reference.JobRunner;
 import io.evenjoin.reference.duckdb.DuckDb;
 import io.evenjoin.reference.verify.GroupShuffle.Part;
+import io.evenjoin.storage.table.PartitionColumn;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.io.Serializable;
@@ -130,7 +130,7 @@ public final class DistributedDuckDb {
      */
     private JavaRDD<List<FileStatus>> tasks(TableFiles table, long minBytes) throws IOException {
         Map<Path, List<String>> hosts = table.isLocal() ? Map.of() : hosts(table);
-Map<Optional<String>, Long> bytesByHost = new HashMap<>();
+        Map<Optional<String>, Long> bytesByHost = new HashMap<>();
         List<Tuple2<List<FileStatus>, Seq<String>>> tasks = new ArrayList<>();
         Map<Optional<String>, List<FileStatus>> unfilledByHost = new HashMap<>();
         for (FileStatus file : table.files()) {
@@ -142,7 +142,7 @@ Map<Optional<String>, Long> bytesByHost = new HashMap<>();
             }
             files.add(file);
             if (bytesByHost.merge(host, file.getLen(), Long::sum) >= minBytes) {
-bytesByHost.remove(host);
+                bytesByHost.remove(host);
                 unfilledByHost.remove(host);
             }
         }

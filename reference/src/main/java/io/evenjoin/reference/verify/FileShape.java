@@ -1,11 +1,11 @@
 package io.evenjoin.reference.verify;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -17,7 +17,9 @@ record FileShape(String schema, boolean hasRows) {
     static Map<FileStatus, FileShape> ofAll(TableFiles table, Configuration hadoop) throws IOException {
         Map<FileStatus, FileShape> shapes = new LinkedHashMap<>();
         Map<FileShape, FileShape> distinct = new ConcurrentHashMap<>();
-Concurrently.map(table.files(), file -> Map.entry(file, distinct.computeIfAbsent(of(file, hadoop), shape -> shape)))
+        Concurrently.map(
+                        table.files(),
+                        file -> Map.entry(file, distinct.computeIfAbsent(of(file, hadoop), shape -> shape)))
                 .forEach(each -> shapes.put(each.getKey(), each.getValue()));
         return shapes;
     }

@@ -20,7 +20,10 @@ public record KeyRange(int number, int count) {
     public static KeyRange parse(String text) {
         Matcher parts = TEXT.matcher(text);
         if (!parts.matches() || Integer.parseInt(parts.group(1)) > Integer.parseInt(parts.group(2))) {
-            throw new EvenJoinException(ErrorCode.BAD_OPTION, "--key-range is '" + text + "'.", "Write I/N, with I from 1 to N, such as 3/100.");
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "--key-range is '" + text + "'.",
+                    "Write I/N, with I from 1 to N, such as 3/100.");
         }
         return new KeyRange(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
     }
@@ -31,7 +34,9 @@ public record KeyRange(int number, int count) {
 
     /** SQL that is true for the keys in this range. It uses the hash's high bits, since partitions use its remainder. */
     String contains(List<String> keys) {
-        return isAll() ? "true" : "(((hash(%s) >> 32) * %d) >> 32) = %d".formatted(String.join(", ", keys), count, number - 1);
+        return isAll()
+                ? "true"
+                : "(((hash(%s) >> 32) * %d) >> 32) = %d".formatted(String.join(", ", keys), count, number - 1);
     }
 
     @Override

@@ -41,7 +41,8 @@ record ReferenceJoin(
         JoinDefinition definition,
         ReferenceQuery query,
         Map<Side, ReferenceSide> sides,
-        PairColumns pairColumns, KeyRange range) {
+        PairColumns pairColumns,
+        KeyRange range) {
     private static final long BYTES_PER_GROUP = 200;
 
     Fingerprint fingerprint(DoubleConsumer progress) throws SQLException {
@@ -106,7 +107,9 @@ record ReferenceJoin(
         }
         return 1
                 + rows
-                        * BYTES_PER_GROUP / range.count() / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
+                        * BYTES_PER_GROUP
+                        / range.count()
+                        / duckDb.queryLong("SELECT parse_formatted_bytes(current_setting('memory_limit'))");
     }
 
     /** The common type of each pair of key columns. Equal keys must hash alike, and so must have the same type. */
@@ -142,7 +145,9 @@ record ReferenceJoin(
                 rows,
                 DuckDb.identifier(ColumnNames.qualifier(which)),
                 query.filters().on(which).map(DuckDbExpression::sql).orElse("true"),
-                wanted, range.contains(keyNames())); }
+                wanted,
+                range.contains(keyNames()));
+    }
 
     private Optional<TimeWindow> window() throws SQLException {
         Side points = definition.how() == JoinKind.RIGHT ? Side.RIGHT : Side.LEFT;
@@ -184,9 +189,13 @@ record ReferenceJoin(
                 "coalesce(" + table + ".\"#second\", " + secondHalf(padding) + ")::HUGEINT");
     }
 
-    private List<String> keyNames() { return IntStream.range(0, definition.leftKeys().size()).mapToObj(ReferenceJoin::key).toList(); }
+    private List<String> keyNames() {
+        return IntStream.range(0, definition.leftKeys().size())
+                .mapToObj(ReferenceJoin::key)
+                .toList();
+    }
 
-private String keyList() {
+    private String keyList() {
         return eachKey(", ", ReferenceJoin::key) + ", " + GroupJoin.MATCHABLE;
     }
 

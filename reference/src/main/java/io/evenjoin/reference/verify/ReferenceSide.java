@@ -31,7 +31,8 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
                 .mapToObj(scan.paths()::get)
                 .toList();
         List<PartitionColumn> partitions = scan.table().partitionColumns();
-String rows = (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb, partitions);
+        String rows =
+                (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb, partitions);
         Map<String, String> found = duckDb.describe("FROM " + rows);
         // DuckDB would also make columns of folder names above the table's own.
         Map<String, String> types = duckDb.describe("FROM " + scan.stored(duckDb));

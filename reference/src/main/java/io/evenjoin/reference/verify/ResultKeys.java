@@ -17,9 +17,14 @@ import java.util.stream.IntStream;
  *
  * @param stored the type of each of the result's columns
  */
-record ResultKeys(JoinDefinition definition, Map<Side, ReferenceSide> sides, List<OutputColumn> columns, Map<String, String> stored) {
+record ResultKeys(
+        JoinDefinition definition,
+        Map<Side, ReferenceSide> sides,
+        List<OutputColumn> columns,
+        Map<String, String> stored) {
     /** Within each of these groups of types, a cast gives back the value that the input had. */
-    private static final List<String> ALIKE = List.of("U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\(\\d+,\\d+\\)", "TIMESTAMP(_[MN]?S)?", "VARCHAR|JSON");
+    private static final List<String> ALIKE = List.of(
+            "U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\(\\d+,\\d+\\)", "TIMESTAMP(_[MN]?S)?", "VARCHAR|JSON");
 
     /** Returns the SQL of each part of the key, in the type in which the two sides are compared. */
     List<String> as(List<String> keyTypes) {
@@ -31,23 +36,28 @@ record ResultKeys(JoinDefinition definition, Map<Side, ReferenceSide> sides, Lis
         };
         return IntStream.range(0, keyTypes.size())
                 .mapToObj(part -> needed.stream()
-                        .map(side -> "TRY_CAST(" + column(side, definition.keys(side).get(part)) + " AS " + keyTypes.get(part) + ")")
+                        .map(side -> "TRY_CAST("
+                                + column(side, definition.keys(side).get(part)) + " AS " + keyTypes.get(part) + ")")
                         .collect(Collectors.joining(", ", "coalesce(", ")")))
                 .toList();
     }
 
     private boolean hasKey(Side side) {
-        return definition.keys(side).stream().noneMatch(key -> copiesOf(side, key).isEmpty());
+        return definition.keys(side).stream()
+                .noneMatch(key -> copiesOf(side, key).isEmpty());
     }
 
     private String column(Side side, String key) {
         String name = copiesOf(side, key).stream()
                 .findFirst()
-                .orElseThrow(() -> refusal("The result lacks the key column " + ColumnNames.qualifier(side) + "." + key));
+                .orElseThrow(
+                        () -> refusal("The result lacks the key column " + ColumnNames.qualifier(side) + "." + key));
         String inInput = sides.get(side).typeOf(key);
         String inResult = stored.get(name);
-        if (!inInput.equals(inResult) && ALIKE.stream().noneMatch(types -> inInput.matches(types) && inResult.matches(types))) {
-            throw refusal("The key column '" + key + "' is " + inInput + " in its input and " + inResult + " in the result");
+        if (!inInput.equals(inResult)
+                && ALIKE.stream().noneMatch(types -> inInput.matches(types) && inResult.matches(types))) {
+            throw refusal(
+                    "The key column '" + key + "' is " + inInput + " in its input and " + inResult + " in the result");
         }
         return DuckDb.identifier(name);
     }
@@ -55,12 +65,15 @@ record ResultKeys(JoinDefinition definition, Map<Side, ReferenceSide> sides, Lis
     private List<String> copiesOf(Side side, String key) {
         String source = ColumnNames.require(key, side, sides.get(side).columns());
         return columns.stream()
-                .filter(column -> column instanceof OutputColumn.Plain plain && plain.side() == side && plain.source().equals(source))
+                .filter(column -> column instanceof OutputColumn.Plain plain
+                        && plain.side() == side
+                        && plain.source().equals(source))
                 .map(OutputColumn::name)
                 .toList();
     }
 
     static EvenJoinException refusal(String reason) {
-        return new EvenJoinException(ErrorCode.BAD_OPTION, reason + ", so --key-range cannot select its rows.", "Verify the whole result.");
+        return new EvenJoinException(
+                ErrorCode.BAD_OPTION, reason + ", so --key-range cannot select its rows.", "Verify the whole result.");
     }
 }

@@ -33,11 +33,16 @@ record ResultScan(DuckDb duckDb, TableFiles result, String wanted) {
     static ResultScan open(DuckDb duckDb, TableFiles result) throws IOException, SQLException {
         DuckDbScan first = DuckDbScan.of(result, result.files().subList(0, 1), duckDb.scratch());
         duckDb.execute("CREATE VIEW " + FIRST_FILE + " AS FROM " + first.stored(duckDb));
-        return new ResultScan(duckDb, result, "true"); }
+        return new ResultScan(duckDb, result, "true");
+    }
 
-ResultScan where(String condition) { return new ResultScan(duckDb, result, condition); }
+    ResultScan where(String condition) {
+        return new ResultScan(duckDb, result, condition);
+    }
 
-Map<String, String> types() throws SQLException { return duckDb.describe("FROM " + FIRST_FILE); }
+    Map<String, String> types() throws SQLException {
+        return duckDb.describe("FROM " + FIRST_FILE);
+    }
 
     List<String> columns() throws SQLException {
         return List.copyOf(types().keySet());
@@ -85,7 +90,9 @@ Map<String, String> types() throws SQLException { return duckDb.describe("FROM "
                         secondHalf("\"#g\""),
                         pairs.factorsInResult(Side.RIGHT),
                         hashes.get(Side.LEFT).ofResultRow(),
-                        hashes.get(Side.RIGHT).ofResultRow(), rows, wanted);
+                        hashes.get(Side.RIGHT).ofResultRow(),
+                        rows,
+                        wanted);
     }
 
     private List<List<FileStatus>> batches() {

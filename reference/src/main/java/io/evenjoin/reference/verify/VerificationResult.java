@@ -28,7 +28,8 @@ public record VerificationResult(BigInteger rows, BigInteger expectedRows, List<
             Stream<TableFiles> tables,
             Fingerprint found,
             Fingerprint expected,
-            List<String> changedInputs, KeyRange range) {
+            List<String> changedInputs,
+            KeyRange range) {
         List<String> discrepancies = new ArrayList<>();
         if (!found.rows().equals(expected.rows())) {
             discrepancies.add("The result has %s rows, and DuckDB's join has %s."

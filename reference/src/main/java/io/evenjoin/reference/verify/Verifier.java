@@ -66,8 +66,11 @@ public final class Verifier {
         this.progress = progress;
     }
 
-    public VerificationResult verify(TableFiles visible, Restatements restated, KeyRange range) throws IOException, SQLException {
-if (manifest.packed() && !range.isAll()) { throw ResultKeys.refusal("The result is packed"); }
+    public VerificationResult verify(TableFiles visible, Restatements restated, KeyRange range)
+            throws IOException, SQLException {
+        if (manifest.packed() && !range.isAll()) {
+            throw ResultKeys.refusal("The result is packed");
+        }
         Map<Side, ReferenceSide> sides =
                 new EnumMap<>(Map.of(Side.LEFT, input(Side.LEFT), Side.RIGHT, input(Side.RIGHT)));
         List<OutputColumn> columns = OutputColumn.of(
@@ -93,8 +96,11 @@ if (manifest.packed() && !range.isAll()) { throw ResultKeys.refusal("The result 
         Map<Side, RowHash> hashes = query.hashes();
         PairColumns pairs = new PairColumns(indicator, query.pairHash());
         ReferenceJoin reference = new ReferenceJoin(duckDb, definition, query, sides, pairs, range);
-if (!range.isAll()) { scan = scan.where(range.contains(new ResultKeys(definition, sides, columns, scan.types()).as(reference.keyTypes()))); }
-CompletableFuture<Fingerprint> expected = expected(reference);
+        if (!range.isAll()) {
+            scan = scan.where(
+                    range.contains(new ResultKeys(definition, sides, columns, scan.types()).as(reference.keyTypes())));
+        }
+        CompletableFuture<Fingerprint> expected = expected(reference);
         if (products.isEmpty()) {
             return VerificationResult.of(
                     manifest, stored.stream(), found(scan, hashes, pairs), expected.join(), changedInputs, range);
@@ -105,7 +111,10 @@ CompletableFuture<Fingerprint> expected = expected(reference);
         return VerificationResult.of(
                 manifest,
                 stored.stream(),
-                found(scan, hashes, pairs).plus(packed.join()), expected.join(), changedInputs, range);
+                found(scan, hashes, pairs).plus(packed.join()),
+                expected.join(),
+                changedInputs,
+                range);
     }
 
     private CompletableFuture<Fingerprint> expected(ReferenceJoin reference) throws IOException, SQLException {

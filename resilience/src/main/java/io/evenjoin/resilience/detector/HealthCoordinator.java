@@ -1,7 +1,5 @@
 package io.evenjoin.resilience.detector;
 
-import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.HashMap;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Feeds heartbeats to the {@link FailureDetector}, and tells each executor whom to probe, avoid and fetch through. */
@@ -44,8 +44,10 @@ public final class HealthCoordinator {
         if (heartbeat.badDisk()) {
             detector.recordBadDisk(from.id());
         }
-        List<Peer> newTargets = known(heartbeat.unreachable()).filter(peer -> !targetIds.contains(peer.id())).toList();
-Stream<Peer> someTargets = Stream.concat(someOf(newTargets), someOf(probeTargets));
+        List<Peer> newTargets = known(heartbeat.unreachable())
+                .filter(peer -> !targetIds.contains(peer.id()))
+                .toList();
+        Stream<Peer> someTargets = Stream.concat(someOf(newTargets), someOf(probeTargets));
         List<Peer> toProbe = Stream.of(someTargets, known(proxies.suspectsServedBy(from.id())), randomPeers())
                 .flatMap(some -> some)
                 .filter(peer -> !peer.equals(from))
@@ -63,7 +65,7 @@ Stream<Peer> someTargets = Stream.concat(someOf(newTargets), someOf(probeTargets
         detector.tick(registered);
         peers = List.copyOf(peersById.values());
         targetIds = detector.probeTargets();
-probeTargets = known(targetIds).toList();
+        probeTargets = known(targetIds).toList();
         // Mere suspects are avoided too, so that every executor knows by the time that their tasks run again.
         Set<String> suspects = detector.suspects();
         List<String> healthy = peersById.keySet().stream()
@@ -112,7 +114,8 @@ probeTargets = known(targetIds).toList();
         }
         double rate = -Math.log1p(-PROBES_PER_TARGET / peers.size());
         LongSupplier gap = () -> (long) (ThreadLocalRandom.current().nextExponential() / rate);
-        return LongStream.iterate(gap.getAsLong(), at -> at < targets.size(), at -> at + 1 + gap.getAsLong()).mapToObj(at -> targets.get((int) at));
+        return LongStream.iterate(gap.getAsLong(), at -> at < targets.size(), at -> at + 1 + gap.getAsLong())
+                .mapToObj(at -> targets.get((int) at));
     }
 
     private Stream<Peer> randomPeers() {

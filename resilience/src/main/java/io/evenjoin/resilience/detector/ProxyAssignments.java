@@ -1,13 +1,11 @@
 package io.evenjoin.resilience.detector;
 
-import java.util.HashSet;
-import static java.util.stream.Collectors.toSet;
-
 import io.evenjoin.resilience.fetch.FetchRoutes;
 import io.evenjoin.resilience.fetch.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,8 +47,9 @@ final class ProxyAssignments {
                             .toList());
         });
         ofSuspects = updated;
-suspectsByProxy.clear();
-updated.forEach((suspect, proxies) -> proxies.forEach(proxy -> suspectsByProxy.computeIfAbsent(proxy, any -> new HashSet<>()).add(suspect)));
+        suspectsByProxy.clear();
+        updated.forEach((suspect, proxies) -> proxies.forEach(proxy ->
+                suspectsByProxy.computeIfAbsent(proxy, any -> new HashSet<>()).add(suspect)));
     }
 
     /** The suspects that this executor is a proxy for, and so must keep probing. */

@@ -1,16 +1,11 @@
 package io.evenjoin.spark.scan;
 
-import scala.concurrent.duration.Duration;
-import org.apache.spark.SimpleFutureAction;
-import org.apache.spark.rdd.RDD;
-import io.evenjoin.spark.failure.JobFailures;
-import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.stage.PlainStage;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.TaskResults;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
@@ -60,21 +55,27 @@ public final class Footers {
      * Returns a value for each file. If a worker fails on a file, the driver reads it. So a bad file gives the same error
      * either way, and one worker's broken link to the file system fails no job.
      */
-    public static <T> List<T> read(SparkContext spark, SQLConf conf, List<InputFile> files, Configuration hadoop, Reader<T> reader) {
+    public static <T> List<T> read(
+            SparkContext spark, SQLConf conf, List<InputFile> files, Configuration hadoop, Reader<T> reader) {
         if (!areReadByWorkers(spark, conf, files.size())) {
             return onDriver(files, hadoop, reader);
         }
-        Broadcast<SerializableConfiguration> shared = JavaSparkContext.fromSparkContext(spark).broadcast(new SerializableConfiguration(hadoop));
+        Broadcast<SerializableConfiguration> shared =
+                JavaSparkContext.fromSparkContext(spark).broadcast(new SerializableConfiguration(hadoop));
         List<T> values = new ArrayList<>();
         for (List<InputFile> ofJob : inGroups(files, FILES_PER_JOB)) {
             int even = ofJob.size() / Math.max(1, 2 * ExecutorState.cores(spark));
             List<List<InputFile>> tasks = inGroups(ofJob, Math.max(MIN_TASK_FILES, Math.min(MAX_TASK_FILES, even)));
             MappedRdd<InputFile, List<T>> stage = new MappedRdd<>(
                     new ListRdd<>(spark, List.of(), tasks),
-                    (ofTask, context) -> List.of(inTask(ofTask, shared.value().value(), reader, context)).iterator());
-            collect(stage).forEach(values::addAll);
+                    (ofTask, context) -> List.of(inTask(ofTask, shared.value().value(), reader, context))
+                            .iterator());
+            PlainStage.collect("footers", stage, conf).forEach(values::addAll);
         }
-        List<InputFile> unread = IntStream.range(0, files.size()).filter(index -> values.get(index) == null).mapToObj(files::get).toList();
+        List<InputFile> unread = IntStream.range(0, files.size())
+                .filter(index -> values.get(index) == null)
+                .mapToObj(files::get)
+                .toList();
         Iterator<T> late = onDriver(unread, hadoop, reader).iterator();
         values.replaceAll(value -> value == null ? late.next() : value);
         return values;
@@ -86,25 +87,13 @@ public final class Footers {
 
     private static <T> List<List<T>> inGroups(List<T> items, int size) {
         return IntStream.iterate(0, from -> from < items.size(), from -> from + size)
-                .<List<T>>mapToObj(from -> new ArrayList<>(items.subList(from, Math.min(items.size(), from + size)))).toList();
-    }
-
-    /** Unlike Spark's own, it needs nothing of the application's serialiser, and an interrupt cancels the job. */
-    private static <T> List<T> collect(RDD<T> tasks) {
-        TaskResults<T> results = new TaskResults<>(tasks);
-        SimpleFutureAction<?> job = results.submitUnfinished();
-        try {
-            job.ready(Duration.Inf(), null);
-        } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-            job.cancel();
-            throw failure instanceof InterruptedException interrupt ? JobFailures.interrupted(interrupt) : new IllegalStateException(failure);
-        }
-        job.value().get().get();
-        return results.values();
+                .<List<T>>mapToObj(from -> new ArrayList<>(items.subList(from, Math.min(items.size(), from + size))))
+                .toList();
     }
 
     /** Has null for a file that it could not read. */
-    private static <T> List<T> inTask(Iterator<InputFile> ofTask, Configuration hadoop, Reader<T> reader, TaskContext context) {
+    private static <T> List<T> inTask(
+            Iterator<InputFile> ofTask, Configuration hadoop, Reader<T> reader, TaskContext context) {
         List<InputFile> files = new ArrayList<>();
         ofTask.forEachRemaining(files::add);
         try {

@@ -25,6 +25,7 @@ import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import io.evenjoin.storage.store.DaemonThreads;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.evenjoin.spark.scan;
 
-import java.io.Serializable;
-import java.util.stream.IntStream;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.nested.NestedType;
@@ -12,11 +10,13 @@ import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import java.io.Serializable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.spark.sql.catalyst.expressions.PlanExpression;
@@ -45,7 +45,8 @@ record ScanEligibility(
         List<String> fields,
         List<ScanColumn> columns,
         String datetimeRebaseMode,
-        String int96RebaseMode) implements Serializable {
+        String int96RebaseMode)
+        implements Serializable {
     private static final Map<DataType, Kind> KINDS = Map.ofEntries(
             Map.entry(DataTypes.BooleanType, Kind.BOOLEAN),
             Map.entry(DataTypes.ByteType, Kind.TINYINT),
@@ -60,9 +61,11 @@ record ScanEligibility(
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
-    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text) implements Serializable {
+    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text)
+            implements Serializable {
         Checked about(InputFile file) {
-            return new Checked(new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()), unsupported, pruned, text);
+            return new Checked(
+                    new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()), unsupported, pruned, text);
         }
     }
 
@@ -108,11 +111,21 @@ record ScanEligibility(
      *
      * @param filter must be serialisable
      */
-    List<Checked> checkAll(FileSourceScanExec scan, List<InputFile> files, Function<Footer, BitSet> filter, Configuration settings) {
+    List<Checked> checkAll(
+            FileSourceScanExec scan, List<InputFile> files, Function<Footer, BitSet> filter, Configuration settings) {
         // Workers do not send the file's path and version back, which would be most of their answer.
-        List<List<Checked>> found = Footers.read(scan.session().sparkContext(), scan.relation().sparkSession().sessionState().conf(), files, settings,
-                (file, hadoop) -> check(file, filter, hadoop).stream().map(checked -> checked.about(null)).toList());
-        return IntStream.range(0, files.size()).boxed().flatMap(index -> found.get(index).stream().map(checked -> checked.about(files.get(index)))).toList();
+        List<List<Checked>> found = Footers.read(
+                scan.session().sparkContext(),
+                scan.relation().sparkSession().sessionState().conf(),
+                files,
+                settings,
+                (file, hadoop) -> check(file, filter, hadoop).stream()
+                        .map(checked -> checked.about(null))
+                        .toList());
+        return IntStream.range(0, files.size())
+                .boxed()
+                .flatMap(index -> found.get(index).stream().map(checked -> checked.about(files.get(index))))
+                .toList();
     }
 
     private Optional<Checked> check(InputFile file, Function<Footer, BitSet> filter, Configuration hadoop) {

@@ -57,8 +57,10 @@ final class ScanSplits {
 
     /** Takes measured sizes in place of the footers'. */
     synchronized void refine(List<Measured> measured) {
-if (measured.isEmpty() && remaining != null) { return; }
-layouts.clear();
+        if (measured.isEmpty() && remaining != null) {
+            return;
+        }
+        layouts.clear();
         Map<InputFile, List<Measured>> byFile = measured.stream().collect(Collectors.groupingBy(Measured::file));
         remaining = files.stream()
                 .filter(file -> !pruned.get(file.file()).kept().isEmpty())
@@ -80,30 +82,37 @@ layouts.clear();
             finer.addAll(Splits.divide(splits.get(split), pieces.get(split)));
         }
         divided.put(tuning.cores(), finer);
-layouts.clear();
+        layouts.clear();
     }
 
     /** The rows that each task reads, by their numbers in the files. */
-    List<List<RowRange>> inFiles(Tuning tuning) { return layout(tuning).inFiles(); }
+    List<List<RowRange>> inFiles(Tuning tuning) {
+        return layout(tuning).inFiles();
+    }
 
-List<Volume> sizes(Tuning tuning) { return layout(tuning).sizes(); }
+    List<Volume> sizes(Tuning tuning) {
+        return layout(tuning).sizes();
+    }
 
-private synchronized Layout layout(Tuning tuning) {
-  return layouts.computeIfAbsent(tuning, any -> {
-     List<List<RowRange>> splits = splits(tuning);
-     return new Layout(inFiles(splits), sizes(splits));
-  });
-}
+    private synchronized Layout layout(Tuning tuning) {
+        return layouts.computeIfAbsent(tuning, any -> {
+            List<List<RowRange>> splits = splits(tuning);
+            return new Layout(inFiles(splits), sizes(splits));
+        });
+    }
 
-private List<List<RowRange>> inFiles(List<List<RowRange>> splits) { return splits.stream()
+    private List<List<RowRange>> inFiles(List<List<RowRange>> splits) {
+        return splits.stream()
                 .map(split -> split.stream()
                         .flatMap(range -> pruned.get(range.file()).inFile(range).stream())
                         .toList())
                 .toList();
     }
 
-    private List<Volume> sizes(List<List<RowRange>> splits) { Map<InputFile, FileRows> byFile = new HashMap<>();
-        remaining.forEach(file -> byFile.put(file.file(), file)); return splits.stream()
+    private List<Volume> sizes(List<List<RowRange>> splits) {
+        Map<InputFile, FileRows> byFile = new HashMap<>();
+        remaining.forEach(file -> byFile.put(file.file(), file));
+        return splits.stream()
                 .map(split -> split.stream()
                         .map(range -> new Volume(
                                 (double) range.rows(), byFile.get(range.file()).bytes(range)))

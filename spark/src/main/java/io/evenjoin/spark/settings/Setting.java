@@ -130,6 +130,14 @@ public enum Setting {
             "footersOnWorkers",
             "off",
             "Whether the workers read Parquet footers in place of the driver: auto for a table of over 10,000 files, always or off."),
+    /**
+     * With auto, a write by day for 200 cores has one file for each day, and not 400. It is off because it has not yet been
+     * through the fault runs. Turn it on for partitioned results on many cores. See journal/regrouped-files.md.
+     */
+    REGROUP_SMALL_FILES(
+            "regroupSmallFiles",
+            "off",
+            "Whether a join's tasks leave their small shares of a partition to a further stage, which writes them as large files: auto for 16 tasks or more, always or off."),
     REPORTED_MATCH_BYTES(
             "reportedMatchBytes",
             "0",

@@ -9,6 +9,7 @@ import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.sql.SparkSession;
@@ -16,6 +17,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 
 /** Writes the batches of any {@link BatchProducer} with our Parquet writer, and checks that no input has changed meanwhile. */
 final class BatchFiles implements FileProducer {
+    private final SparkSession spark;
     private final LogicalPlan query;
     private final List<ScannedFiles> scans;
     private final WriteRequest request;
@@ -27,6 +29,7 @@ final class BatchFiles implements FileProducer {
             LogicalPlan query,
             WriteRequest request,
             Function<PendingCommit, BatchProducer> planner) {
+        this.spark = spark;
         this.query = query;
         this.request = request;
         this.planner = planner;
@@ -38,7 +41,11 @@ final class BatchFiles implements FileProducer {
         BatchProducer producer = blamingChangedInputs(() -> planner.apply(commit));
         StagingSinks sinks = StagingSinks.of(commit, producer.shape(), request);
         awaitWorkers.run();
-        JoinOutcome<? extends List<DataFile>> outcome = withUnchangedInputs(() -> producer.run(sinks, progress));
+        Optional<RegroupedFiles> regrouped =
+                RegroupedFiles.of(sinks, spark.sessionState().conf()).filter(any -> producer.mayBeRegrouped());
+        JoinOutcome<? extends List<DataFile>> outcome = withUnchangedInputs(() -> regrouped.isEmpty()
+                ? producer.run(sinks, progress)
+                : regrouped.get().complete(spark, producer.run(regrouped.get(), progress), progress));
         // The commit may replace the files that they are computed from.
         RddLeaves.completeCheckpoints(query);
         return complete(sinks, outcome);

@@ -206,6 +206,11 @@ public final class CommittedJoin {
         }
 
         @Override
+        public boolean mayBeRegrouped() {
+            return true;
+        }
+
+        @Override
         public ResultShape shape() {
             return join.shape();
         }

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.execution.ResultShape;
@@ -15,6 +17,7 @@ import io.evenjoin.storage.partitioned.CachedFolderIndex;
 import io.evenjoin.storage.partitioned.FolderBuffers;
 import io.evenjoin.storage.partitioned.FolderIndex;
 import io.evenjoin.storage.partitioned.FolderWriters;
+import io.evenjoin.storage.partitioned.ParkedRows;
 import io.evenjoin.storage.partitioned.PartitionedWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,20 +50,26 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
 
     @Override
     public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
-        FileSource files = sources.apply(FileKind.PLAIN);
-        FolderBuffers buffers = new FolderBuffers(
-                folders.sides().map(ValueEncoding::columnTypes),
-                Math.min(memoryBytes, layout.writerMemoryBytes()),
-                new ExecutorDisk());
+        return writer(sources.apply(FileKind.PLAIN), memoryBytes, ParkedRows.none());
+    }
+
+    Both<List<ColumnType>> columnTypes() {
+        return folders.sides().map(ValueEncoding::columnTypes);
+    }
+
+    OutputSink<ArrayList<DataFile>> writer(FileSource files, long memoryBytes, ParkedRows parked) {
+        FolderBuffers buffers =
+                new FolderBuffers(columnTypes(), Math.min(memoryBytes, layout.writerMemoryBytes()), new ExecutorDisk());
         WriterPool pool = new WriterPool(layout, memoryBytes - buffers.replayBytes(), FolderWriters.MAX_WRITERS);
         FolderIndex index = new CachedFolderIndex(new HivePartitionIndex(folders), columns);
         int openFiles = files.isLocal() ? FolderWriters.MAX_WRITERS : FolderWriters.MAX_REMOTE_FILES;
         return new PartitionedWriter(
-                index,
-                columns,
-                new FolderWriters(index, pool, files, openFiles, new ExecutorDisk()),
-                buffers,
-                () -> TaskKill.throwIfKilled(TaskContext.get()));
+                        index,
+                        columns,
+                        new FolderWriters(index, pool, files, openFiles, new ExecutorDisk()),
+                        buffers,
+                        () -> TaskKill.throwIfKilled(TaskContext.get()))
+                .parkingIn(parked);
     }
 
     /** As in Spark, an empty partitioned result has no file. */

@@ -30,6 +30,11 @@ public record StagingSinks(StagingArea staging, ResultFormat format) implements 
     public OutputSink<ArrayList<DataFile>> open(String attemptName, long memoryBytes) {
         OutputSink<ArrayList<DataFile>> writer =
                 format.writer(kind -> files(kind, attemptName), reserve(format.writerMemoryBytes(), memoryBytes));
+        return closing(writer);
+    }
+
+    /** Returns the writer in a form that does not block its task when it is closed. */
+    OutputSink<ArrayList<DataFile>> closing(OutputSink<ArrayList<DataFile>> writer) {
         return staging.isLocal() ? writer : new RemoteSink(writer);
     }
 

@@ -162,7 +162,7 @@ class SqlFuzzTest {
         settings.put(
                 Setting.HOST_SHUFFLE.key(), List.of("off", "auto", "always").get(Math.floorMod(dice.seed(), 3)));
         settings.put(Setting.FOOTERS_ON_WORKERS.key(), dice.seed() % 5 == 0 ? "always" : "auto");
-settings.put(Setting.SEED.key(), dice.number());
+        settings.put(Setting.SEED.key(), dice.number());
         settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
         settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));
         settings.put(Setting.MIN_TASK_ROWS.key(), dice.pick(4, 16, 4096));

@@ -219,11 +219,20 @@ class JoinPropertyTest {
     void lostCopiesOfDeferredRowsAreMadeAgain(JoinType type, String hostShuffle, String routings) {
         Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
         Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
-        Trial trial = Trial.of(spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2)).with(Setting.HOST_SHUFFLE, hostShuffle);
+        Trial trial = Trial.of(
+                        spark,
+                        tables,
+                        query,
+                        Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2))
+                .with(Setting.HOST_SHUFFLE, hostShuffle);
 
-        JoinReport report = trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingAllBefore("(join|pad) .*|" + routings));
+        JoinReport report =
+                trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingAllBefore("(join|pad) .*|" + routings));
 
-        assertThat(report.stages()).filteredOn(stage -> stage.name().matches(routings)).isNotEmpty().allMatch(stage -> stage.retries() > 0);
+        assertThat(report.stages())
+                .filteredOn(stage -> stage.name().matches(routings))
+                .isNotEmpty()
+                .allMatch(stage -> stage.retries() > 0);
     }
 
     @Test
@@ -231,7 +240,8 @@ class JoinPropertyTest {
     void aDeferredKeyIsRoutedAgainWithoutItsBucket() {
         Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
         Query query = new Query(JoinType.INNER, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
-        Trial trial = Trial.of(spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16)).with(Setting.HOST_SHUFFLE, "auto");
+        Trial trial = Trial.of(spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16))
+                .with(Setting.HOST_SHUFFLE, "auto");
 
         JoinReport report = trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingMapOutputBefore("route 2"));
 

@@ -43,10 +43,17 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
     static Trial of(SparkSession parent, Tables tables, JoinType type, Dice dice) {
         Map<Setting, Integer> sizes = tinySizes(dice);
         Query query = Query.of(type, tables, dice);
-return of(parent, tables, query, sizes).with(Setting.HOST_SHUFFLE, List.of("off", "auto", "always").get(Math.floorMod(query.sql().hashCode(), 3)));
-}
+        return of(parent, tables, query, sizes)
+                .with(
+                        Setting.HOST_SHUFFLE,
+                        List.of("off", "auto", "always")
+                                .get(Math.floorMod(query.sql().hashCode(), 3)));
+    }
 
-Trial with(Setting setting, String value) { spark.conf().set(setting.key(), value); return this; }
+    Trial with(Setting setting, String value) {
+        spark.conf().set(setting.key(), value);
+        return this;
+    }
 
     static Map<Setting, Integer> tinySizes(Dice dice) {
         return Map.of(

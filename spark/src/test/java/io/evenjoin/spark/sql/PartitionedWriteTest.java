@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
@@ -86,6 +88,41 @@ class PartitionedWriteTest {
         both(query, (write, out) -> write.partitionBy(columns.split(",")).parquet(out));
 
         assertThat(isOurs()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            site,day | SELECT * FROM l FULL JOIN sited USING (k)
+            site     | SELECT site, a + b AS total, text FROM l LEFT JOIN sited USING (k)
+            at,flag  | SELECT * FROM awkward FULL JOIN r USING (k)
+            """)
+    void regroupedRowsMakeOneFileInEachFolder(String columns, String query) throws IOException {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.CORES.key(), 4);
+        spark.conf().set(Setting.REGROUP_SMALL_FILES.key(), "always");
+
+        both(query, (write, out) -> write.partitionBy(columns.split(",")).parquet(out));
+
+        try (Stream<Path> all = Files.walk(ours)) {
+            assertThat(all.filter(file -> file.toString().endsWith(".parquet")).map(Path::getParent))
+                    .doesNotHaveDuplicates()
+                    .doesNotContain(ours);
+        }
+    }
+
+    /** Each task has over 8 MB for the first folder, so it writes the rows that it had buffered into a file of its own. */
+    @Test
+    void onlySmallSharesOfAFolderAreRegrouped() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.CORES.key(), 1);
+        spark.conf().set(Setting.REGROUP_SMALL_FILES.key(), "always");
+
+        both("""
+                SELECT id, repeat(text, 5000) AS text, int(id % 100 = 0) AS rare
+                FROM range(3000) JOIN (SELECT id, string(1000 + id) AS text FROM range(3000)) USING (id)""", (write, out) -> write.partitionBy("rare").parquet(out));
+
+        assertThat(ours.resolve("rare=0").toFile().list()).hasSizeGreaterThan(1);
+        assertThat(ours.resolve("rare=1").toFile().list()).hasSize(1);
     }
 
     /** All rows have one key, so one task meets both values. */

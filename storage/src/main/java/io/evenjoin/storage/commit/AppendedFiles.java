@@ -27,9 +27,14 @@ record AppendedFiles(Store store, List<DataFile> files) {
                 moved.add(folder);
             }
         }
-        PartitionFolders.changeAll(files.stream().filter(file -> !isInAny(moved, file.name())).toList(), file -> { if (!store.rename(result + "/" + file.name(), file.name())
-                    && !store.exists(file.name())) {
-                throw new IOException("Could not move " + file.name() + " into place"); } return file; }); }
+        PartitionFolders.changeAll(
+                files.stream().filter(file -> !isInAny(moved, file.name())).toList(), file -> {
+                    if (!store.rename(result + "/" + file.name(), file.name()) && !store.exists(file.name())) {
+                        throw new IOException("Could not move " + file.name() + " into place");
+                    }
+                    return file;
+                });
+    }
 
     boolean anyIsInPlace() throws IOException {
         for (DataFile file : files) {

@@ -1,19 +1,19 @@
 package io.evenjoin.storage.commit;
 
-import io.evenjoin.storage.store.Concurrently;
-import java.util.Map;
-import java.util.TreeMap;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toList;
 
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,7 +32,8 @@ final class PartitionFolders {
      * because a zombie task that could create folders could recreate a dead job's staging directory.
      */
     static void arrange(Store store, String result, List<DataFile> files) throws IOException {
-        Map<Integer, List<String>> byDepth = of(files).stream().collect(groupingBy(folder -> ancestors(folder).size(), TreeMap::new, toList()));
+        Map<Integer, List<String>> byDepth = of(files).stream()
+                .collect(groupingBy(folder -> ancestors(folder).size(), TreeMap::new, toList()));
         for (List<String> level : byDepth.values()) {
             changeAll(level, folder -> {
                 store.makeFolder(result + "/" + folder);

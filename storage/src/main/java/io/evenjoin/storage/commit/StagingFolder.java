@@ -51,7 +51,11 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
 
     /** @param name must be unique, and have the job's id in it */
     public NewFile create(String name) throws IOException {
-        return new NewFile(name, Store.at(root, this::hadoop).create(folder + "/" + name));
+        return new NewFile(name, store().create(folder + "/" + name));
+    }
+
+    public Store store() throws IOException {
+        return Store.at(root, this::hadoop);
     }
 
     @Override
@@ -64,7 +68,7 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
     @Override
     public long writtenBytes() {
         try {
-            return Store.at(root, this::hadoop).list(folder).orElse(List.of()).stream()
+            return store().list(folder).orElse(List.of()).stream()
                     .mapToLong(Store.Entry::bytes)
                     .sum();
         } catch (IOException e) {

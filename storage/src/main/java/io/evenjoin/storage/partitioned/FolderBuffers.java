@@ -48,6 +48,7 @@ public final class FolderBuffers implements AutoCloseable {
     private final CopiedRows scratch;
     private final Map<Integer, CopiedRows> heldPairs = new HashMap<>();
     private final Map<Integer, Long> latestLinks = new HashMap<>();
+    private final Map<Integer, Long> weights = new HashMap<>();
     private long heldBytes;
 
     public FolderBuffers(Both<List<ColumnType>> types, long memoryBytes, SpillFile.Disk disk) {
@@ -75,6 +76,7 @@ public final class FolderBuffers implements AutoCloseable {
         }
         heldPairs.computeIfAbsent(folder, first -> newHeldRows()).addPairs(left, right);
         heldBytes += bytes;
+        weights.merge(folder, bytes, Long::sum);
     }
 
     /** Adds a product: each left row with every right row. */
@@ -89,6 +91,7 @@ public final class FolderBuffers implements AutoCloseable {
             addProduct(folder, left, firstHalf(right));
             addProduct(folder, left, secondHalf(right));
         } else {
+            weights.merge(folder, bytesOf(left) + bytesOf(right) + weightOfPairs(left, right), Long::sum);
             scratch.setProduct(left, right);
             write(folder, scratch);
         }
@@ -102,6 +105,11 @@ public final class FolderBuffers implements AutoCloseable {
 
     /** Gives the folder's pairs in the order in which they were added. The links lead the other way. */
     void replay(int folder, Consumer<OutputBatch> reader) {
+        records(folder, record -> reader.accept(scratch.deserialize(record)));
+    }
+
+    /** Like {@link #replay}, with each {@link CopiedRows} still serialised, from its buffer's position on. */
+    void records(int folder, Consumer<ByteBuffer> reader) {
         Deque<Long> later = new ArrayDeque<>();
         long at = latestLinks.get(folder);
         ByteBuffer record = ByteBuffer.wrap(file.read(at));
@@ -110,10 +118,20 @@ public final class FolderBuffers implements AutoCloseable {
             at = before;
             record = ByteBuffer.wrap(file.read(at));
         }
-        reader.accept(scratch.deserialize(record));
+        reader.accept(record);
         for (long next : later) {
-            reader.accept(scratch.deserialize(ByteBuffer.wrap(file.read(next)).position(Long.BYTES)));
+            reader.accept(ByteBuffer.wrap(file.read(next)).position(Long.BYTES));
         }
+    }
+
+    /** The size in memory of the rows that a folder has here, plus the {@link #weightOfPairs} of its products. */
+    long weight(int folder) {
+        return weights.getOrDefault(folder, 0L);
+    }
+
+    /** Writing a pair of a product costs at most as much as a quarter of a byte of other rows. */
+    static long weightOfPairs(Chunk left, Chunk right) {
+        return (long) left.rows() * right.rows() / 4;
     }
 
     @Override

@@ -51,6 +51,10 @@ public final class FolderWriters implements AutoCloseable {
         return found == null ? null : found.writer();
     }
 
+    boolean isOpen(int folder) {
+        return open.containsKey(folder);
+    }
+
     /** Finishes all writers, which makes room for others. Their files are forced to disk at the same time. */
     List<DataFile> finish(Runnable stopIfKilled) {
         open.values().forEach(each -> each.writer().endFiles());

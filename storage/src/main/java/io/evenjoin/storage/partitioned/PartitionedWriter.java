@@ -32,15 +32,20 @@ import java.util.function.IntUnaryOperator;
  *
  * <p>A Parquet writer takes megabytes, and there may be thousands of folders. So only the first folders get a
  * writer that stays open. The rows of the others wait in {@link FolderBuffers}, and are written
- * at the end, one folder at a time. Either way an attempt adds one file to a folder.
+ * at the end, one folder at a time. Either way an attempt adds one file to a folder, or none if its rows for
+ * that folder are so few that they become {@link ParkedRows}.
  */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
 public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> {
+    /** A pair that is buffered as two rows takes at least about this much. */
+    private static final long LISTED_PAIR_BYTES = 32;
+
     private final FolderIndex folders;
     private final List<ResultColumn> columns;
     private final FolderWriters writers;
     private final FolderBuffers buffers;
     private final Runnable stopIfKilled;
+    private ParkedRows parked = ParkedRows.none();
 
     /** The counting sort's count for each folder. All are zero between sorts. */
     private int[] counts = new int[1];
@@ -65,6 +70,12 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
         this.stopIfKilled = stopIfKilled;
     }
 
+    /** Call it before the first rows. The writer closes the parked rows when it finishes. */
+    public PartitionedWriter parkingIn(ParkedRows rows) {
+        parked = rows;
+        return this;
+    }
+
     @Override
     public void accept(OutputBatch output) {
         if (output instanceof Tile tile) {
@@ -80,13 +91,21 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
 
     @Override
     public ArrayList<DataFile> finish() {
-        ArrayList<DataFile> files = new ArrayList<>(writers.finish(stopIfKilled));
+        List<Integer> later = new ArrayList<>();
         for (int folder : buffers.seal()) {
-            OutputSink<?> writer = writers.of(folder);
-            buffers.replay(folder, output -> {
-                stopIfKilled.run();
-                writer.accept(output);
-            });
+            stopIfKilled.run();
+            if (writers.isOpen(folder)) {
+                replay(folder);
+            } else if (parked.takes(buffers.weight(folder))) {
+                parked.add(folders, buffers, folder);
+            } else {
+                later.add(folder);
+            }
+        }
+        parked.close();
+        ArrayList<DataFile> files = new ArrayList<>(writers.finish(stopIfKilled));
+        for (int folder : later) {
+            replay(folder);
             files.addAll(writers.finish(stopIfKilled));
         }
         return files;
@@ -94,13 +113,29 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
 
     @Override
     public void close() {
-        try (buffers) {
+        try (buffers;
+                ParkedRows unused = parked) {
             writers.close();
         }
     }
 
-    private void write(int folder, Tile part) {
+    private void replay(int folder) {
         OutputSink<?> writer = writers.of(folder);
+        buffers.replay(folder, output -> {
+            stopIfKilled.run();
+            writer.accept(output);
+        });
+    }
+
+    /** Returns null if the folder's rows must be buffered, because it has too few so far or can get no writer. */
+    private OutputSink<?> writerOf(int folder, long addedWeight) {
+        return writers.isOpen(folder) || !parked.takes(buffers.weight(folder) + addedWeight)
+                ? writers.of(folder)
+                : null;
+    }
+
+    private void write(int folder, Tile part) {
+        OutputSink<?> writer = writerOf(folder, FolderBuffers.weightOfPairs(part.left(), part.right()));
         if (writer != null) {
             writer.accept(part);
         } else {
@@ -113,7 +148,11 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
      * cannot hold columns that are not computed yet.
      */
     private void write(int folder, ExtendedTile part) {
-        OutputSink<?> writer = writers.of(folder);
+        OutputSink<?> writer = writerOf(
+                folder,
+                LISTED_PAIR_BYTES
+                        * part.tile().left().rows()
+                        * part.tile().right().rows());
         if (writer != null) {
             writer.accept(part);
         } else {
@@ -129,7 +168,7 @@ public final class PartitionedWriter implements OutputSink<ArrayList<DataFile>> 
             int rows = run.to() - run.from();
             int[] leftRows = rows == pairs.count() ? pairs.leftRows() : pick(pairs.leftRows(), 0, sorted, run);
             int[] rightRows = rows == pairs.count() ? pairs.rightRows() : pick(pairs.rightRows(), 0, sorted, run);
-            OutputSink<?> writer = writers.of(run.folder());
+            OutputSink<?> writer = writerOf(run.folder(), 0);
             if (writer != null) {
                 writer.accept(new RowPairs(pairs.left(), leftRows, pairs.right(), rightRows, rows));
             } else {

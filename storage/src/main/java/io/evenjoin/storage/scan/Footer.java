@@ -1,10 +1,10 @@
 package io.evenjoin.storage.scan;
 
-import java.io.Serializable;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

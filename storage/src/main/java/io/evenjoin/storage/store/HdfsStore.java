@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
@@ -105,6 +107,15 @@ final class HdfsStore implements Store {
     }
 
     @Override
+    public byte[] read(String file, long offset, int length) throws IOException {
+        try (FSDataInputStream in = hdfs.open(resolve(file))) {
+            byte[] bytes = new byte[length];
+            in.readFully(offset, bytes);
+            return bytes;
+        }
+    }
+
+    @Override
     public void makeFolder(String folder) throws IOException {
         hdfs.mkdir(resolve(folder), null);
     }
@@ -131,11 +142,12 @@ final class HdfsStore implements Store {
     @Override
     public void gather(String from, Set<String> names, String to) throws IOException {
         hdfs.rename(resolve(from), resolve(to), Options.Rename.NONE);
-        for (FileStatus file : hdfs.listStatus(resolve(to))) {
-            if (!names.contains(file.getPath().getName())) {
-                hdfs.delete(file.getPath(), true);
-            }
-        }
+        Concurrently.change(
+                Stream.of(hdfs.listStatus(resolve(to)))
+                        .map(FileStatus::getPath)
+                        .filter(file -> !names.contains(file.getName()))
+                        .toList(),
+                file -> hdfs.delete(file, true));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.store;
 
+import java.io.DataInputStream;
+import java.nio.channels.Channels;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -9,11 +11,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
@@ -24,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
 
@@ -123,6 +129,15 @@ final class LocalStore implements Store {
                     : Optional.of(LocalFiles.read(path, patience()));
         } catch (NoSuchFileException e) {
             return Optional.empty();
+        }
+    }
+
+    @Override
+    public byte[] read(String file, long offset, int length) throws IOException {
+        try (SeekableByteChannel in = Files.newByteChannel(root.resolve(file), LinkOption.NOFOLLOW_LINKS)) {
+            byte[] bytes = new byte[length];
+            new DataInputStream(Channels.newInputStream(in.position(offset))).readFully(bytes);
+            return bytes;
         }
     }
 

@@ -80,6 +80,9 @@ public interface Store {
 
     Optional<byte[]> read(String file) throws IOException;
 
+    /** Reads exactly these bytes of a file, or fails. */
+    byte[] read(String file, long offset, int length) throws IOException;
+
     void makeFolder(String folder) throws IOException;
 
     /** Creates a file but never its folder, so that a zombie task cannot recreate its job's staging directory. */

@@ -1,8 +1,8 @@
 package io.evenjoin.storage.table;
 
-import java.io.Serializable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Serializable;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;

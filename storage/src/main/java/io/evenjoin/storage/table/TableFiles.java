@@ -1,18 +1,17 @@
 package io.evenjoin.storage.table;
 
-import java.util.Collection;
-import io.evenjoin.storage.version.FileVersion;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
-import io.evenjoin.storage.commit.MissingFileSearch;
 import io.evenjoin.storage.commit.StorageFailure;
+import io.evenjoin.storage.version.FileVersion;
 import io.evenjoin.storage.version.FileVersions;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -52,7 +50,9 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
     static TableFiles listReadable(Configuration hadoop, String location) throws IOException {
         Path root = qualified(hadoop, location);
         FileSystem fileSystem = root.getFileSystem(hadoop);
-        TreeListing listing; try { listing = TreeListing.of(root, hadoop);
+        TreeListing listing;
+        try {
+            listing = TreeListing.of(root, hadoop);
         } catch (FileNotFoundException missing) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
@@ -61,7 +61,7 @@ public record TableFiles(FileSystem fileSystem, Path root, List<FileStatus> file
                     missing);
         }
         List<FileStatus> files = new ArrayList<>(listing.files());
-if (files.isEmpty()) {
+        if (files.isEmpty()) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT,
                     location + " holds no Parquet file, nor any other that has bytes.",
@@ -102,7 +102,9 @@ if (files.isEmpty()) {
 
     public FileVersions versions() {
         Map<Path, FileVersion> listed = listing.versionsOf(files);
-return listed.size() == files.size() ? new FileVersions(listed) : FileVersions.asListed(files, fileSystem.getConf());
+        return listed.size() == files.size()
+                ? new FileVersions(listed)
+                : FileVersions.asListed(files, fileSystem.getConf());
     }
 
     public boolean isLocal() {
@@ -112,7 +114,8 @@ return listed.size() == files.size() ? new FileVersions(listed) : FileVersions.a
     /** The columns that the folder names define, outermost first. */
     public List<PartitionColumn> partitionColumns() {
         Map<String, Set<String>> values = new LinkedHashMap<>();
-        firstInEachFolder().stream().flatMap(file -> foldersOf(file).stream())
+        firstInEachFolder().stream()
+                .flatMap(file -> foldersOf(file).stream())
                 .filter(folder -> folder.contains("="))
                 .forEach(folder -> values.computeIfAbsent(
                                 folder.substring(0, folder.indexOf('=')), name -> new HashSet<>())
@@ -146,7 +149,8 @@ return listed.size() == files.size() ? new FileVersions(listed) : FileVersions.a
         List<String> layout = partitionColumns().stream()
                 .map(column -> column.escapedName() + "=...")
                 .toList();
-        for (FileStatus file : firstInEachFolder()) { List<String> folders = foldersOf(file).stream()
+        for (FileStatus file : firstInEachFolder()) {
+            List<String> folders = foldersOf(file).stream()
                     .map(folder -> folder.replaceFirst("=.*", "=..."))
                     .toList();
             if (!layout.isEmpty() && !folders.equals(layout)) {

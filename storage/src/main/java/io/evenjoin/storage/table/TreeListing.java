@@ -49,7 +49,9 @@ public final class TreeListing {
             new MissingFileSearch(hadoop).inTopsOf(Set.of(root));
             try {
                 TreeListing listing = new TreeListing(fileSystem).walk(root);
-                if (listing.hiddenByFolder.values().stream().flatMap(Set::stream).noneMatch(MissingFileSearch::isOfAJob)) {
+                if (listing.hiddenByFolder.values().stream()
+                        .flatMap(Set::stream)
+                        .noneMatch(MissingFileSearch::isOfAJob)) {
                     return listing;
                 }
             } catch (FileNotFoundException perhapsSetAside) {
@@ -91,7 +93,9 @@ public final class TreeListing {
 
     private List<Path> visitAll(List<Path> folders) throws IOException {
         try {
-            return Concurrently.map(folders, this::visit).stream().flatMap(List::stream).toList();
+            return Concurrently.map(folders, this::visit).stream()
+                    .flatMap(List::stream)
+                    .toList();
         } catch (IOException wrapper) {
             throw wrapper.getCause() instanceof IOException ofFolder ? ofFolder : wrapper;
         }
@@ -125,7 +129,8 @@ public final class TreeListing {
         for (int attempt = 1; ; attempt++) {
             String[] before = new File(folder.toUri().getPath()).list();
             List<FileStatus> children = List.of(fileSystem.listStatus(folder));
-            Set<String> found = children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
+            Set<String> found =
+                    children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
             if (before == null
                     || attempt == LocalListing.ATTEMPTS
                     || Arrays.stream(before).filter(TableFiles::isVisible).allMatch(found::contains)) {
@@ -144,7 +149,9 @@ public final class TreeListing {
                 : fileSystem.getFileBlockLocations(file, 0, file.getLen());
         List<BlockLocation> kept = new ArrayList<>();
         for (BlockLocation block : blocks == null ? new BlockLocation[0] : blocks) {
-            String[] hosts = Arrays.stream(block.getHosts()).filter(host -> !host.equals("localhost")).toArray(String[]::new);
+            String[] hosts = Arrays.stream(block.getHosts())
+                    .filter(host -> !host.equals("localhost"))
+                    .toArray(String[]::new);
             if (hosts.length > 0) {
                 kept.add(new BlockLocation(null, hosts, block.getOffset(), block.getLength()));
             }

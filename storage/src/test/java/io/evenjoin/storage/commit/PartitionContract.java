@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -56,6 +58,25 @@ abstract class PartitionContract extends CommitFaultContract {
     /** Each such crash needs an interrupted commit first, which takes a second on HDFS. A local disk gets them all. */
     int callsBetweenCrashesOfARerun() {
         return 4;
+    }
+
+    @Test
+    void manyFilesAreMovedAtATime() throws IOException {
+        CommitFixture fixture = newFixture();
+        List<String> old = IntStream.range(10, 50)
+                .mapToObj(i -> "day=" + i + "/at=" + i % 2 + " old")
+                .toList();
+        List<String> added =
+                old.stream().map(content -> content.replace("old", "new")).toList();
+
+        appendCalmly(fixture, old);
+        appendCalmly(fixture, added);
+
+        assertThat(visible(fixture, "out"))
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.concat(old.stream(), added.stream()).toList());
+        CyclicBarrier all = new CyclicBarrier(old.size());
+        PartitionFolders.changeAll(old, any -> Failable.get(() -> all.await(1, TimeUnit.MINUTES)));
     }
 
     @Test
