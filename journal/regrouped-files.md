@@ -1,0 +1,29 @@
+# Small files in partitioned results
+
+**Decision.** With `spark.evenjoin.regroupSmallFiles`, a task writes a file into a partition folder only if it has 8 MB of rows for it. It parks the rows of all other folders in one staged file.
+A stage `regroup` then writes each folder's pieces as files of about 128 MB at most. The commit moves files into their folders in parallel, with or without the setting.
+
+## The problem
+
+Every task has rows for every folder, so a result has as many files as tasks times folders. A write by day for 200 cores made 12,401 files of 30 kB, and the commit renamed them one at a time, at 2.3 ms each on HDFS.
+
+## Options
+
+Only the last was built.
+
+| | why not, or why |
+| --- | --- |
+| Fewer tasks | There must be one for each core, and that is already too many. |
+| Shuffle the whole result by folder | It expands the products, and moves large folders for nothing. |
+| Concatenate the small files' row groups | The name node still creates every small file, and readers get tiny row groups. |
+| Keep the rows on the worker, and shuffle them | A task that writes the result cannot write a shuffle. If the worker is lost, its units must run again for only some of their folders. |
+| **Park them in the staging folder** | They are as durable as the task's other files, so nothing changes for a lost worker. The records of `FolderBuffers` keep products unexpanded. The commit deletes the file like a losing attempt's. |
+
+A task cannot know which folders will stay small. So it buffers each folder until it has 8 MB, and only then opens a writer for it.
+
+## What is left
+
+- Files between 8 MB in memory and the target size are not merged.
+- On an object store, a task cannot read another's uncommitted file, so nothing is regrouped there.
+- Rows that Spark computes are not regrouped, since the query may have sorted them.
+- The stage is an ordinary Spark job. It is not in the report's stages, and does not count as load.
