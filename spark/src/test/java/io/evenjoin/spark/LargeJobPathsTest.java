@@ -1,10 +1,8 @@
 package io.evenjoin.spark;
 
-import java.util.Map;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
@@ -12,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.api.java.function.Function;
 import org.apache.spark.sql.Dataset;
@@ -45,7 +44,11 @@ class LargeJobPathsTest {
     static void start(@TempDir Path tables) throws Exception {
         cluster = new LocalCluster(WORKERS, Map.of("spark.shuffle.io.maxRetries", 0));
         table = tables.resolve("t").toString();
-        cluster.spark().range(0, 40_000, 1, 4).selectExpr("id", "if(id % 50 = 0, -1 - id div 50 % 20, id) AS k", "id % 5 AS day").write().parquet(table);
+        cluster.spark()
+                .range(0, 40_000, 1, 4)
+                .selectExpr("id", "if(id % 50 = 0, -1 - id div 50 % 20, id) AS k", "id % 5 AS day")
+                .write()
+                .parquet(table);
     }
 
     @AfterAll
@@ -57,7 +60,8 @@ class LargeJobPathsTest {
     void forceThePaths() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
         spark = cluster.spark().newSession();
-        List.of(Setting.MODE, Setting.HOST_SHUFFLE, Setting.FOOTERS_ON_WORKERS, Setting.REGROUP_SMALL_FILES).forEach(setting -> spark.conf().set(setting.key(), "always"));
+        List.of(Setting.MODE, Setting.HOST_SHUFFLE, Setting.FOOTERS_ON_WORKERS, Setting.REGROUP_SMALL_FILES)
+                .forEach(setting -> spark.conf().set(setting.key(), "always"));
         spark.conf().set(Setting.MIN_TASK_ROWS.key(), 100);
         spark.conf().set(Setting.CORES.key(), 4);
         spark.read().parquet(table).where("id > 10").createOrReplaceTempView("t");
@@ -67,7 +71,8 @@ class LargeJobPathsTest {
     void aPartitionedWriteSurvivesTheDeathOfAnExecutor() {
         File died = folder.resolve("died").toFile();
         spark.udf().register("kills", (UDF1<Long, Boolean>) sum -> sum != 2 * 30_001 || haltOnce(died), BooleanType);
-        String query = "SELECT l.id, r.id AS partner, int(l.day) AS day FROM t l FULL JOIN t r ON l.k = r.k AND kills(l.id + r.id)";
+        String query =
+                "SELECT l.id, r.id AS partner, int(l.day) AS day FROM t l FULL JOIN t r ON l.k = r.k AND kills(l.id + r.id)";
         Path out = folder.resolve("out");
 
         spark.sql(query).write().partitionBy("day").parquet(out.toString());
@@ -76,7 +81,8 @@ class LargeJobPathsTest {
         assertThat(died).exists();
         assertThat(manifest.report().stages()).map(StageSpan::name).containsSubsequence("route 0", "route 1", "join 1");
         assertThat(manifest.files()).hasSize(5);
-        assertThat(sorted(spark.read().parquet(out.toString()), row -> row.mkString(" "))).isEqualTo(sparksRows(query));
+        assertThat(sorted(spark.read().parquet(out.toString()), row -> row.mkString(" ")))
+                .isEqualTo(sparksRows(query));
     }
 
     @Test

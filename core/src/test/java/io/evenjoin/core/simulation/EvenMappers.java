@@ -15,7 +15,6 @@ import java.util.Random;
 
 /** Makes the reports of the mappers that each read a part of one range of the key hash. Rows lie evenly over them. */
 final class EvenMappers {
-    private final Routes routes;
     private final int rowBytes;
     private final int firstBucket;
     private final Random random = new Random(1);
@@ -26,7 +25,6 @@ final class EvenMappers {
     private final Both<Long> allRows;
 
     EvenMappers(TableCounts tables, int rowBytes, Routes routes, int range, int ranges) {
-        this.routes = routes;
         this.rowBytes = rowBytes;
         firstBucket = (int) ((long) range * routes.buckets() / ranges);
         int buckets = (int) ((range + 1L) * routes.buckets() / ranges) - firstBucket;

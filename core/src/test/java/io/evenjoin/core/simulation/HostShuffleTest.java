@@ -16,7 +16,7 @@ class HostShuffleTest {
 
     @Test
     void aPartitionHasAboutOneBlockForEachHost() {
-        long partitions = WRITE.counts.routes().buckets()
+        long partitions = (long) WRITE.counts.routes().buckets()
                 + WRITE.counts.routes().hotRoutes().size();
         long localBlocks = WRITE.sources.stream()
                 .mapToLong(source -> source.fetch().blocks())

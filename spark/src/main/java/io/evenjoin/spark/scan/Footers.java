@@ -1,11 +1,11 @@
 package io.evenjoin.spark.scan;
 
-import io.evenjoin.spark.stage.PlainStage;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.spark.stage.PlainStage;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.batch.BatchSource;
-import java.io.Serializable;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;

@@ -16,15 +16,21 @@ import org.junit.jupiter.api.Test;
 
 /** A file's length is its number. No file is opened. */
 class FootersTest {
-    private static final List<InputFile> FILES = IntStream.range(0, 200).mapToObj(file -> new InputFile(URI.create("file:/table/" + file), file)).toList();
+    private static final List<InputFile> FILES = IntStream.range(0, 200)
+            .mapToObj(file -> new InputFile(URI.create("file:/table/" + file), file))
+            .toList();
 
     private static SparkSession spark;
 
     @BeforeAll
     static void start() {
-        spark = SparkSession.builder().master("local[2]").config("spark.ui.enabled", false).config("spark.driver.host", "127.0.0.1")
+        spark = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.ui.enabled", false)
+                .config("spark.driver.host", "127.0.0.1")
                 .config("spark.serializer", "org.apache.spark.serializer.KryoSerializer")
-                .config(Setting.FOOTERS_ON_WORKERS.key(), "always").getOrCreate();
+                .config(Setting.FOOTERS_ON_WORKERS.key(), "always")
+                .getOrCreate();
     }
 
     @AfterAll
@@ -41,7 +47,10 @@ class FootersTest {
             return file.lengthBytes() + " " + onDriver();
         });
 
-        assertThat(read).isEqualTo(IntStream.range(0, FILES.size()).mapToObj(file -> file + " " + (file % 70 == 3)).toList());
+        assertThat(read)
+                .isEqualTo(IntStream.range(0, FILES.size())
+                        .mapToObj(file -> file + " " + (file % 70 == 3))
+                        .toList());
     }
 
     @Test
