@@ -13,7 +13,9 @@ import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
 import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.nested.LeafColumns;
 import io.evenjoin.spark.projection.ProjectionPlan;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.SessionScope;
@@ -24,6 +26,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
@@ -77,8 +81,33 @@ public final class PlannedJoin implements BatchProducer {
      * It may read the footers.
      */
     public PlannedJoin inLeaves() {
-        Option<LeafJoin> planned = join.inLeaves();
+        return inLeaves(List.of());
+    }
+
+    /** The same for sinks that evaluate these expressions, in terms of {@link #leaves}. */
+    public PlannedJoin inLeaves(List<Expression> evaluatedBySinks) {
+        return with(join.inLeaves(Expressions.seq(evaluatedBySinks)));
+    }
+
+    /** The same join's shape and projection, for the rows of a shared join that has these of its columns as leaves. */
+    public PlannedJoin givenInLeaves(List<Attribute> columns) {
+        return with(
+                columns.isEmpty()
+                        ? Option.empty()
+                        : Option.apply(LeafJoin.shared(join.operator(), Expressions.seq(columns))));
+    }
+
+    private PlannedJoin with(Option<LeafJoin> planned) {
         return planned.isEmpty() ? this : new PlannedJoin(schema, join, hasIndicator, packing, planned);
+    }
+
+    public LeafColumns leaves() {
+        return inLeaves.isEmpty() ? LeafColumns.Empty() : inLeaves.get().leaves();
+    }
+
+    /** The columns of the sides' batches, before any projection. */
+    public Both<SideLayout> layouts() {
+        return (inLeaves.isEmpty() ? join.operator().operands() : inLeaves.get().operands()).layouts();
     }
 
     public boolean isPacked() {
@@ -142,10 +171,7 @@ public final class PlannedJoin implements BatchProducer {
 
     /** The same for some of the fields. Computed ones count for nothing: a sample is joined, but not projected. */
     public TileSizeEstimator sizeEstimator(IntPredicate isStored) {
-        Both<SideLayout> layouts = (inLeaves.isEmpty()
-                        ? join.operator().operands()
-                        : inLeaves.get().operands())
-                .layouts();
+        Both<SideLayout> layouts = layouts();
         return new ParquetSizeEstimator(shape().layout(isStored.and(field -> {
             ResultColumn column = columns().get(field);
             return column.index() < layouts.on(column.side()).scanned().size();

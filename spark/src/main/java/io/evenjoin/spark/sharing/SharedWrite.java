@@ -1,6 +1,5 @@
 package io.evenjoin.spark.sharing;
 
-import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -14,7 +13,6 @@ import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
-import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.rows.ValueEncoding;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.write.CommittedJoin;
@@ -64,8 +62,15 @@ public final class SharedWrite {
 
     private final Map<Job, StagedJoin.Begun> begun = new ConcurrentHashMap<>();
     private volatile boolean hasEnded;
+    private final WidestJoin ofAll;
 
-    private SharedWrite() {}
+    /** Each job's join, with its nested columns in the form that the widest join gives. */
+    private final Map<Job, PlannedJoin> asGiven = new HashMap<>();
+
+    private SharedWrite(List<Job> jobs) {
+        ofAll = new WidestJoin(jobs.stream().map(Job::shape).toList());
+        jobs.forEach(job -> asGiven.put(job, ofAll.asGiven(job.shape(), job.join())));
+    }
 
     /** Returns the files of the jobs that have succeeded so far. The caller must publish or close each. */
     public static Map<Job, StagedJoin> run(List<Job> jobs, JobMonitor monitor, JoinProgress progress) {
@@ -73,7 +78,8 @@ public final class SharedWrite {
             return monitor.runWriting(
                     jobs.get(0).write().output(),
                     progress,
-                    latch -> jobs.get(0).join().inSession(() -> new SharedWrite().attempt(jobs, monitor, progress)));
+                    latch ->
+                            jobs.get(0).join().inSession(() -> new SharedWrite(jobs).attempt(jobs, monitor, progress)));
         } catch (EvenJoinException failure) {
             LOG.warn("{} jobs give up the join that they share, after {}", jobs.size(), failure.code(), failure);
             return Map.of();
@@ -111,7 +117,7 @@ public final class SharedWrite {
      */
     private Optional<RuntimeException> begin(Job job) {
         try {
-            job.write().begin(job.join()).ifPresent(commit -> begun.put(job, commit));
+            job.write().begin(asGiven.get(job)).ifPresent(commit -> begun.put(job, commit));
             // An interrupt ends the attempt's wait for this call.
             if (hasEnded) {
                 closeUnused(job);
@@ -131,7 +137,7 @@ public final class SharedWrite {
     }
 
     private Map<Job, StagedJoin> join(List<Job> jobs, JoinProgress progress) {
-        WidestJoin widest = new WidestJoin(jobs.stream().map(Job::shape).toList());
+        WidestJoin widest = ofAll.restrictedTo(jobs.stream().map(Job::shape).toList());
         List<NarrowerJoin.Spec> narrowerJoins = widest.narrowerJoins();
         Tuning tuning = jobs.get(0).join().tuning();
         long openFiles = (long) jobs.size() * tuning.cores();
@@ -158,15 +164,15 @@ public final class SharedWrite {
 
     private JobOutput output(int index, Job job, WidestJoin widest, long openFiles) {
         StagingSinks sinks = begun.get(job).sinks();
-        Both<SideLayout> own = job.join().projected().operator().operands().layouts();
+        PlannedJoin own = asGiven.get(job);
         return new JobOutput(
                 index,
                 widest.narrowerJoinOf(job.shape()),
                 job.isCopied(),
                 RowKind.of(job.shape().joinType()),
                 widest.columnsOf(job.shape()),
-                own.map(layout -> ValueEncoding.columnTypes(layout.computed())),
-                job.join().projection(),
+                own.layouts().map(layout -> ValueEncoding.columnTypes(layout.computed())),
+                own.projection(),
                 new StagingSinks(sinks.staging().among(openFiles), sinks.format()));
     }
 

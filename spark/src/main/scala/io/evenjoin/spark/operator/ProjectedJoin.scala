@@ -7,6 +7,7 @@ import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.plan.TagNumberedRows
 import io.evenjoin.spark.projection.{Pipeline, ProjectionPlan, ProjectionPlanner}
 import io.evenjoin.spark.shim.{BroadcastTable, SessionScope}
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
@@ -39,9 +40,12 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
     }
   }
 
+  /** All that is evaluated over the operator. */
+  def evaluated: Seq[Expression] = Pipeline.of(nodes, plan.output, identity).evaluated
+
   /** Reads the footers, if it has nested columns. */
-  private[operator] def inLeaves(): Option[LeafJoin] =
-    SessionScope.run(operator.session)(LeafJoin.of(operator, Pipeline.of(nodes, plan.output, identity).evaluated))
+  private[operator] def inLeaves(evaluatedBySinks: Seq[Expression]): Option[LeafJoin] =
+    SessionScope.run(operator.session)(LeafJoin.of(operator, evaluated ++ evaluatedBySinks))
 
   private[operator] def projection(indicator: Boolean, inLeaves: Option[LeafJoin]): ProjectionPlan = SessionScope.run(operator.session) {
     val (operands, leaves) = inLeaves.fold((operator.operands, LeafColumns.Empty))(join => (join.operands, join.leaves))

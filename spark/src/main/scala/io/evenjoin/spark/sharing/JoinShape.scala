@@ -4,7 +4,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.spec.JoinType
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.input.FileSide
-import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin}
+import io.evenjoin.spark.operator.{EvenJoinExec, PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.{ScannedFiles, VersionedFormat}
@@ -21,12 +21,14 @@ import scala.collection.concurrent.TrieMap
  *
  * @param keys the equalities between the sides
  * @param predicates the rest of the ON clause
+ * @param evaluated what its projection evaluates
  */
 final class JoinShape private (
     private[sharing] val operator: EvenJoinExec,
     private[sharing] val sides: Both[JoinShape.Input],
     private[sharing] val keys: Seq[Expression],
-    private[sharing] val predicates: Seq[Expression]) {
+    private[sharing] val predicates: Seq[Expression],
+    private[sharing] val evaluated: Seq[Expression]) {
 
   def joinType: JoinType = operator.joinType
 
@@ -61,7 +63,7 @@ object JoinShape extends PredicateHelper {
     if (join.isPacked) Left("its result is packed")
     else if (AsOf.isIn(operator.condition)) Left("it is an as-of join")
     else if (join.projected.plan.exists(needsItsOwnRun)) Left("it has a lookup, a subquery, a UDF or a random value")
-    else for (left <- input(operator, Side.LEFT); right <- input(operator, Side.RIGHT)) yield shape(operator, new Both(left, right))
+    else for (left <- input(operator, Side.LEFT); right <- input(operator, Side.RIGHT)) yield shape(join.projected, new Both(left, right))
   }
 
   private[sharing] def meaning(conjuncts: Seq[Expression]): Set[Expression] = conjuncts.map(_.canonicalized).toSet
@@ -69,7 +71,8 @@ object JoinShape extends PredicateHelper {
   private def needsItsOwnRun(node: SparkPlan): Boolean = node.isInstanceOf[BroadcastHashJoinExec] ||
     node.expressions.exists(each => !each.deterministic || Expressions.callsUdf(each) || each.exists(_.isInstanceOf[PlanExpression[_]]))
 
-  private def shape(operator: EvenJoinExec, sides: Both[Input]): JoinShape = {
+  private def shape(join: ProjectedJoin, sides: Both[Input]): JoinShape = {
+    val operator = join.operator
     val common = AttributeMap((operator.left.output ++ operator.right.output).zip(sides.left.columns ++ sides.right.columns))
     val condition = renamed(operator.condition, common)
     val predicates = Expressions.seq(new OnClause(condition, sides.map(side => Expressions.list(side.columns))).predicates)
@@ -81,7 +84,8 @@ object JoinShape extends PredicateHelper {
       if (operator.joinType.keepsUnmatched(side)) input
       else input.copy(filters = input.filters.filterNot(each => needless(each.canonicalized)))
     }
-    new JoinShape(operator, plain, keys, predicates)
+    val evaluated = join.evaluated.map(_.transformUp { case column: Attribute => common.getOrElse(column, column) })
+    new JoinShape(operator, plain, keys, predicates, evaluated)
   }
 
   private def input(operator: EvenJoinExec, side: Side): Either[String, Input] = {

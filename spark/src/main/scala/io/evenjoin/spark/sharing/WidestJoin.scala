@@ -5,7 +5,9 @@ import io.evenjoin.spark.plan.OnClause
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.execution.SparkPlan
 import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.spec.JoinType
+import io.evenjoin.spark.nested.NestedType
 import io.evenjoin.spark.rows.{Expressions, SideLayout}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
@@ -23,8 +25,12 @@ import org.apache.spark.sql.catalyst.types.DataTypeUtils
  *   job 4    left    c                       key AND a window       narrower join 1
  *   widest   full    a b c d                 key
  * }}}
+ *
+ * @param whole nested columns that must not travel as leaves
  */
-final class WidestJoin(jobs: java.util.List[JoinShape]) {
+final class WidestJoin private (jobs: java.util.List[JoinShape], whole: Seq[Attribute]) {
+  def this(jobs: java.util.List[JoinShape]) = this(jobs, Nil)
+
   private val shapes = Expressions.seq(jobs)
   private val first = shapes.head
   private val spark = first.operator.session
@@ -46,25 +52,48 @@ final class WidestJoin(jobs: java.util.List[JoinShape]) {
     EvenJoinExec(joinType, (first.keys ++ predicates).reduce(And), sides.left, sides.right, narrowerJoins = narrower.size)
   }
 
-  def planned: PlannedJoin = spark.withActive(PlannedJoin.of(DataTypeUtils.fromAttributes(operator.output), ProjectedJoin.of(operator)))
+  private val nested = operator.children.flatMap(_.output).filter(column => NestedType.isNested(column.dataType))
 
-  
+  lazy val planned: PlannedJoin = spark.withActive {
+    val ofJobs = shapes.flatMap(job => job.evaluated ++ ownPredicates(job) ++ Side.values.flatMap(ownFilters(job, _)))
+    PlannedJoin.of(DataTypeUtils.fromAttributes(operator.output), ProjectedJoin.of(operator)).inLeaves(Expressions.list(whole ++ ofJobs))
+  }
+
+  /** The widest join of some of its jobs. It has their columns in the same form as this one. */
+  def restrictedTo(some: java.util.List[JoinShape]): WidestJoin = if (some == jobs) this else {
+    val fewer = new WidestJoin(some, nested.filterNot(isInLeaves))
+    if (fewer.nested.exists(column => fewer.isInLeaves(column) != isInLeaves(column))) {
+      throw new EvenJoinException(ErrorCode.INPUT_CHANGED, s"The footers of $first have changed.", "The jobs run apart.")
+    }
+    fewer
+  }
+
+  /** The job's own join, with its nested columns in the form that they have here. */
+  def asGiven(job: JoinShape, own: PlannedJoin): PlannedJoin = own.givenInLeaves(Expressions.list(for {
+    side <- Side.values.toSeq
+    (column, common) <- job.operator.sides.on(side).output.zip(job.sides.on(side).columns) if isInLeaves(common)
+  } yield column))
 
   /** Which of the narrower joins has the job's rows, or -1 if the widest has them. */
   def narrowerJoinOf(job: JoinShape): Int = if (isNarrower(job)) narrower.indexWhere(_.restriction == job.restriction) else -1
 
   /** Where the job's columns are in the widest join's batches. */
   def columnsOf(job: JoinShape): Both[java.util.List[Integer]] =
-    Both.of(side => Expressions.list(job.sides.on(side).columns.map(column => Int.box(SideLayout.indexOf(column, scanned.on(side))))))
+    Both.of { side =>
+      val columns = job.sides.on(side).columns.flatMap(planned.leaves.expand)
+      Expressions.list(columns.map(column => Int.box(SideLayout.indexOf(column, scanned.on(side)))))
+    }
 
   def narrowerJoins: java.util.List[NarrowerJoin.Spec] = Expressions.list(narrower.map { job =>
     val errors = spark.sparkContext.longAccumulator
-    val clause = new OnClause((job.keys ++ ownPredicates(job)).reduce(And), scanned)
-    val filters = Both.of[java.util.List[Expression]](side => Expressions.list(ownFilters(job, side)))
+    val clause = new OnClause(planned.leaves.readingLeaves((job.keys ++ ownPredicates(job)).reduce(And)), scanned)
+    val filters = Both.of[java.util.List[Expression]](side => Expressions.list(ownFilters(job, side).map(planned.leaves.readingLeaves)))
     new NarrowerJoin.Spec(filters, clause.operands(JoinType.INNER, Both.of(_ => errors)), errors)
   })
 
-  private def scanned = operator.operands.layouts.map[java.util.List[Attribute]](_.scanned)
+  private def scanned = planned.layouts.map[java.util.List[Attribute]](_.scanned)
+
+  private def isInLeaves(column: Attribute) = NestedType.isNested(column.dataType) && planned.leaves.parts.contains(column.exprId)
 
   private def ownPredicates(job: JoinShape) = job.predicates.filterNot(each => predicates.exists(each.semanticEquals))
 

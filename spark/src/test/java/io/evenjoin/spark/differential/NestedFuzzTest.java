@@ -55,6 +55,7 @@ class NestedFuzzTest {
         Sessions sessions = new Sessions(folder);
         SqlFuzzTest.applySettings(sessions, dice);
         sessions.set(Setting.NESTED_LEAVES.key(), "true");
+        sessions.set(Setting.KEYS_FIRST.key(), dice.pick("never", "filter", "bits"));
         Stream.of("datetime", "int96")
                 .forEach(kind -> sessions.set("spark.sql.parquet." + kind + "RebaseModeInRead", "CORRECTED"));
         Stream.of("datetime", "int96")
