@@ -89,7 +89,8 @@ public final class ParkedRows implements AutoCloseable {
         long offset = fileBytes;
         CRC32C crc = new CRC32C();
         buffers.records(folder, record -> {
-            Failable.run(() -> file.stream().write(record.array(), record.position(), record.remaining()));
+            Failable.run(() ->
+                    file.stream().write(record.array(), record.arrayOffset() + record.position(), record.remaining()));
             fileBytes += record.remaining();
             crc.update(record);
         });
