@@ -4,8 +4,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Some rows of one side, stored by column. */
-public record Batch(int rows, List<Column> columns) {
+/**
+ * Some rows of one side, stored by column.
+ *
+ * @param rowSizes the memory that each row takes, or null unless the batch was {@link #measured}
+ */
+public record Batch(int rows, List<Column> columns, long[] rowSizes) {
+    /** With fewer columns whose values vary in size, it is as fast to measure rows column by column each time. */
+    private static final int MIN_MEASURED_COLUMNS = 3;
+
+    public Batch(int rows, List<Column> columns) {
+        this(rows, columns, null);
+    }
+
     /** Returns a batch of nulls. Its columns share their arrays, so a wide one costs no more than a narrow one. */
     public static Batch ofNulls(List<ColumnType> columnTypes, int rows) {
         boolean[] nulls = new boolean[rows];
@@ -36,6 +47,25 @@ public record Batch(int rows, List<Column> columns) {
                 .toList();
     }
 
+    /**
+     * Returns the same rows, such that finding their size does not take longer the more columns they have.
+     *
+     * @param sizes has room for each row, and belongs to the result
+     */
+    public Batch measured(long[] sizes) {
+        int varying = 0;
+        for (Column column : columns) {
+            boolean varies = column instanceof DictionaryColumn
+                    || (column instanceof BytesColumn plain && plain.fixedLength() == BytesColumn.VARIABLE);
+            varying += varies ? 1 : 0;
+        }
+        if (varying < MIN_MEASURED_COLUMNS) {
+            return this;
+        }
+        sizeOfEachRow(sizes);
+        return new Batch(rows, columns, sizes);
+    }
+
     /** Fills the start of the array with the memory that each row takes. */
     public void sizeOfEachRow(long[] sizes) {
         long fixedBytes = 0;
@@ -58,6 +88,9 @@ public record Batch(int rows, List<Column> columns) {
 
     /** The memory that rows {@code [from, to)} take. */
     public long sizeBytes(int from, int to) {
+        if (rowSizes != null) {
+            return sum(rowSizes, from, to);
+        }
         long bytes = 0;
         for (Column column : columns) {
             bytes += column.sizeBytes(from, to);
@@ -67,6 +100,9 @@ public record Batch(int rows, List<Column> columns) {
 
     /** The memory that the rows at {@code positions[from .. to)} would take as a batch of their own. */
     public long sizeBytes(int[] positions, int from, int to) {
+        if (rowSizes != null) {
+            return sum(rowSizes, positions, from, to);
+        }
         long bytes = 0;
         for (Column column : columns) {
             bytes += column.sizeBytes(positions, from, to);
@@ -86,5 +122,21 @@ public record Batch(int rows, List<Column> columns) {
     /** The most rows for a batch of so many columns: those that are asked for, unless that makes over a million values. */
     public static int rowsFitting(int columns, int rows) {
         return Math.min(rows, Math.max(1, (1 << 20) / Math.max(1, columns)));
+    }
+
+    private static long sum(long[] sizes, int from, int to) {
+        long sum = 0;
+        for (int row = from; row < to; row++) {
+            sum += sizes[row];
+        }
+        return sum;
+    }
+
+    private static long sum(long[] sizes, int[] positions, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += sizes[positions[i]];
+        }
+        return sum;
     }
 }

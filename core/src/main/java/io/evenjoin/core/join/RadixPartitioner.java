@@ -108,6 +108,7 @@ final class RadixPartitioner {
         private final int[] allHashes;
         private final char[] allParts;
         private final RowFormat format;
+        private long[] rowSizes = {};
 
         Parts(Side side) {
             this.side = side;
@@ -122,7 +123,7 @@ final class RadixPartitioner {
 
         /** Returns a bound on the memory of all the parts, with the largest of them as columns. */
         long memoryBytes() {
-            long rowBytes = (long) Long.BYTES * format.columns()
+            long rowBytes = (long) Long.BYTES * (format.columns() + 1)
                     + hex.maxTextBytes()
                     + spec.dictionaries().on(side).values().stream()
                             .mapToLong(Dictionary::maxLength)
@@ -156,7 +157,11 @@ final class RadixPartitioner {
             List<Column> columns = packed.columns();
             int last = columns.size() - 1;
             Batch rows = hex.unpack(new Batch(packed.rows(), columns.subList(0, last)), column -> true);
-            return SpillableBuffer.of(spec, side, rows, ((LongColumn) columns.get(last)).values(), resources);
+            if (rowSizes.length < rows.rows()) {
+                rowSizes = new long[rows.rows() + rows.rows() / 8];
+            }
+            return SpillableBuffer.of(
+                    spec, side, rows.measured(rowSizes), ((LongColumn) columns.get(last)).values(), resources);
         }
 
         /** Hashes and counts the rows, and returns a format for all of them. */

@@ -55,6 +55,20 @@ class DictionaryTest {
     }
 
     @Test
+    void aMeasuredBatchHasTheSameSizes() {
+        List<String> values = Arrays.asList("DE", "US", null, "Tuvalu", "", "DE");
+        Column encoded = Texts.encoded(Texts.dictionary(List.of("US", "DE")), values);
+        Batch batch = new Batch(6, List.of(encoded, new LongColumn(new long[6], null), Texts.column(values), encoded));
+        int[] positions = {5, 3, 2, 3};
+
+        Batch measured = batch.measured(new long[8]);
+
+        assertThat(measured.rowSizes()).isNotNull();
+        assertThat(measured.sizeBytes(1, 5)).isEqualTo(batch.sizeBytes(1, 5));
+        assertThat(measured.sizeBytes(positions, 1, 4)).isEqualTo(batch.sizeBytes(positions, 1, 4));
+    }
+
+    @Test
     void tasksShareOneCopyUnlessItIsGrowing() throws IOException, ClassNotFoundException {
         Dictionary fixed = Texts.dictionary(List.of("US", "DE"));
         Dictionary growing = Dictionary.growing(100);

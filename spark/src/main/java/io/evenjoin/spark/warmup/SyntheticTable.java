@@ -42,7 +42,7 @@ final class SyntheticTable {
             new ScanColumn("LEFT_label", Kind.STRING),
             new ScanColumn("LEFT_fixed_key", Kind.STRING));
 
-    /** The column whose values repeat enough for a dictionary. */
+    /** The column whose values repeat enough for a dictionary. The right side has some that the left side's lacks. */
     static final int LABEL = 6;
 
     static final List<ColumnType> COLUMN_TYPES = COLUMNS.stream()
@@ -82,11 +82,11 @@ final class SyntheticTable {
                         numbers(row -> keys[row]),
                         numbers(row -> row),
                         numbers(row -> random.nextLong(1L << 30) * 1000),
-                        numbers(row -> random.nextInt(1 + random.nextInt(5000))),
+                        zerosAsNulls(numbers(row -> random.nextInt(1 + random.nextInt(5000)))),
                         numbers(row -> Double.doubleToLongBits(random.nextInt(1000) / 8.0)),
                         text(row -> side == Side.LEFT && row % 19 == 0
                                 ? null
-                                : "label ".repeat(row % 5) + random.nextInt(99)),
+                                : "label ".repeat(row % 5) + random.nextInt(side.of(99, 110))),
                         text(row -> HexFormat.of().toHexDigits(Key.mix(keys[row])))));
     }
 
@@ -102,7 +102,13 @@ final class SyntheticTable {
         return 3 + (draw < ROWS / 10 ? (long) (200 * Math.pow(random.nextDouble(), 4)) : random.nextInt(ROWS / 2));
     }
 
-    private static Column numbers(IntToLongFunction value) {
+    private static Column zerosAsNulls(LongColumn numbers) {
+        boolean[] nulls = new boolean[ROWS];
+        IntStream.range(0, ROWS).forEach(row -> nulls[row] = numbers.values()[row] == 0);
+        return new LongColumn(numbers.values(), nulls);
+    }
+
+    private static LongColumn numbers(IntToLongFunction value) {
         return new LongColumn(IntStream.range(0, ROWS).mapToLong(value).toArray(), null);
     }
 
