@@ -18,7 +18,7 @@ public final class ArrayPool {
     private static final int SIZES_PER_DOUBLING = 16;
 
     /** A large array is at most this much, or an eighth, larger than was asked for. */
-    private static final int SPARE_BYTES = 1 << 20;
+    private static final int SPARE_BYTES = 4 << 20;
 
     /** The free arrays, by length. The latest of a length is used first, since it may still be in the cache. */
     private static final ThreadLocal<NavigableMap<Integer, Deque<WeakReference<byte[]>>>> FREE =
