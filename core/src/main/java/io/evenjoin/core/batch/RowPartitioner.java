@@ -130,7 +130,8 @@ public final class RowPartitioner {
 
     /** Returns an output, once all rows have been written. All outputs share one array. */
     public SerializedRows output(int output) {
-        return new SerializedRows(bytes, starts[output], nextRecords[output] - starts[output]);
+        int textLength = textBytes[output] == 0 ? 0 : nextText[output] - starts[output];
+        return new SerializedRows(bytes, starts[output], nextRecords[output] - starts[output], textLength);
     }
 
     /** Sets the source's fields in the records of a step. */

@@ -40,6 +40,26 @@ public record Frame(Header header, SerializedRows payload) {
         }
     }
 
+    /** How a payload is stored. Its checksum is that of the bytes before this and after it. */
+    public interface Codec {
+        Codec PLAIN = new Codec() {
+            @Override
+            public void write(SerializedRows payload, DataOutput output) throws IOException {
+                output.write(payload.bytes(), payload.from(), payload.length());
+            }
+
+            @Override
+            public void read(DataInput input, byte[] payload, int length) throws IOException {
+                input.readFully(payload, 0, length);
+            }
+        };
+
+        void write(SerializedRows payload, DataOutput output) throws IOException;
+
+        /** Fills the start of the array. Damaged input may give any bytes, but no other exception than this one. */
+        void read(DataInput input, byte[] payload, int length) throws IOException;
+    }
+
     /** @param bytes the rows' size as a batch */
     public static Frame of(
             Side side, int partition, int mapper, long firstRow, int rows, long bytes, SerializedRows payload) {
@@ -67,8 +87,12 @@ public record Frame(Header header, SerializedRows payload) {
         return header.rows() == 0;
     }
 
-    /** Writes the frame. The header has a checksum of its own, so that a damaged length is never used. */
     public void writeTo(DataOutput output) throws IOException {
+        writeTo(output, Codec.PLAIN);
+    }
+
+    /** Writes the frame. The header has a checksum of its own, so that a damaged length is never used. */
+    public void writeTo(DataOutput output, Codec codec) throws IOException {
         ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES)
                 .put((byte) header.side.ordinal())
                 .putInt(header.partition)
@@ -79,11 +103,15 @@ public record Frame(Header header, SerializedRows payload) {
                 .putLong(header.stats.checksum())
                 .putInt(payload.length());
         output.write(fields.putInt(crc(fields.array(), 0, HEADER_BYTES)).array());
-        output.write(payload.bytes(), payload.from(), payload.length());
+        codec.write(payload, output);
+    }
+
+    public static Frame readFrom(DataInput input) throws IOException {
+        return readFrom(input, Codec.PLAIN);
     }
 
     /** @throws java.io.EOFException if there is no further block, or only a part of one */
-    public static Frame readFrom(DataInput input) throws IOException {
+    public static Frame readFrom(DataInput input, Codec codec) throws IOException {
         ByteBuffer fields = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES);
         input.readFully(fields.array());
         requireIntact(fields.getInt(HEADER_BYTES) == crc(fields.array(), 0, HEADER_BYTES));
@@ -94,7 +122,7 @@ public record Frame(Header header, SerializedRows payload) {
                 fields.getLong(),
                 new RowStats(fields.getInt(), fields.getLong(), fields.getLong()));
         SerializedRows payload = SerializedRows.of(new byte[fields.getInt() + BytesColumn.SLACK_BYTES]);
-        input.readFully(payload.bytes(), 0, payload.length());
+        codec.read(input, payload.bytes(), payload.length());
         requireIntact(header.rows() == 0
                 || header.stats.checksum() == checksum(header.partition, header.mapper, header.firstRow, payload));
         return new Frame(header, payload);

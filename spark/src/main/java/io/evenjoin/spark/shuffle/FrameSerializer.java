@@ -18,11 +18,17 @@ import org.slf4j.LoggerFactory;
 import scala.reflect.ClassTag;
 
 /**
- * Writes frames to Spark's shuffle as they are. The key is left out, because the frame's header has its partition.
+ * Writes frames to Spark's shuffle. The key is left out, because the frame's header has its partition.
  * Spark recognises the end of a stream and a failed fetch by their IOException, so those are thrown unwrapped.
  */
 public final class FrameSerializer extends Serializer implements Serializable {
     private static final long serialVersionUID = 1;
+
+    private final ShuffleCompression compression;
+
+    FrameSerializer(ShuffleCompression compression) {
+        this.compression = compression;
+    }
 
     @Override
     public boolean supportsRelocationOfSerializedObjects() {
@@ -34,15 +40,15 @@ public final class FrameSerializer extends Serializer implements Serializable {
         return new Instance();
     }
 
-    private static final class Instance extends SerializerInstance {
+    private final class Instance extends SerializerInstance {
         @Override
         public SerializationStream serializeStream(OutputStream output) {
-            return new Writer(new DataOutputStream(output));
+            return new Writer(new DataOutputStream(output), compression.newCodec());
         }
 
         @Override
         public DeserializationStream deserializeStream(InputStream input) {
-            return new Reader(new DataInputStream(input));
+            return new Reader(new DataInputStream(input), compression.newCodec());
         }
 
         @Override
@@ -63,8 +69,10 @@ public final class FrameSerializer extends Serializer implements Serializable {
 
     private static final class Writer extends SerializationStream {
         private final DataOutputStream output;
+        private final Frame.Codec codec;
 
-        Writer(DataOutputStream output) {
+        Writer(DataOutputStream output, Frame.Codec codec) {
+            this.codec = codec;
             this.output = output;
         }
 
@@ -75,7 +83,7 @@ public final class FrameSerializer extends Serializer implements Serializable {
 
         @Override
         public <T> SerializationStream writeObject(T frame, ClassTag<T> tag) {
-            unwrapped(() -> ((Frame) frame).writeTo(output));
+            unwrapped(() -> ((Frame) frame).writeTo(output, codec));
             return this;
         }
 
@@ -93,8 +101,10 @@ public final class FrameSerializer extends Serializer implements Serializable {
     @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
     private static final class Reader extends DeserializationStream {
         private final DataInputStream input;
+        private final Frame.Codec codec;
 
-        Reader(DataInputStream input) {
+        Reader(DataInputStream input, Frame.Codec codec) {
+            this.codec = codec;
             this.input = input;
         }
 
@@ -106,7 +116,7 @@ public final class FrameSerializer extends Serializer implements Serializable {
         @Override
         public <T> T readObject(ClassTag<T> tag) {
             try {
-                return (T) Frame.readFrom(input);
+                return (T) Frame.readFrom(input, codec);
             } catch (IOException e) {
                 Platform.throwException(e instanceof EOFException ? e : endAt(e));
                 throw new AssertionError("not reached", e);

@@ -11,6 +11,7 @@ import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.ShuffleHandle;
+import org.apache.spark.sql.internal.SQLConf;
 import scala.Product2;
 import scala.Tuple2;
 
@@ -18,7 +19,8 @@ import scala.Tuple2;
 public record Shuffles(Map<Integer, ShuffleHandle> byRound) implements Serializable {
 
     public static ShuffleDependency<Integer, Frame, Frame> of(RDD<Product2<Integer, Frame>> frames, int partitions) {
-        return MapStage.shuffle(frames, partitions, new FrameSerializer());
+        ShuffleCompression compression = ShuffleCompression.of(frames.context(), SQLConf.get());
+        return MapStage.shuffle(frames, partitions, new FrameSerializer(compression));
     }
 
     /** Spark counts a frame as one record. Its other rows are added, here and in {@link ShuffleBlockReader}. */

@@ -162,6 +162,9 @@ class SqlFuzzTest {
         settings.put(
                 Setting.HOST_SHUFFLE.key(), List.of("off", "auto", "always").get(Math.floorMod(dice.seed(), 3)));
         settings.put(Setting.FOOTERS_ON_WORKERS.key(), dice.seed() % 5 == 0 ? "always" : "auto");
+        settings.put(
+                Setting.SHUFFLE_COMPRESSION.key(),
+                List.of("none", "lz4", "zstd").get(Math.floorMod(dice.seed() / 2, 3)));
         settings.put(Setting.SEED.key(), dice.number());
         settings.put(Setting.CORES.key(), dice.pick(1, 2, 4));
         settings.put(Setting.BATCH_ROWS.key(), dice.pick(1, 7, 4096));

@@ -67,6 +67,11 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
 
     static Trial of(SparkSession parent, Tables tables, Query query, Map<Setting, Integer> sizes) {
         SparkSession spark = parent.newSession();
+        spark.conf()
+                .set(
+                        Setting.SHUFFLE_COMPRESSION.key(),
+                        List.of("none", "lz4", "zstd")
+                                .get(Math.floorMod(query.sql().hashCode(), 3)));
         sizes.forEach((setting, value) -> spark.conf().set(setting.key(), (long) value));
         spark.conf().set(Setting.SEED.key(), query.sql().hashCode() | 1L);
         spark.conf().set(Setting.CLAIM_UNITS.key(), query.sql().hashCode() % 3 != 0);

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.apache.spark.ExceptionFailure;
@@ -108,6 +109,21 @@ class DamagedShuffleTest {
     @ParameterizedTest
     @EnumSource
     void theJoinSurvivesFilesThatAre(Damage damage) throws TimeoutException {
+        survives(damage, ShuffleCompression.NONE, DamagedShuffleTest::table);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LZ4", "ZSTD"})
+    void theJoinSurvivesDamagedTextUnder(ShuffleCompression compression) throws TimeoutException {
+        survives(
+                Damage.SOME_BITS_SET,
+                compression,
+                key -> table(key).selectExpr("*", "'https://example.com/articles/' || " + key + " AS " + key + "Url"));
+    }
+
+    private void survives(Damage damage, ShuffleCompression compression, Function<String, Dataset<Row>> tables)
+            throws TimeoutException {
+        spark.conf().set(Setting.SHUFFLE_COMPRESSION.key(), compression.name());
         FAILURES.clear();
         File done = folder.resolve("damaged").toFile();
         UDF1<Long, Long> damaging = sum -> {
@@ -118,8 +134,8 @@ class DamagedShuffleTest {
         };
         Column condition =
                 udf(damaging, LongType).apply(col("aValue").plus(col("bValue"))).geq(0);
-        Dataset<Row> joined =
-                table("a").join(table("b"), col("a").equalTo(col("b")).and(condition));
+        Dataset<Row> joined = tables.apply("a")
+                .join(tables.apply("b"), col("a").equalTo(col("b")).and(condition));
 
         assertThat(joined.collectAsList().stream().map(row -> row.getLong(0)).sorted())
                 .containsExactlyElementsOf(LongStream.range(0, ROWS).boxed().toList());
