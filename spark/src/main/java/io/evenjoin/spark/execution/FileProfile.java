@@ -10,6 +10,7 @@ import io.evenjoin.spark.stage.TaskResults;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,21 +39,40 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
         return (int) (TaskResults.limitBytes(spark) / RESULT_BYTES_PER_KEY);
     }
 
-    static FileProfile of(StageRunner runner, InputScan scan, RDD<Profile> tasks) {
-        return (long) tasks.getNumPartitions() * KeySampler.MAX_KEYS <= mostKeys(tasks.context())
-                ? onTheDriver(runner, scan, tasks)
-                : onTheExecutors(runner, scan, tasks);
+    /** @param beside other tasks, which share the profile's stage if that returns its results to the driver */
+    static FileProfile of(StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside) {
+        if ((long) tasks.getNumPartitions() * KeySampler.MAX_KEYS <= mostKeys(tasks.context())) {
+            return onTheDriver(
+                    scan,
+                    beside.isEmpty() ? collectMost(runner, scan, tasks) : collectAll(runner, scan, tasks, beside));
+        }
+        Measurement.run(runner, Measurement.STAGE, beside);
+        return onTheExecutors(runner, scan, tasks);
     }
 
-    private static FileProfile onTheDriver(StageRunner runner, InputScan scan, RDD<Profile> tasks) {
+    private static Map<Integer, Profile> collectAll(
+            StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside) {
+        Map<Integer, Profile> sampled = new HashMap<>();
+        List<Measurement<?>> all = new ArrayList<>();
+        all.add(new Measurement<>(
+                tasks, scan.costs(), parts -> parts.forEach(part -> sampled.put(sampled.size(), part))));
+        all.addAll(beside);
+        Measurement.run(runner, STAGE, all);
+        return sampled;
+    }
+
+    private static Map<Integer, Profile> collectMost(StageRunner runner, InputScan scan, RDD<Profile> tasks) {
         int count = tasks.getNumPartitions();
         // If the footers give every task's rows, do not wait long for the slowest tenth of the tasks.
         boolean known = IntStream.range(0, count)
                 .allMatch(task -> scan.sampledRows(task).isPresent());
         int dispensable = known && !tasks.context().isLocal() ? count / 10 : 0;
-        Map<Integer, Profile> sampled = runner.collectAtLeast(count - dispensable, STAGE, tasks, scan.costs());
+        return runner.collectAtLeast(count - dispensable, STAGE, tasks, scan.costs());
+    }
+
+    private static FileProfile onTheDriver(InputScan scan, Map<Integer, Profile> sampled) {
         List<Profile> parts = new ArrayList<>();
-        for (int task = 0; task < count; task++) {
+        for (int task = 0; task < scan.partitions().getNumPartitions(); task++) {
             Profile part =
                     sampled.getOrDefault(task, Profile.ofUnseen(task < scan.leftTasks() ? Side.LEFT : Side.RIGHT));
             parts.add(scan.sampledRows(task).map(part::scaledTo).orElse(part));

@@ -7,7 +7,6 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,8 +59,13 @@ public interface JoinInput {
         return false;
     }
 
-    /** Finds out what it needs to make even partitions. Call it before anything asks for those. */
-    default void measure(Tuning tuning, StageRunner runner) {}
+    /**
+     * Finds out what it needs to make even partitions, or returns the tasks that will. Call it before anything asks for
+     * the partitions, which may be others once those tasks have run.
+     */
+    default Optional<Measurement<?>> measure(Tuning tuning) {
+        return Optional.empty();
+    }
 
     /** Tells it how many rows the profile has found in each partition. It may have more partitions afterwards. */
     default void profiled(Tuning tuning, List<Long> rows) {}

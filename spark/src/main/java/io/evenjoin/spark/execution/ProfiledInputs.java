@@ -18,6 +18,7 @@ import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -57,15 +58,33 @@ final class ProfiledInputs implements AutoCloseable {
 
     /** @param loads are charged for the copy of a computed side */
     Profile profile(WorkerLoads loads) {
-        inputs.left().measure(spec.tuning(), runner);
-        inputs.right().measure(spec.tuning(), runner);
         boolean needsShuffle =
                 spec.isLazy() || inputs.left().isComputed() || inputs.right().isComputed();
-        Profile profile = needsShuffle ? profileInShuffle(loads) : profileOfFiles();
+        List<Measurement<?>> beside = measure(!needsShuffle && !spec.tuning().fixedOrder());
+        Profile profile = needsShuffle ? profileInShuffle(loads) : profileOfFiles(beside);
         for (Side side : Side.values()) {
             inputs.on(side).profiled(spec.tuning(), rowsByScanTask.on(side));
         }
         return profile;
+    }
+
+    /**
+     * Measures the inputs, or returns their measurements if those can run beside the profile. They cannot if its tasks
+     * must be those of the later scans: under a filter, whose rows it counts, or if every evaluation needs the same sample.
+     */
+    private List<Measurement<?>> measure(boolean mayShareStage) {
+        List<Measurement<?>> measurements = new ArrayList<>();
+        boolean shares = mayShareStage;
+        for (Side side : Side.values()) {
+            Optional<Measurement<?>> measurement = inputs.on(side).measure(spec.tuning());
+            measurement.ifPresent(measurements::add);
+            shares &= measurement.isEmpty() || !inputs.on(side).isFiltered();
+        }
+        if (shares) {
+            return measurements;
+        }
+        Measurement.run(runner, Measurement.STAGE, measurements);
+        return List.of();
     }
 
     private Profile profileInShuffle(WorkerLoads loads) {
@@ -77,7 +96,7 @@ final class ProfiledInputs implements AutoCloseable {
         return shuffle.profile();
     }
 
-    private Profile profileOfFiles() {
+    private Profile profileOfFiles(List<Measurement<?>> beside) {
         int stride = spec.tuning().sampleStride();
         int cores = spec.tuning().cores();
         KeyHash hash = spec.hash();
@@ -91,7 +110,7 @@ final class ProfiledInputs implements AutoCloseable {
             rows.batches().forEachRemaining(sampler::add);
             return sampler.profile();
         });
-        FileProfile sum = FileProfile.of(runner, scan, tasks);
+        FileProfile sum = FileProfile.of(runner, scan, tasks, beside);
         rowsByScanTask = scan.bySide(sum.rowsByTask());
         return sum.profile();
     }

@@ -2,12 +2,13 @@ package io.evenjoin.spark.scan;
 
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.TaskCost;
+import io.evenjoin.spark.execution.Measurement;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.StageRunner;
+import io.evenjoin.storage.scan.CutCost;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PageSizes.Measured;
@@ -16,6 +17,7 @@ import io.evenjoin.storage.scan.Splits.FileRows;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.broadcast.Broadcast;
@@ -23,14 +25,14 @@ import org.apache.spark.util.SerializableConfiguration;
 
 /**
  * Has {@link PageSizes} look into the row groups whose footers do not show where their bytes are. The driver does that
- * for a small table, and otherwise the stage "measure". Both find the same.
+ * for a small table, and otherwise the workers do. Both find the same.
  */
 final class PageMeasurement {
     /** A smaller row group is not worth dividing by its pages. */
     private static final long MIN_LARGE_BYTES = 4 << 20;
 
-    /** A broadcast join has this many splits for each worker. */
-    private static final int SPLITS_PER_WORKER = 4;
+    /** A row group of up to this many times a core's share is read about as soon by one task as by several. */
+    private static final int SHARES_OF_LARGE = 2;
 
     /** About half a second's work. */
     private static final long MAX_DRIVER_BYTES = 256 << 20;
@@ -44,6 +46,9 @@ final class PageMeasurement {
 
     /** At most what their pages take, uncompressed. */
     private long pageBytes;
+
+    /** The size of the other row groups. */
+    private long knownBytes;
 
     private record Inspector(List<String> fields, long largeBytes, Broadcast<SerializableConfiguration> hadoop)
             implements Serializable {
@@ -60,8 +65,8 @@ final class PageMeasurement {
                         .filter(group -> !file.pruned().get(group))
                         .mapToLong(group -> file.rows().rowGroupBytes()[group]))
                 .sum();
-        long shares = Math.max(tuning.cores(), (long) SPLITS_PER_WORKER * tuning.workers());
-        inspector = new Inspector(fields, Math.max(MIN_LARGE_BYTES, bytes / shares), hadoop);
+        inspector = new Inspector(fields, largeBytes(bytes), hadoop);
+        knownBytes = bytes;
         files.forEach(this::addDoubtful);
     }
 
@@ -74,10 +79,10 @@ final class PageMeasurement {
     }
 
     List<Measured> onDriver() {
-        return flat(ParquetScan.inParallel(merged(rowGroups), inspector::measure));
+        return sizesOf(ParquetScan.inParallel(merged(rowGroups), inspector::measure));
     }
 
-    List<Measured> onWorkers(SparkContext spark, StageRunner runner, ScanListing listing) {
+    Measurement<List<Measured>> onWorkers(SparkContext spark, ScanListing listing, Consumer<List<Measured>> reader) {
         int count = Math.min(rowGroups.size(), tuning.cores());
         List<List<RowRange>> tasks = IntStream.range(0, count)
                 .mapToObj(task -> merged(rowGroups.subList(edge(task, count), edge(task + 1, count))))
@@ -93,12 +98,12 @@ final class PageMeasurement {
                     });
                     return List.of(measured).iterator();
                 });
-        return flat(runner.collect(
-                "measure",
+        return new Measurement<>(
                 stage,
                 tasks.stream()
                         .map(ranges -> new TaskCost(1, 0, listing.hosts(ranges)))
-                        .toList()));
+                        .toList(),
+                results -> reader.accept(sizesOf(results)));
     }
 
     private void addDoubtful(Checked file) {
@@ -111,6 +116,7 @@ final class PageMeasurement {
             if (!file.pruned().get(group) && text.pageBytes() > 0 && (isLarge || text.mayBeFarLarger())) {
                 rowGroups.add(new RowRange(groups.file(), fileRows, start, start + groups.rowGroupRows()[group]));
                 pageBytes += text.pageBytes();
+                knownBytes -= groups.rowGroupBytes()[group];
             }
         }
     }
@@ -133,7 +139,25 @@ final class PageMeasurement {
         return runs;
     }
 
-    private static List<Measured> flat(List<List<Measured>> lists) {
-        return lists.stream().flatMap(List::stream).toList();
+    private long largeBytes(long tableBytes) {
+        long shares = Math.max(tuning.cores() / SHARES_OF_LARGE, (long) CutCost.SPLITS_PER_WORKER * tuning.workers());
+        return Math.max(MIN_LARGE_BYTES, tableBytes / shares);
+    }
+
+    /**
+     * Keeps the parts of only those row groups that have turned out large. The end of a part is taken for a cheap place
+     * to cut, which only the end of a row group is.
+     */
+    private List<Measured> sizesOf(List<List<Measured>> results) {
+        List<Measured> groups = results.stream().flatMap(List::stream).toList();
+        long largeBytes = largeBytes(knownBytes
+                + (long) groups.stream()
+                        .mapToDouble(group -> group.size().bytes())
+                        .sum());
+        return groups.stream()
+                .map(group -> group.size().bytes() >= (double) largeBytes
+                        ? group
+                        : new Measured(group.file(), group.rowGroup(), List.of(group.size())))
+                .toList();
     }
 }

@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
+import io.evenjoin.spark.execution.Measurement;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.nested.LeafColumns;
 import io.evenjoin.spark.rows.Expressions;
@@ -14,10 +15,10 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.PreferredHosts;
-import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
+import io.evenjoin.storage.scan.PageSizes.Measured;
 import io.evenjoin.storage.scan.PrunedFile;
 import io.evenjoin.storage.scan.RowGroupSampler;
 import io.evenjoin.storage.scan.RowRange;
@@ -81,6 +82,7 @@ public final class ParquetScan {
     private final ScanSplits splits;
     private final List<String> fields;
     private boolean measured;
+    private boolean leftToWorkers;
 
     private ParquetScan(FileSourceScanExec scan, ScanEligibility eligibility, Function<Footer, BitSet> filter) {
         this.scan = scan;
@@ -98,7 +100,11 @@ public final class ParquetScan {
         fields = eligibility.fields();
         Map<InputFile, PrunedFile> pruned = new HashMap<>();
         checked.forEach(file -> pruned.put(file.rows().file(), PrunedFile.of(file.rows(), file.pruned()::get)));
-        splits = new ScanSplits(readableFiles, pruned, listing);
+        splits = new ScanSplits(
+                readableFiles,
+                pruned,
+                listing,
+                checked.stream().mapToDouble(Checked::sharedPart).average().orElse(0));
         Map<String, List<ScanColumn>> byName =
                 eligibility.columns().stream().collect(Collectors.groupingBy(ScanColumn::name));
         checked.forEach(file -> file.unsupported().forEach(byName::remove));
@@ -137,13 +143,25 @@ public final class ParquetScan {
         return ScanEligibility.column(new StructField(column.name(), column.dataType(), true, column.metadata()));
     }
 
-    /** Finds the sizes that the footers do not give, before any task is planned. It may run a stage. */
-    public synchronized void measure(Tuning tuning, StageRunner runner) {
+    /**
+     * Finds the sizes that the footers do not give, or returns the tasks that will. Until those have run, the splits go
+     * by the footers.
+     */
+    public synchronized Optional<Measurement<?>> measure(Tuning tuning) {
         if (!measured) {
             PageMeasurement pages = new PageMeasurement(checked, fields, tuning, hadoop);
-            splits.refine(pages.suitsDriver() ? pages.onDriver() : pages.onWorkers(context.sc(), runner, listing));
-            measured = true;
+            leftToWorkers = !pages.suitsDriver();
+            if (leftToWorkers) {
+                return Optional.of(pages.onWorkers(context.sc(), listing, this::refine));
+            }
+            refine(pages.onDriver());
         }
+        return Optional.empty();
+    }
+
+    private synchronized void refine(List<Measured> sizes) {
+        splits.refine(sizes);
+        measured = true;
     }
 
     /** Cuts again those tasks in which a filter has left far more rows than in the others. */
@@ -246,10 +264,9 @@ public final class ParquetScan {
 
     /** A caller that runs no stages has not called {@link #measure}. It gets as much as the driver can find. */
     private synchronized ScanSplits splits(Tuning tuning) {
-        if (!measured) {
+        if (!measured && !leftToWorkers) {
             PageMeasurement pages = new PageMeasurement(checked, fields, tuning, hadoop);
-            splits.refine(pages.fitsDriver() ? pages.onDriver() : List.of());
-            measured = true;
+            refine(pages.fitsDriver() ? pages.onDriver() : List.of());
         }
         return splits;
     }

@@ -61,11 +61,15 @@ record ScanEligibility(
             Map.entry(DataTypes.BinaryType, Kind.BINARY));
 
     /** A file, with the columns that Spark's reader must read in it, and the row groups that nobody need read. */
-    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text)
+    record Checked(FileRows rows, List<String> unsupported, BitSet pruned, List<Footer.Text> text, double sharedPart)
             implements Serializable {
         Checked about(InputFile file) {
             return new Checked(
-                    new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()), unsupported, pruned, text);
+                    new FileRows(file, rows.rowGroupRows(), rows.rowGroupBytes()),
+                    unsupported,
+                    pruned,
+                    text,
+                    sharedPart);
         }
     }
 
@@ -139,7 +143,8 @@ record ScanEligibility(
                                 .map(ScanColumn::name)
                                 .toList(),
                         filter.apply(footer),
-                        footer.rowGroupText(fields))));
+                        footer.rowGroupText(fields),
+                        footer.sharedPart(fields))));
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

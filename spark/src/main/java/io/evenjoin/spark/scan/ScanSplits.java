@@ -3,6 +3,7 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.task.ScanTasks;
+import io.evenjoin.storage.scan.CutCost;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PageSizes.Measured;
@@ -36,6 +37,7 @@ final class ScanSplits {
     private final List<FileRows> files;
     private final Map<InputFile, PrunedFile> pruned;
     private final ScanListing listing;
+    private final double sharedPart;
 
     /** The files' rows that are left after pruning, with their sizes. */
     private List<FileRows> remaining;
@@ -48,7 +50,9 @@ final class ScanSplits {
     /** The splits that were cut again, by the number of cores that they were made for. */
     private final Map<Integer, List<List<RowRange>>> divided = new HashMap<>();
 
-    ScanSplits(List<FileRows> files, Map<InputFile, PrunedFile> pruned, ScanListing listing) {
+    /** @param sharedPart see {@link CutCost} */
+    ScanSplits(List<FileRows> files, Map<InputFile, PrunedFile> pruned, ScanListing listing, double sharedPart) {
+        this.sharedPart = sharedPart;
         this.files = files;
         this.pruned = pruned;
         this.listing = listing;
@@ -134,7 +138,8 @@ final class ScanSplits {
         }
         return Splits.even(
                 tuning.fixedOrder() ? remaining : Splits.byHost(remaining, whole -> listing.hosts(List.of(whole))),
-                tasks(tuning));
+                tasks(tuning),
+                new CutCost(sharedPart, tuning.cores(), tuning.workers()));
     }
 
     private int tasks(Tuning tuning) {

@@ -5,10 +5,9 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.execution.JoinInput
+import io.evenjoin.spark.execution.{JoinInput, Measurement}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ParquetScan
-import io.evenjoin.spark.stage.StageRunner
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.Attribute
 
@@ -45,7 +44,7 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     java.util.Optional.of(reader.sizesByTask(tuning))
 
-  override def measure(tuning: Tuning, runner: StageRunner): Unit = reader.measure(tuning, runner)
+  override def measure(tuning: Tuning): java.util.Optional[Measurement[_]] = reader.measure(tuning)
 
   override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = if (isFiltered) reader.divide(tuning, rows)
 

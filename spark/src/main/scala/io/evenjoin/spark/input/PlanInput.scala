@@ -3,11 +3,10 @@ package io.evenjoin.spark.input
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
-import io.evenjoin.spark.execution.JoinInput
+import io.evenjoin.spark.execution.{JoinInput, Measurement}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.stage.StageRunner
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
@@ -50,7 +49,7 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] = chosen.sizesByPartition(tuning)
 
-  override def measure(tuning: Tuning, runner: StageRunner): Unit = chosen.measure(tuning, runner)
+  override def measure(tuning: Tuning): java.util.Optional[Measurement[_]] = chosen.measure(tuning)
 
   override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = chosen.profiled(tuning, rows)
 

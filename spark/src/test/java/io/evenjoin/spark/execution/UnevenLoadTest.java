@@ -164,10 +164,10 @@ class UnevenLoadTest {
         assertThatNoScanHasTooManyBytes(write("SELECT * FROM narrow FULL JOIN agents USING (k)"));
     }
 
-    /** With small batches the driver measures less, and leaves this table to the workers. */
+    /** With small batches the driver measures less, and leaves this table to the workers. Only a filter keeps them from doing that in the stage of the profile. */
     @ParameterizedTest
-    @CsvSource({"4096, false", "256, true"})
-    void tasksShareALargePage(int batchRows, boolean measuredByWorkers) throws SQLException {
+    @CsvSource({"4096, true, false", "256, true, false", "256, k >= 0, true"})
+    void tasksShareALargePage(int batchRows, String filter, boolean hasStage) throws SQLException {
         spark.conf().set(Setting.BATCH_ROWS.key(), batchRows);
         duckDbTable(
                 "page",
@@ -175,12 +175,12 @@ class UnevenLoadTest {
                 "DICTIONARY_SIZE_LIMIT 1");
         table("narrow", 20_000, 2, "id k");
 
-        JoinReport report = write("SELECT * FROM narrow FULL JOIN page USING (k)");
+        JoinReport report = write("SELECT * FROM narrow FULL JOIN (SELECT * FROM page WHERE " + filter + ") USING (k)");
 
         assertThatNoScanHasTooManyBytes(report);
         assertThat(report.counts().stored()).isEqualTo(100_000);
         assertThat(report.stages().stream().anyMatch(stage -> stage.name().equals("measure")))
-                .isEqualTo(measuredByWorkers);
+                .isEqualTo(hasStage);
     }
 
     /** No statistics can show that the filter keeps only a sixteenth of the table, all in one place. */

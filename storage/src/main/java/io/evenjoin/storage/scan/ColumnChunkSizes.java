@@ -5,6 +5,8 @@ import java.util.EnumSet;
 import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageEncodingStats;
+import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 
 /** Estimates a column chunk's decoded size from its metadata. */
@@ -23,6 +25,17 @@ final class ColumnChunkSizes {
         }
         long valueBytes = SizeStatistics.valueBytes(chunk).orElseGet(() -> byDictionary(chunk));
         return Math.max(chunk.getTotal_uncompressed_size(), chunk.getNum_values() * Integer.BYTES + valueBytes);
+    }
+
+    /** The stored size of one of its data pages. The writers that do not count their pages make few. */
+    static long dataPageBytes(ColumnMetaData chunk) {
+        long pages = chunk.isSetEncoding_stats()
+                ? chunk.getEncoding_stats().stream()
+                        .filter(stats -> stats.getPage_type() != PageType.DICTIONARY_PAGE)
+                        .mapToLong(PageEncodingStats::getCount)
+                        .sum()
+                : 1;
+        return chunk.getTotal_compressed_size() / Math.max(1, pages);
     }
 
     /** Whether the chunk may repeat a long value in many rows, and its footer would not show that. */

@@ -133,6 +133,23 @@ public final class Footer {
                 .toList();
     }
 
+    /** The {@link CutCost#sharedPart} of these top-level fields, judged by the first row group. */
+    public double sharedPart(Collection<String> names) {
+        List<ColumnMetaData> chunks = rowGroups().stream()
+                .limit(1)
+                .flatMap(group -> chunks(group, names))
+                .map(ColumnChunk::getMeta_data)
+                .toList();
+        double pageBytes =
+                chunks.stream().mapToDouble(ColumnChunkSizes::dataPageBytes).sum();
+        return pageBytes
+                / Math.max(
+                        1,
+                        chunks.stream()
+                                .mapToDouble(ColumnMetaData::getTotal_compressed_size)
+                                .sum());
+    }
+
     static Stream<ColumnChunk> chunks(RowGroup group, Collection<String> names) {
         Set<String> lowerCaseNames = names.stream().map(Footer::lowerCase).collect(toSet());
         return group.getColumns().stream()

@@ -18,7 +18,7 @@ import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 
 /** Reads the pages of one column, a column chunk at a time. Its buffers are reused for the next page. */
-final class PageReader implements Pages {
+final class PageReader implements Pages, AutoCloseable {
     /** No more than this is held without need: some writers make pages of 100 MB, and a table may have many columns. */
     static final int OVERSIZED_BYTES = 8 << 20;
 
@@ -164,7 +164,8 @@ final class PageReader implements Pages {
     }
 
     /** Gives up its buffers, and frees the native memory of a page that is being streamed. */
-    void close() {
+    @Override
+    public void close() {
         closeStream();
         input.close();
         dictionary.clear();

@@ -42,7 +42,11 @@ public final class PageSizes {
     private final Configuration hadoop;
 
     /** The sizes of the consecutive parts of a row group. */
-    public record Measured(InputFile file, int rowGroup, List<Volume> parts) implements Serializable {}
+    public record Measured(InputFile file, int rowGroup, List<Volume> parts) implements Serializable {
+        public Volume size() {
+            return parts.stream().reduce(Volume.NONE, Volume::plus);
+        }
+    }
 
     private PageSizes(
             InputParquetFile file, Footer footer, Collection<String> fields, long largeBytes, Configuration hadoop) {

@@ -36,8 +36,8 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
         if (chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)) {
             return true;
         }
-        try (Decompressor decompressor = new Decompressor(hadoop)) {
-            PageReader pages = new PageReader(decompressor);
+        try (Decompressor decompressor = new Decompressor(hadoop);
+                PageReader pages = new PageReader(decompressor)) {
             pages.open(file, source.element(), chunk);
             return pages.dictionaryPage(Integer.MAX_VALUE).stream()
                     .flatMapToLong(dictionary -> Arrays.stream(dictionary.entries(), 0, dictionary.size()))
@@ -57,10 +57,12 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
                 for (long left = group.getNum_rows(); left > 0; ) {
                     int rows = reader.nextWindowRows(left);
                     reader.decode(rows, null, rows);
-                    for (int row = 0; row < rows; row++) {
-                        partRows++;
-                        left--;
-                        bytes += Integer.BYTES + reader.valueBytes(row, row + 1);
+                    // Only a window in which a part ends is added up row by row.
+                    int step = bytes + Integer.BYTES * (long) rows + reader.valueBytes(0, rows) < partBytes ? rows : 1;
+                    for (int row = 0; row < rows; row += step) {
+                        partRows += step;
+                        left -= step;
+                        bytes += Integer.BYTES * (long) step + reader.valueBytes(row, row + step);
                         if (bytes >= partBytes || left == 0) {
                             parts.add(new Volume((double) partRows, (double) bytes));
                             partRows = 0;

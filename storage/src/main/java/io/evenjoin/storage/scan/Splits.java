@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 /**
  * Divides a table into tasks with equal numbers of rows, whatever the sizes of its files and row groups. A row that is
  * much wider than average counts as several, which adds tasks. Starting inside a row group costs a page of each column,
- * so a boundary moves to the edge of a row group if that is near.
+ * so a boundary moves to the edge of a row group if that is near, or if {@link CutCost} prefers whole row groups.
  *
  * <pre>
  *   files        [ a                              ][b][ c              ]
@@ -73,11 +73,16 @@ public final class Splits {
 
     /** Returns each task's row ranges. There are fewer tasks than asked for only if there are fewer rows. */
     public static List<List<RowRange>> even(List<FileRows> files, int tasks) {
+        return even(files, tasks, CutCost.NONE);
+    }
+
+    /** The same, but there may also be fewer tasks because there are fewer row groups. */
+    public static List<List<RowRange>> even(List<FileRows> files, int tasks, CutCost cost) {
         List<List<RowRange>> splits = new ArrayList<>();
         int fileIndex = 0;
         long fileStart = 0;
         long position = 0;
-        for (long end : cuts(files, tasks)) {
+        for (long end : cuts(files, tasks, cost)) {
             List<RowRange> ranges = new ArrayList<>();
             while (position < end) {
                 FileRows file = files.get(fileIndex);
@@ -108,7 +113,7 @@ public final class Splits {
     }
 
     /** The table's row number at which each task ends. */
-    private static long[] cuts(List<FileRows> files, int tasks) {
+    private static long[] cuts(List<FileRows> files, int tasks, CutCost cost) {
         long[] rows = files.stream()
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
                 .toArray();
@@ -125,15 +130,35 @@ public final class Splits {
                 .toArray());
         long weight = weights[rows.length];
         long count = Math.min(allRows, Math.round((double) tasks * (double) weight / (double) Math.max(1, allRows)));
-        return LongStream.rangeClosed(1, count)
+        long[] even = LongStream.rangeClosed(1, count)
                 .map(task -> nearEdge(
                         weights,
                         weight / count * task + weight % count * task / count,
                         weight / count / MAX_SHIFT_DIVISOR))
+                .toArray();
+        long[] whole = cutsAtEdges(weights, count);
+        long cutWeight =
+                Arrays.stream(even).map(cut -> sizeAround(weights, cut)).sum();
+        return Arrays.stream(cost.prefersWholeGroups(whole, even.length, cutWeight) ? whole : even)
                 .map(cut -> rowAt(cut, weights, edges))
                 .filter(row -> row > 0)
                 .distinct()
                 .toArray();
+    }
+
+    /** Each task ends at the first edge after its share of what is left. So the larger tasks start first. */
+    private static long[] cutsAtEdges(long[] edges, long tasks) {
+        LongStream.Builder cuts = LongStream.builder();
+        long end = edges[edges.length - 1];
+        int edge = 0;
+        for (long tasksLeft = tasks; edges[edge] < end; tasksLeft--) {
+            long wanted = edges[edge] + Math.max(1, (end - edges[edge]) / Math.max(1, tasksLeft));
+            while (edges[edge] < wanted) {
+                edge++;
+            }
+            cuts.add(edges[edge]);
+        }
+        return cuts.build().toArray();
     }
 
     /** The prefix sums of the sizes, from zero to their total. */
@@ -153,6 +178,12 @@ public final class Splits {
         int group = -found - 2;
         double rowsEach = (double) (edges[group + 1] - edges[group]) / (double) (weights[group + 1] - weights[group]);
         return edges[group] + (long) ((double) (weight - weights[group]) * rowsEach);
+    }
+
+    /** The distance between the edges on either side of a cut, or zero if it lies on one. */
+    private static long sizeAround(long[] edges, long cut) {
+        int found = Arrays.binarySearch(edges, cut);
+        return found >= 0 ? 0 : edges[-found - 1] - edges[-found - 2];
     }
 
     private static long nearEdge(long[] edges, long cut, long maxDistance) {

@@ -12,6 +12,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitsTest {
     @Test
@@ -49,6 +51,28 @@ class SplitsTest {
         assertThat(Splits.even(List.of(file("a", 103, 197)), 3).stream()
                         .map(split -> split.get(0).toRow()))
                 .containsExactly(103L, 200L, 300L);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "pages as large as their chunks,     39, 1,    1, true",
+        "fewer row groups than tasks,        15, 1,    1, true",
+        "small pages,                        33, 0.01, 1, false",
+        "cores that would be idle,           3,  1,    1, false",
+        "a worker that would get too much,   17, 1,    8, false"
+    })
+    void cutsNoRowGroupWhereThatSavesNoTime(String table, int groups, double sharedPart, int workers, boolean whole) {
+        FileRows file = file(
+                table.replace(' ', '-'),
+                LongStream.generate(() -> 1000).limit(groups).toArray());
+
+        List<RowRange> ranges = Splits.even(List.of(file), 16, new CutCost(sharedPart, 8, workers)).stream()
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(ranges.stream().mapToLong(RowRange::rows).sum()).isEqualTo(file.rows());
+        assertThat(ranges.stream().allMatch(range -> range.fromRow() % 1000 == 0))
+                .isEqualTo(whole);
     }
 
     @Test
