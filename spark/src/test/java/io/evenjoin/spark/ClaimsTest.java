@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction;
 import org.apache.spark.sql.Dataset;
@@ -38,7 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ClaimsTest {
     private static final int WORKERS = 3;
     private static final int ROWS = 24_000;
-    private static final int PLANNED_CORES = 12;
+
+    /** That makes 20 buckets. Twice the real cores would also make the tasks shorter. */
+    private static final int PLANNED_CORES = 5;
 
     /** Each executor has its own. */
     private static final AtomicInteger PAIRS_BEFORE_HANG = new AtomicInteger();
@@ -99,17 +102,24 @@ class ClaimsTest {
     }
 
     @Test
-    void theUnitsOfAnExecutorThatDiesReturn() {
+    void theUnitsOfAnExecutorThatDiesAreSpreadOverTheOthers() {
         File died = folder.resolve("died").toFile();
+        File joined = folder.resolve("joined").toFile();
+        File repeaters = folder.resolve("repeaters").toFile();
+        assertThat(joined.mkdir() && repeaters.mkdir()).isTrue();
         AtomicInteger pairsOfTask = new AtomicInteger();
 
         write(key -> {
+            if (key % 10 == 0 && !new File(joined, key.toString()).createNewFile()) {
+                new File(repeaters, "" + TaskContext.get().taskAttemptId()).createNewFile();
+                Thread.sleep(repeaters.list().length < 2 ? 100 : 0);
+            }
             if (pairsOfTask.incrementAndGet() > ROWS / 10 && died.createNewFile()) {
                 Runtime.getRuntime().halt(1);
             }
         });
 
-        assertThat(died).exists();
+        assertThat(repeaters.list()).hasSizeGreaterThan(1);
     }
 
     /** At its slow pace, the join would take 40 s. */

@@ -55,6 +55,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins on real executors that they share with other jobs, where Spark gives a free core to any task at once. */
 @Tag("slow")
@@ -95,15 +97,19 @@ class SharedClusterTest {
                         Setting.TIMEOUT_SECONDS,
                         Setting.MIN_TASK_ROWS,
                         Setting.TASK_MEMORY_BYTES,
+                        Setting.CLAIM_UNITS,
                         Setting.CORES,
                         Setting.BATCH_ROWS)
                 .forEach(setting -> spark.conf().unset(setting.key()));
         spark.conf().set(Setting.MIN_TASK_ROWS.key(), 100);
     }
 
-    @Test
-    void fourWritesAtOnceEachKeepTheBound() throws Exception {
-        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
+    /** With fixed lists, they do so only if they are told to wait. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fourWritesAtOnceEachKeepTheBound(boolean claims) throws Exception {
+        spark.conf().set(Setting.CLAIM_UNITS.key(), claims);
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), claims ? "auto" : "false");
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Callable<JoinReport>> joins = IntStream.range(0, WORKERS)
                 .<Callable<JoinReport>>mapToObj(job -> () -> {
@@ -344,8 +350,10 @@ class SharedClusterTest {
     }
 
     /** Little memory makes for many buckets, so that no task has fetched all of its own when the executor dies. */
-    @Test
-    void theOthersKeepTheirFinishedUnitsWhenAnExecutorDies() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOthersKeepTheirFinishedUnitsWhenAnExecutorDies(boolean claims) throws Exception {
+        spark.conf().set(Setting.CLAIM_UNITS.key(), claims);
         spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 1024);
         File calls = folder.resolve("calls").toFile();
         File died = folder.resolve("died").toFile();
@@ -361,13 +369,16 @@ class SharedClusterTest {
         });
 
         assertThat(died).exists();
-        assertThat(report.stages()).map(StageSpan::name).containsSubsequence("join 1", "join 1");
+        if (!claims) {
+            assertThat(report.stages()).map(StageSpan::name).containsSubsequence("join 1", "join 1");
+        }
         assertThat(calls.list().length).as("pairs joined").isLessThan(ROWS + ROWS / 8);
     }
 
     /** The first task waits until the others have ended, so nothing else is left when its executor dies. */
     @Test
     void theTaskOfALostExecutorIsSpreadOverTheOthers() {
+        spark.conf().set(Setting.CLAIM_UNITS.key(), false);
         spark.conf().set(Setting.TASK_MEMORY_BYTES.key(), 1024);
         File ended = folder.resolve("ended").toFile();
         File died = folder.resolve("died").toFile();

@@ -11,6 +11,7 @@ import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -110,18 +111,25 @@ class StragglersTest {
 
     /**
      * Left to Spark, the one fast executor would run nearly every task. The others begin only once it has declined one,
-     * so the cap has to act however busy this machine is.
+     * so the cap has to act however busy this machine is. A task that claims its units is not declined, but gets no more.
      */
-    @Test
-    void aFastExecutorTakesOverOnlyAsMuchAsTheLoadCapAllows() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFastExecutorTakesOverOnlyAsMuchAsTheLoadCapAllows(boolean claims) {
+        spark.conf().set(Setting.CLAIM_UNITS.key(), claims);
         File declined = folder.resolve("declined").toFile();
         SparkListener listener = new SparkListener() {
             @Override
             public void onTaskEnd(SparkListenerTaskEnd event) {
+                boolean isRefused = claims
+                        ? event.taskInfo().successful()
+                                && event.taskMetrics().outputMetrics().recordsWritten() > 0
+                                && event.taskMetrics().shuffleReadMetrics().recordsRead() > 0
+                        : event.reason() instanceof TaskKilled killed
+                                && killed.reason().contains("left for another executor");
                 if (event.taskType().equals("ResultTask")
                         && event.taskInfo().executorId().equals("0")
-                        && event.reason() instanceof TaskKilled killed
-                        && killed.reason().contains("left for another executor")) {
+                        && isRefused) {
                     Failable.run(declined::createNewFile);
                 }
             }
@@ -141,6 +149,7 @@ class StragglersTest {
             assertThat(loadRatio).isLessThanOrEqualTo(1.7);
         } finally {
             spark.sparkContext().removeSparkListener(listener);
+            spark.conf().unset(Setting.CLAIM_UNITS.key());
         }
     }
 

@@ -19,10 +19,10 @@ public record Claim(int task, long attempt, int replies) implements Serializable
     /** @param ahead the units that will probably follow. The attempt may fetch them, but they are not yet its own. */
     public record Join(int unit, List<Integer> ahead) implements Reply {}
 
-    /** The worker is at its cap. The attempt claims again after the pause. */
+    /** The worker is at its cap, or a race is still open. The attempt claims again after the pause. */
     public record Wait(Duration pause) implements Reply {}
 
-    /** A speculative attempt, which gets no units, must free its core. It ends as killed, or it would win its task. */
+    /** The attempt has lost a race, or is a speculative one that must free its core. It ends as killed, with no result. */
     public record Leave() implements Reply {}
 
     /** The attempt closes its files, and reports the units that it has joined. */

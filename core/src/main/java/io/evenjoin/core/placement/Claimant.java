@@ -10,8 +10,11 @@ final class Claimant {
     final UnitLedger.Account account;
     final long startNanos;
 
-    /** When it last got or finished a unit, or was told to finish. */
+    /** When it last got or finished a unit. */
     long sinceNanos;
+
+    /** When its last claim came. */
+    long heardNanos;
 
     /** When the scheduler last had it as running. */
     long runningNanos;
@@ -37,6 +40,10 @@ final class Claimant {
         startNanos = nowNanos;
         sinceNanos = nowNanos;
         runningNanos = nowNanos;
+    }
+
+    boolean isWorking() {
+        return !account.isEmpty() && !(lastReply instanceof Claim.Wait);
     }
 
     boolean hasFailed() {

@@ -75,6 +75,10 @@ final class Places {
         return List.copyOf(places);
     }
 
+    int count() {
+        return places.size();
+    }
+
     /** The executor may have come, or come and gone, since the last {@link #seat}. */
     Worker of(Worker executor) {
         return Optional.ofNullable(byExecutor.get(executor))

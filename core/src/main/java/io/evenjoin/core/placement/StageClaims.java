@@ -6,14 +6,12 @@ import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Answers the claims of one stage. Its tasks start without work, and each asks for one unit after another. A claim
@@ -35,9 +33,6 @@ public final class StageClaims extends CappedStage {
     /** An attempt waits no longer with its files open, since they count only once it has ended. */
     private static final Duration LONGEST_OPEN_WAIT = Duration.ofSeconds(1);
 
-    /** How long the result of a successful attempt may be on its way, once its task has been started again. */
-    private static final Duration RESULT_WAIT = Duration.ofSeconds(10);
-
     private static final Duration LEAST_PAUSE = Duration.ofMillis(20);
 
     /** The pause grows by this much for each attempt without a unit, which limits them to 5,000 claims a second. */
@@ -47,6 +42,7 @@ public final class StageClaims extends CappedStage {
     private static final int WORKERS_PER_CLAIM = 16;
 
     private static final Reply FINISH = new Claim.Finish();
+    private static final Reply LEAVE = new Claim.Leave();
 
     private final ClaimableUnits units;
     private final List<TaskCost> costs;
@@ -59,24 +55,14 @@ public final class StageClaims extends CappedStage {
     private final UnitPace pace = new UnitPace();
     private final Map<Long, Claimant> byAttempt = new HashMap<>();
 
-    /** The tasks that have no result yet, and the one attempt of each that may have units. */
-    private final Set<Integer> openTasks = new HashSet<>();
+    private final TaskSupply tasks = new TaskSupply();
 
-    private final Map<Integer, Claimant> byTask = new LinkedHashMap<>();
+    private final Claimants claimants;
     private final Set<Claimant> yielding = new HashSet<>();
 
-    /**
-     * A unit on which a second attempt has failed stays with that task. If the unit is the cause, the scheduler's limit
-     * on a task's failures then ends the stage.
-     */
-    private final Map<Integer, Integer> suspectByTask = new HashMap<>();
-
-    private final Set<Integer> failedOnce = new HashSet<>();
     private final Map<Worker, Double> lastResortLoads = new HashMap<>();
     private Cores cores;
     private int refusalsSinceLastResort;
-    private int joining;
-    private int tasks;
 
     /**
      * The cluster at one moment.
@@ -108,7 +94,8 @@ public final class StageClaims extends CappedStage {
                 unclaimed.addFirst(unit);
             }
         });
-        stragglers = new Stragglers(ledger);
+        stragglers = new Stragglers(ledger, unclaimed);
+        claimants = new Claimants(ledger, unclaimed);
         update();
     }
 
@@ -117,17 +104,11 @@ public final class StageClaims extends CappedStage {
         cores = now;
         yielding.removeIf(each -> !each.attempt.isRunning());
         long nanos = nanoClock.getAsLong();
-        for (Claimant each : List.copyOf(byTask.values())) {
-            if (each.attempt.isRunning()) {
-                each.runningNanos = nanos;
-            } else if (each.hasFailed()) {
-                failed(each);
-            }
-        }
+        claimants.removeFailed(nanos);
         stragglers.set(
-                byTask.values().stream()
-                        .filter(each -> unclaimed.count() == 0 && !each.account.isEmpty())
-                        .filter(each -> pace.isOverdue(each.joining.map(costs::get), nanos - each.sinceNanos))
+                claimants.stream()
+                        .filter(each -> !each.account.isEmpty())
+                        .filter(each -> pace.isOverdue(each.joining.map(costs::get), nanos - each.heardNanos))
                         .toList(),
                 now.up());
     }
@@ -135,27 +116,22 @@ public final class StageClaims extends CappedStage {
     /** Returns the numbers of the tasks that must be submitted now, so that every core that could have a unit has a task. */
     public synchronized List<Integer> newTasks() {
         int work = unclaimed.count() + stragglers.unitsToCopy();
-        long occupied = byTask.values().stream()
+        long occupied = claimants.stream()
                 .filter(each -> cores.up().contains(each.executor))
                 .count();
-        long worthwhile = (long) units.mostTasks() - joining + stragglers.unitsToCopy();
-        long needed = Math.min(work, Math.min(worthwhile, cores.count() - occupied));
-        int unstarted = openTasks.size() - byTask.size();
-        if (unstarted >= needed) {
-            return List.of();
-        }
-        long successors = fillsMoreFiles() ? (long) unclaimed.fullTasks() : 0;
-        int first = tasks;
-        tasks += (int) Math.min(work, needed + successors) - unstarted;
-        List<Integer> numbers = IntStream.range(first, tasks).boxed().toList();
-        openTasks.addAll(numbers);
-        return numbers;
+        long worthwhile = (long) units.mostTasks() - claimants.joining() + stragglers.unitsToCopy();
+        long useful = Math.min(work, worthwhile);
+        long freeCores = cores.count() - occupied;
+        long successors =
+                fillsMoreFiles() ? Math.min((long) unclaimed.fullTasks(), work - Math.min(useful, freeCores)) : 0;
+        return tasks.newTasks(
+                new TaskSupply.Demand(claimants.count(), useful, freeCores, successors), nanoClock.getAsLong());
     }
 
     /** @param attempt the scheduler's record of the attempt. It is needed only for the first claim. */
     public synchronized Reply claim(Claim claim, Optional<TaskAttempt> attempt) {
         if (!byAttempt.containsKey(claim.attempt())) {
-            if (attempt.isEmpty() || !openTasks.contains(claim.task())) {
+            if (attempt.isEmpty() || !tasks.isOpen(claim.task())) {
                 return FINISH;
             }
             byAttempt.put(claim.attempt(), new Claimant(claim, attempt.get(), nanoClock.getAsLong()));
@@ -164,9 +140,9 @@ public final class StageClaims extends CappedStage {
         if (claim.replies() == claimant.replies && !FINISH.equals(claimant.lastReply)) {
             claimant.replies++;
             claimant.lastReply = answer(claimant, nanoClock.getAsLong());
+            claimant.heardNanos = nanoClock.getAsLong();
             if (claimant.lastReply.equals(FINISH)) {
-                claimant.sinceNanos = nanoClock.getAsLong();
-                returnAhead(claimant);
+                claimants.returnAhead(claimant);
             }
         }
         return claimant.lastReply;
@@ -176,6 +152,9 @@ public final class StageClaims extends CappedStage {
     public synchronized void finished(int task, long attempt, List<Integer> joined) {
         Claimant claimant = byAttempt.get(attempt);
         if (claimant != null && claimant.account.isOpen()) {
+            if (!joined.isEmpty()) {
+                pace.addClosing(nanoClock.getAsLong() - claimant.heardNanos);
+            }
             ledger.finish(claimant.account, joined);
             pool.noteSuccess(claimant.executor);
         }
@@ -184,9 +163,8 @@ public final class StageClaims extends CappedStage {
 
     /** Says that no further result of this task will arrive. */
     public synchronized void ended(int task) {
-        openTasks.remove(task);
-        Optional.ofNullable(byTask.get(task)).ifPresent(this::forget);
-        Optional.ofNullable(suspectByTask.remove(task)).ifPresent(unclaimed::addFirst);
+        tasks.close(task);
+        claimants.removeTask(task);
     }
 
     public synchronized int committedUnits() {
@@ -197,6 +175,11 @@ public final class StageClaims extends CappedStage {
         return ledger.committedUnits() == units.count();
     }
 
+    /** Whether any attempt is joining a unit. In a complete stage, it has lost a race. */
+    public synchronized boolean isJoining() {
+        return claimants.joining() > 0;
+    }
+
     /** The attempts whose files count. */
     public synchronized List<Long> winners() {
         return ledger.winners();
@@ -204,7 +187,7 @@ public final class StageClaims extends CappedStage {
 
     @Override
     public synchronized boolean hasRunningTasks() {
-        return byTask.values().stream().anyMatch(each -> !each.account.isEmpty());
+        return claimants.stream().anyMatch(each -> each.isWorking() && !stragglers.isPassedOver(each.executor));
     }
 
     @Override
@@ -221,7 +204,7 @@ public final class StageClaims extends CappedStage {
     Done recount() {
         Map<Worker, Double> finished = loads.regroup();
         double begun = 0;
-        for (Claimant each : byTask.values()) {
+        for (Claimant each : claimants.stream().toList()) {
             double running = each.joining.map(unit -> costs.get(unit).load()).orElse(0.0);
             if (each.account.isOpen()) {
                 finished.merge(
@@ -238,23 +221,27 @@ public final class StageClaims extends CappedStage {
             note(Activity.SUCCEEDED);
             claimant.sinceNanos = now;
         });
-        stopJoining(claimant);
-        if (!openTasks.contains(claimant.task) || !claimant.account.isOpen() || claimant.hasFailed()) {
-            return FINISH;
+        claimants.setJoining(claimant, Optional.empty());
+        if (!tasks.isOpen(claimant.task) || !claimant.account.isOpen() || claimant.hasFailed()) {
+            return LEAVE;
         }
-        if (!leadsItsTask(claimant, now)) {
-            boolean isInTheWay = cores.areWanted() || openTasks.size() > byTask.size();
-            return isInTheWay && claimant.attempt.isSpeculative() ? new Claim.Leave() : pause();
+        if (!claimants.admit(claimant, now)) {
+            boolean isInTheWay = cores.areWanted() || tasks.openCount() > claimants.count();
+            return isInTheWay && claimant.attempt.isSpeculative() ? LEAVE : pause();
         }
         if (claimant.account.isEmpty() || cores.up().contains(claimant.executor)) {
             pool.offer(claimant.executor);
         }
-        if (suspectByTask.containsKey(claimant.task)) {
-            return give(claimant, suspectByTask.remove(claimant.task), now);
+        Optional<Integer> suspect = claimants.takeSuspect(claimant.task);
+        if (suspect.isPresent()) {
+            return give(claimant, suspect.get(), now);
         }
         if (claimant.account.isBackup()) {
-            return copy(claimant, ledger.nextToCopy(claimant.account.original()), now)
-                    .orElse(FINISH);
+            // A backup that ended before it could win would count as load in the scheduler's log.
+            UnitLedger.Account original = claimant.account.original();
+            return copy(claimant, ledger.nextToCopy(original), now)
+                    .orElseGet(() ->
+                            cores.areWanted() || claimant.hasTwin || ledger.isOvertaken(original) ? FINISH : pause());
         }
         if (!claimant.account.isEmpty() && mustEnd(claimant, now)) {
             return FINISH;
@@ -267,24 +254,6 @@ public final class StageClaims extends CappedStage {
             return FINISH;
         }
         return copy(claimant, stragglers.nextToCopy(), now).orElseGet(() -> refuse(claimant, now));
-    }
-
-    /**
-     * The scheduler accepts one result for each task. So a second attempt must not end before the first, whose files
-     * would be lost.
-     */
-    private boolean leadsItsTask(Claimant claimant, long now) {
-        Claimant first = byTask.get(claimant.task);
-        if (first != null && first != claimant) {
-            boolean isLost = !first.attempt.isRunning() && now - first.runningNanos > RESULT_WAIT.toNanos();
-            if (first.account.isOpen() && !first.hasFailed() && !isLost) {
-                first.hasTwin |= !claimant.attempt.isSpeculative();
-                return false;
-            }
-            failed(first);
-        }
-        byTask.put(claimant.task, claimant);
-        return true;
     }
 
     private boolean mustEnd(Claimant claimant, long now) {
@@ -313,8 +282,12 @@ public final class StageClaims extends CappedStage {
         // A stage that is worth only a few tasks is not spread any further.
         boolean isTooSmall = !claimant.account.isEmpty() && claimant.load < leastTaskLoad;
         Optional<Integer> chosen = candidates.stream()
-                .filter(unit ->
-                        isTooSmall || fits(worker, loads.taken(worker), costs.get(unit), () -> pool.idleShare(joining)))
+                .filter(unit -> isTooSmall
+                        || fits(
+                                worker,
+                                loads.taken(worker),
+                                costs.get(unit),
+                                () -> pool.idleShare(claimants.joining())))
                 .findFirst()
                 .or(() -> asLastResort(worker, candidates));
         chosen.ifPresent(unclaimed::remove);
@@ -341,7 +314,7 @@ public final class StageClaims extends CappedStage {
         if (claimant.ahead.isEmpty()
                 && cores.up().size() > 1
                 && claimant.size < 1
-                && unclaimed.count() - unclaimed.fetchedAhead() > cores.count() - joining) {
+                && unclaimed.count() - unclaimed.fetchedAhead() > cores.count() - claimants.joining()) {
             claimant.ahead = unclaimed.setAside(claimant.executor, loads.ofExecutor(claimant.executor));
         }
         return new Claim.Join(unit, claimant.ahead.stream().toList());
@@ -365,11 +338,10 @@ public final class StageClaims extends CappedStage {
         note(Activity.ADMITTED);
         loads.add(claimant.executor, costs.get(unit));
         lastResortLoads.remove(loads.workerOf(claimant.executor));
-        claimant.joining = Optional.of(unit);
+        claimants.setJoining(claimant, Optional.of(unit));
         claimant.sinceNanos = now;
         claimant.load += costs.get(unit).load();
         claimant.size += units.sizes().get(unit);
-        joining++;
     }
 
     /** A waiting attempt keeps its core unless that is wanted, since the scheduler would only start another there. */
@@ -380,37 +352,6 @@ public final class StageClaims extends CappedStage {
     }
 
     private Reply pause() {
-        return new Claim.Wait(LEAST_PAUSE.plus(PAUSE_GROWTH.multipliedBy(byTask.size() - joining)));
-    }
-
-    private void failed(Claimant claimant) {
-        Optional<Integer> last = claimant.joining.filter(
-                unit -> claimant.account.isOpen() && !claimant.account.isBackup() && !claimant.account.hasBackups());
-        forget(claimant);
-        last.filter(unit -> !failedOnce.add(unit)).ifPresent(unit -> {
-            unclaimed.remove(unit);
-            suspectByTask.put(claimant.task, unit);
-        });
-    }
-
-    private void forget(Claimant claimant) {
-        stopJoining(claimant);
-        returnAhead(claimant);
-        ledger.fail(claimant.account);
-
-        byTask.remove(claimant.task);
-    }
-
-    private void stopJoining(Claimant claimant) {
-        joining -= claimant.joining.isPresent() ? 1 : 0;
-        claimant.joining = Optional.empty();
-    }
-
-    private void returnAhead(Claimant claimant) {
-        claimant.ahead.filter(unclaimed::isSetAside).ifPresent(unit -> {
-            unclaimed.remove(unit);
-            unclaimed.addFirst(unit);
-        });
-        claimant.ahead = Optional.empty();
+        return new Claim.Wait(LEAST_PAUSE.plus(PAUSE_GROWTH.multipliedBy(claimants.count() - claimants.joining())));
     }
 }

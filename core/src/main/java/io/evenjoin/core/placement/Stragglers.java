@@ -8,13 +8,16 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 
-/** The attempts that were overdue at the last look, whose units are to run on other workers too. */
+/** The attempts that were overdue at the last look, whose units run on other workers too once no others are left. */
 final class Stragglers {
     private final UnitLedger ledger;
+    private final UnclaimedUnits unclaimed;
     private final Queue<Account> overdue = new ArrayDeque<>();
     private final Set<Worker> slowExecutors = new HashSet<>();
+    private boolean areFew;
 
-    Stragglers(UnitLedger ledger) {
+    Stragglers(UnitLedger ledger, UnclaimedUnits unclaimed) {
+        this.unclaimed = unclaimed;
         this.ledger = ledger;
     }
 
@@ -22,6 +25,7 @@ final class Stragglers {
         overdue.clear();
         slowExecutors.clear();
         attempts.forEach(each -> slowExecutors.add(each.executor));
+        areFew = 2 * slowExecutors.size() < Math.max(3, executorsUp.size());
         if (!slowExecutors.containsAll(executorsUp)) {
             attempts.forEach(each -> overdue.add(each.account));
         }
@@ -29,6 +33,11 @@ final class Stragglers {
 
     boolean isSlow(Worker executor) {
         return slowExecutors.contains(executor);
+    }
+
+    /** Whether the others should not wait for this executor, since they can keep the bound without it. */
+    boolean isPassedOver(Worker executor) {
+        return areFew && isSlow(executor);
     }
 
     OptionalInt nextToCopy() {
@@ -39,6 +48,8 @@ final class Stragglers {
     }
 
     int unitsToCopy() {
-        return (int) overdue.stream().flatMapToInt(ledger::uncopied).count();
+        return unclaimed.count() > 0
+                ? 0
+                : (int) overdue.stream().flatMapToInt(ledger::uncopied).count();
     }
 }

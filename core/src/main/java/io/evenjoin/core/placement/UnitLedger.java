@@ -52,6 +52,9 @@ final class UnitLedger {
         /** Null unless this is a backup. */
         private Account original;
 
+        /** Whether it is still working on its last unit. */
+        boolean isJoining;
+
         Account(long attempt, Worker executor) {
             this.attempt = attempt;
             this.executor = executor;
@@ -100,6 +103,11 @@ final class UnitLedger {
 
     OptionalInt nextToCopy(Account original) {
         return uncopied(original).findFirst();
+    }
+
+    /** Whether the backups have joined all of an attempt's units, and need only close their files. */
+    boolean isOvertaken(Account original) {
+        return nextToCopy(original).isEmpty() && original.backups.stream().noneMatch(backup -> backup.isJoining);
     }
 
     void copy(Account backup, int unit) {

@@ -14,6 +14,8 @@ final class UnitPace {
     private final Sum products = new Sum();
     private final Sum others = new Sum();
     private int units;
+    private double closingNanos;
+    private int closings;
 
     private static final class Sum {
         private double nanos;
@@ -26,13 +28,18 @@ final class UnitPace {
         units++;
     }
 
+    void addClosing(long nanos) {
+        closingNanos += (double) nanos;
+        closings++;
+    }
+
     /** @param unit empty for an attempt that is closing its files, which may take as long as an average unit */
     boolean isOverdue(Optional<TaskCost> unit, long nanos) {
         if (units == 0 || nanos < LEAST_DELAY.toNanos()) {
             return false;
         }
         double byLoad = unit.map(cost -> cost.load() * sumOf(cost).nanos / Math.max(1, sumOf(cost).load))
-                .orElse(0.0);
+                .orElse(closingNanos / Math.max(1, closings));
         return (double) nanos > TOLERATED_FACTOR * Math.max(byLoad, (products.nanos + others.nanos) / units);
     }
 

@@ -81,6 +81,10 @@ public final class WorkerHistory {
         return places.all();
     }
 
+    synchronized int workerCount() {
+        return places.count();
+    }
+
     /**
      * Returns the worker that an executor counts as. It may have come, or come and gone, since the last {@link #note}.
      */

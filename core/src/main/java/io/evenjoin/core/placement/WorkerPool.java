@@ -127,7 +127,7 @@ public final class WorkerPool {
      * placement can keep the bound, and the rest share the load as if they were all.
      */
     synchronized int size() {
-        int known = history.workers().size();
+        int known = history.workerCount();
         int all = Math.max(expected, known);
         int withoutMajority = awaitsMissing ? live.size() : known;
         return Math.max(1, isShort() || 2 * live.size() > all ? all : withoutMajority);

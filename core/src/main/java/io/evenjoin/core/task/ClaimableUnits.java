@@ -1,6 +1,7 @@
 package io.evenjoin.core.task;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The units of a stage whose tasks claim them one at a time. A unit is known by its index.
@@ -16,6 +17,18 @@ public record ClaimableUnits(List<Task> units, List<Double> sizes, int mostTasks
 
     public WorkUnit unit(int index) {
         return units.get(index).units().get(0);
+    }
+
+    /** Returns the same units, with sizes that make them fill about so many tasks or more, if they are worth that. */
+    public ClaimableUnits inAtLeast(int tasks) {
+        double taskLoad = Math.max(1, TaskCost.sum(costs()).load()) / Math.min(tasks, mostTasks);
+        return new ClaimableUnits(
+                units,
+                IntStream.range(0, count())
+                        .mapToObj(unit ->
+                                Math.max(sizes.get(unit), units.get(unit).cost().load() / taskLoad))
+                        .toList(),
+                mostTasks);
     }
 
     public List<TaskCost> costs() {

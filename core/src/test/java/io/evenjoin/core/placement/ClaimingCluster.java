@@ -208,7 +208,7 @@ final class ClaimingCluster {
         executor.free--;
         Run run = new Run(pending.remove(), executor);
         runs.add(run);
-        at(now + 0.01 * (1 + random.nextDouble()), run::claim);
+        at(now + 0.01 * (1 + random.nextDouble()) / executor.speed, run::claim);
         return true;
     }
 
@@ -245,6 +245,8 @@ final class ClaimingCluster {
                 join(join.unit());
             } else if (reply instanceof Claim.Wait wait) {
                 at(now + (double) wait.pause().toNanos() / 1e9, this::claim);
+            } else if (reply instanceof Claim.Leave) {
+                fail();
             } else {
                 at(now + 0.01, this::end);
             }

@@ -101,6 +101,16 @@ class StageClaimsTest {
     }
 
     @Test
+    void aTaskThatStartsOnAFrozenWorkerIsReplaced() {
+        for (int seed = 0; seed < 20; seed++) {
+            ClaimingCluster cluster = new ClaimingCluster(3, 1, buckets(1), seed);
+            cluster.executors.get(0).speed = 1e-5;
+
+            assertThat(cluster.run().seconds()).isLessThan(5);
+        }
+    }
+
+    @Test
     void aBackupDoesNotUndoAnAttemptThatFinishesFirst() {
         ClaimingCluster cluster = new ClaimingCluster(2, 1, buckets(12), 1);
         cluster.at(4.5, () -> cluster.executors.get(0).speed = 0.25);

@@ -62,13 +62,15 @@ public final class ClaimingStage<T> {
             SparkContext spark,
             JoinPlacement placement) {
         this.name = name;
-        this.units = units;
+        // A join that is planned for many more cores than it has keeps its tasks as short as they would be on those.
+        this.units =
+                tasks.plannedCores() >= 2 * coreCount(spark, tasks) ? units.inAtLeast(2 * tasks.plannedCores()) : units;
         this.tasks = tasks;
         this.runner = runner;
         this.spark = spark;
         this.placement = placement;
         placement.update();
-        claims = new StageClaims(units, placement.pool(), cores(new OtherJobs(false, 0)), System::nanoTime);
+        claims = new StageClaims(this.units, placement.pool(), cores(new OtherJobs(false, 0)), System::nanoTime);
     }
 
     List<ClaimingTask.Result<T>> run(Timeline timeline) {
@@ -88,7 +90,7 @@ public final class ClaimingStage<T> {
                 }
             }
             long end = System.nanoTime() + LAST_WAIT.toNanos();
-            while (!jobs.haveEnded() && jobs.await(end)) {}
+            while (!jobs.haveEnded() && !claims.isJoining() && jobs.await(end)) {}
             timeline.end(claims.winners().size());
             return jobs.winners();
         } catch (InterruptedException e) {
@@ -104,8 +106,15 @@ public final class ClaimingStage<T> {
     }
 
     private StageClaims.Cores cores(OtherJobs others) {
-        int count = Math.max(ExecutorState.cores(spark), ExecutorState.isDynamic(spark) ? tasks.plannedCores() : 0);
-        return new StageClaims.Cores(count, placement.executorsUp(), others.wantCores(), others.coresOwed());
+        return new StageClaims.Cores(
+                coreCount(spark, tasks),
+                placement.executorsUp(),
+                others.wantCores() || placement.isRemakingOutput(),
+                others.coresOwed());
+    }
+
+    private static int coreCount(SparkContext spark, Tasks<?> tasks) {
+        return Math.max(ExecutorState.cores(spark), ExecutorState.isDynamic(spark) ? tasks.plannedCores() : 0);
     }
 
     private void submit(List<Integer> numbers, ClaimingJobs<T> jobs, TaskEvents events) {

@@ -114,6 +114,12 @@ final class JoinPlacement {
         return stages.stream().anyMatch(CappedStage::hasRunningTasks);
     }
 
+    /** Whether map tasks are running again, or waiting to. */
+    boolean isRemakingOutput() {
+        return hasDeclinedTasks()
+                || declining.stream().anyMatch(stage -> stage.placement().hasRunningTasks());
+    }
+
     boolean hasParkedAttempts() {
         return declining.stream().anyMatch(stage -> stage.placement().hasParkedAttempts());
     }
