@@ -173,6 +173,7 @@ class SqlFuzzTest {
         settings.put(Setting.SAMPLE_STRIDE.key(), dice.pick(1, 4, 1000));
         settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
         settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
+        settings.put(Setting.CLAIM_UNITS.key(), dice.pick(true, true, false));
         return apply(sessions, settings);
     }
 
