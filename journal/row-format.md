@@ -3,6 +3,7 @@
 **Decision.** A frame holds its rows as records of one fixed size, with every integer bit-packed, and a heap for each column of bytes. One
 counting sort, `BatchSerializer`, packs rows and partitions them in the same step. It serves the mappers, the spilling of a large bucket, and the cutting of
 a bucket into parts of cache size. Each frame states its own widths. This replaces the frames of [the first batch format](batch-format.md).
+[The work on wide rows](wide-rows.md) has since put a row's text together, and separated packing from partitioning.
 
 ## The problem
 
