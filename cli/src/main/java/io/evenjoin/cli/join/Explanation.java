@@ -7,6 +7,7 @@ import io.evenjoin.cli.table.InputTable;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.size.ResultLimit;
 import io.evenjoin.core.size.SizeForecast;
@@ -27,7 +28,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 Join     %s, on %s = %s%s
                 Left     %s
                 Right    %s
-                Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s
+                Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s%s
                 Result   %s
                 Size     about %s, estimated by writing a sample%s
                 Columns  %s
@@ -43,6 +44,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 count(keysOn(KeyPath.HOT_IN_ONE)),
                 count(forecast().buckets()),
                 forecast().workers() == 1 ? "one worker" : count(forecast().workers()) + " workers",
+                keysFirst(),
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
                 pairsNotice() + limitNotice(),
@@ -64,6 +66,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 .with("tests_every_pair", prediction.testsEveryPair())
                 .with("would_be_refused", breach().isPresent())
                 .with("likely_too_large", isLikelyTooLarge())
+                .with("keys_first", JoinSummary.json(prediction.keysFirst()))
                 .with(
                         "keys",
                         new JsonSummary()
@@ -75,6 +78,14 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                                 .limit(MAX_KEYS_IN_JSON)
                                 .map(Explanation::json)
                                 .toList());
+    }
+
+    private String keysFirst() {
+        KeysFirstReport estimate = prediction.keysFirst();
+        return estimate.exists()
+                ? "\n         %s keeps about %s left and %s right rows without a partner out of the shuffle"
+                        .formatted(estimate.means(), count(estimate.leftRows()), count(estimate.rightRows()))
+                : "";
     }
 
     private Optional<String> breach() {

@@ -4,6 +4,7 @@ import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.storage.commit.Committed;
@@ -52,6 +53,7 @@ public record JoinSummary(Committed committed, String out) {
         return brief().withUptime()
                 .withRounded("sent_ratio", report.sentRatio())
                 .with("rounds", report.rounds())
+                .with("keys_first", json(report.keysFirst()))
                 .with("core_seconds", json(CoreTime.of(report.stages())))
                 .with(
                         "workers",
@@ -82,6 +84,13 @@ public record JoinSummary(Committed committed, String out) {
         Stream<String> ofStore = Stream.of(NOT_ATOMIC).filter(any -> ObjectStoreOutput.holds(out));
         return Stream.concat(committed.manifest().report().loadWarning().stream(), ofStore)
                 .toList();
+    }
+
+    static JsonSummary json(KeysFirstReport keysFirst) {
+        return new JsonSummary()
+                .with("form", keysFirst.form())
+                .with("left_rows", keysFirst.leftRows())
+                .with("right_rows", keysFirst.rightRows());
     }
 
     private static JsonSummary json(CoreTime time) {

@@ -4,9 +4,11 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.spec.JoinType;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -71,6 +73,15 @@ public record KeysFirstPlan(
             return Math.max(0, Math.round(keptShares.on(side) * (double) ofSide) - rejected);
         });
         return new Profile(rows, all.unseenRows(), keys, all.band());
+    }
+
+    public KeysFirstReport report(Both<Long> rejectedRows) {
+        return new KeysFirstReport(form.name().toLowerCase(Locale.ROOT), rejectedRows.left(), rejectedRows.right());
+    }
+
+    public KeysFirstReport forecast(Profile profile) {
+        return report(Both.of(side ->
+                Math.round((1 - keptShares.on(side)) * (double) profile.rows().on(side))));
     }
 
     /** The rows of the keys that are too few and too large for a sample of keys to stand for them. */

@@ -3,6 +3,7 @@ package io.evenjoin.core.filter;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.KeysFirstPlan.Form;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinSpec;
@@ -50,11 +51,20 @@ public final class KeysFirstPlanner {
     private final long driverBytes;
 
     /**
-     * @param rowBytes the size of a row in a batch
-     * @param storedBytes the size of all rows in files
+     * @param scanned the rows before the side's own filter
+     * @param storedBytes the size of the files, or zero if that is unknown
      * @param isRescannable whether the tasks that join can scan the side again, to pad its rejected rows
      */
-    public record Input(double rowBytes, long storedBytes, boolean isRescannable) {}
+    public record Input(Volume scanned, long storedBytes, boolean isRescannable) {
+        double rowBytes() {
+            return scanned.bytes() / Math.max(1, scanned.rows());
+        }
+
+        /** The files may have more columns than the join reads. */
+        double bytesRead() {
+            return storedBytes == 0 ? scanned.bytes() / 3 : Math.min((double) storedBytes, scanned.bytes());
+        }
+    }
 
     /** @param driverBytes the most that a stage may return to the driver */
     public KeysFirstPlanner(JoinSpec spec, Profile profile, Both<Input> inputs, long driverBytes) {
@@ -120,7 +130,8 @@ public final class KeysFirstPlanner {
     private double saving(KeysFirstPlan plan) {
         double saved = sum(
                 side -> plan.tested().on(side) ? saving(side, plan.keptShares().on(side)) : 0);
-        double listing = sum(side -> plan.lists(side) ? rows(side) * (keyBytes() + 3 * LOOKUP) : 0);
+        double listing = sum(
+                side -> plan.lists(side) ? inputs.on(side).scanned().rows() * keyBytes() + rows(side) * 3 * LOOKUP : 0);
         double blocks = plan.onDriver() ? 0 : sum(side -> plan.lists(side) ? 2.0 * tuning.cores() * plan.parts() : 0);
         double answers = switch (plan.form()) {
             // The cores wait while the driver gathers the filters and each worker fetches them.
@@ -132,11 +143,11 @@ public final class KeysFirstPlanner {
 
     private double saving(Side side, double keptShare) {
         double bytes = rows(side) * inputs.on(side).rowBytes();
+        double secondScan = DECODE * inputs.on(side).scanned().bytes()
+                + READ * inputs.on(side).bytesRead();
         double test = rows(side) * (LOOKUP + HASH * keyBytes());
         return spec.type().keepsUnmatched(side)
-                ? (1 - keptShare - DECODE) * bytes
-                        - READ * (double) inputs.on(side).storedBytes()
-                        - 2 * test
+                ? (1 - keptShare) * bytes - secondScan - 2 * test
                 : (1 - keptShare) * (1 + DECODE) * bytes - test;
     }
 

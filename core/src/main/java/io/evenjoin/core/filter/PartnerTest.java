@@ -16,6 +16,8 @@ public final class PartnerTest {
     private final Entries entries;
     private final Both<Reach> reaches;
     private boolean[] mayMatch = new boolean[0];
+    private long position;
+    private long keptChecksum;
 
     /** What is known of both sides' entries. It gets the task's rows in order, each by one of its two methods. */
     public interface Entries {
@@ -58,6 +60,20 @@ public final class PartnerTest {
         require(entries.pass(rows) && isInOwnReach(rows));
     }
 
+    /** Counts rows that were left out unseen, because they are outside the {@link #ranges}. */
+    public void skip(long rows) {
+        position += rows;
+    }
+
+    /** A checksum of the keys and positions of the rows that may have a partner. Two scans of a split must agree on it. */
+    public long keptChecksum() {
+        return keptChecksum;
+    }
+
+    public void requireKeptChecksum(long ofFirstScan) {
+        require(keptChecksum == ofFirstScan);
+    }
+
     /** Call it after the last row, and before the task's output counts. */
     public void end() {
         require(entries.end());
@@ -74,6 +90,10 @@ public final class PartnerTest {
             selected[count] = row;
             count += mayMatch[row] == wanted ? 1 : 0;
         }
+        for (int row = 0; row < rows.count; row++) {
+            keptChecksum += mayMatch[row] ? rows.hashes[row] * (2 * (position + row) + 1) : 0;
+        }
+        position += rows.count;
         return count;
     }
 

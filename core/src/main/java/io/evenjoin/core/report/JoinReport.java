@@ -28,7 +28,8 @@ public record JoinReport(
         long shuffledBytes,
         double sentRatio,
         long seed,
-        Volume largestScan) {
+        Volume largestScan,
+        KeysFirstReport keysFirst) {
     private static final double PROMISED_RATIO = 2.0;
 
     /**
@@ -36,6 +37,32 @@ public record JoinReport(
      * worker's load.
      */
     private static final long MIN_PROMISED_ROWS = 100_000;
+
+    /** The report of a join that did not read its keys first. */
+    public JoinReport(
+            RowCounts counts,
+            List<WorkerLoad> workers,
+            List<HotKey> hotKeys,
+            List<StageSpan> stages,
+            int rounds,
+            long spilledBytes,
+            long shuffledBytes,
+            double sentRatio,
+            long seed,
+            Volume largestScan) {
+        this(
+                counts,
+                workers,
+                hotKeys,
+                stages,
+                rounds,
+                spilledBytes,
+                shuffledBytes,
+                sentRatio,
+                seed,
+                largestScan,
+                KeysFirstReport.NONE);
+    }
 
     /** A report that does not know the largest scan. */
     public JoinReport(
@@ -110,7 +137,8 @@ public record JoinReport(
                 shuffledBytes,
                 sentRatio,
                 seed,
-                largestScan);
+                largestScan,
+                keysFirst);
     }
 
     /** Returns this report with more output for some executors, by their names. */
@@ -119,7 +147,17 @@ public record JoinReport(
         byWorker.forEach((name, output) ->
                 loads.replaceAll(worker -> worker.includes(name) ? worker.plusOutput(output) : worker));
         return new JoinReport(
-                counts, loads, hotKeys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, largestScan);
+                counts,
+                loads,
+                hotKeys,
+                stages,
+                rounds,
+                spilledBytes,
+                shuffledBytes,
+                sentRatio,
+                seed,
+                largestScan,
+                keysFirst);
     }
 
     /** Returns this report without the values of its keys. */
@@ -128,7 +166,17 @@ public record JoinReport(
                 .mapToObj(rank -> hotKeys.get(rank).redacted(rank))
                 .toList();
         return new JoinReport(
-                counts, workers, keys, stages, rounds, spilledBytes, shuffledBytes, sentRatio, seed, largestScan);
+                counts,
+                workers,
+                keys,
+                stages,
+                rounds,
+                spilledBytes,
+                shuffledBytes,
+                sentRatio,
+                seed,
+                largestScan,
+                keysFirst);
     }
 
     public long keysOn(KeyPath path) {

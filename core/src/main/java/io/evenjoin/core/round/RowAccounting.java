@@ -216,6 +216,11 @@ public final class RowAccounting {
                 packed);
     }
 
+    /** Returns the rows of each side that were read but not routed. */
+    public Both<Long> unroutedRows() {
+        return Both.of(side -> unroutedRows[side.ordinal()]);
+    }
+
     private long rowsRead(Side side) {
         return rounds.get(0).rowsRead(side) + unroutedRows[side.ordinal()];
     }

@@ -1,6 +1,7 @@
 package io.evenjoin.core.size;
 
 import io.evenjoin.core.report.Forecast;
+import io.evenjoin.core.report.KeysFirstReport;
 import java.math.BigInteger;
 
 /**
@@ -17,4 +18,20 @@ public record SizeForecast(
         BigInteger leastRows,
         BigInteger estimatedRows,
         double leastBytes,
-        double estimatedBytes) {}
+        double estimatedBytes,
+        KeysFirstReport keysFirst) {
+    public SizeForecast(
+            Forecast forecast,
+            boolean testsEveryPair,
+            BigInteger leastRows,
+            BigInteger estimatedRows,
+            double leastBytes,
+            double estimatedBytes) {
+        this(forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, KeysFirstReport.NONE);
+    }
+
+    public SizeForecast with(KeysFirstReport estimate) {
+        return new SizeForecast(
+                forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, estimate);
+    }
+}

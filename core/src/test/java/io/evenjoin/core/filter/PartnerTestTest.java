@@ -100,6 +100,19 @@ class PartnerTestTest {
     }
 
     @Test
+    void aSecondScanMustKeepTheSameRows() {
+        long[][] first = {{1, 0, 0}, {2, 0, 0}};
+        Both<long[][]> rows = new Both<>(first, new long[][] {first[0]});
+        PartnerTest routing = testOf(Form.FILTER, Side.LEFT, rows, KeyedRows.NO_CELLS);
+        PartnerTest padding = testOf(Form.FILTER, Side.LEFT, rows, KeyedRows.NO_CELLS);
+        kept(routing, Side.LEFT, first, KeyedRows.NO_CELLS);
+        kept(padding, Side.LEFT, new long[][] {first[1], first[0]}, KeyedRows.NO_CELLS);
+
+        assertThatThrownBy(() -> padding.requireKeptChecksum(routing.keptChecksum()))
+                .hasMessageContaining("NOT_REPEATABLE");
+    }
+
+    @Test
     void aHotKeyIsListedSeldom() {
         long[][] rows = IntStream.range(0, 10_000)
                 .mapToObj(row -> new long[] {row % 10 == 0 ? row : -1, 0, 0})

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
@@ -50,7 +51,9 @@ record BroadcastFilters(Broadcast<long[][][]> words, Both<Reach> reaches) implem
 
     @Override
     public void remove(StageRunner runner) {
-        words.destroy();
+        if (SparkEnv.get() != null) {
+            words.destroy();
+        }
     }
 
     private static long[][] onDriver(KeysFirstPlan plan, KeyListing listing) {

@@ -4,6 +4,7 @@ import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
+import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.plan.Planner;
@@ -11,6 +12,7 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
@@ -66,6 +68,7 @@ public final class JoinRun implements AutoCloseable {
     private final long reportedMatchBytes;
     private final ProfiledInputs inputs;
     private final String keysFirstMode;
+    private Optional<KeysFirstPlan> keysFirstPlan = Optional.empty();
     private DoubleConsumer pairsListener = pairs -> {};
 
     /**
@@ -112,7 +115,10 @@ public final class JoinRun implements AutoCloseable {
     /** Runs stages that count the keys exactly and join some sample rows, to predict the size of the result. */
     public SizeForecast predict(Profile profile, TileSizeEstimator tileSizes) {
         return new SizePrediction(spark, runner, operands, inputs)
-                .forecast(profile, tileSizes, () -> workers.now().size());
+                .forecast(profile, tileSizes, () -> workers.now().size())
+                .with(inputs.keysFirst(keysFirstMode, profile)
+                        .map(chosen -> chosen.plan().forecast(profile))
+                        .orElse(KeysFirstReport.NONE));
     }
 
     /**
@@ -229,6 +235,7 @@ public final class JoinRun implements AutoCloseable {
     /** Returns the tables of a join that shuffles both sides, after any stages that read their keys. */
     private KeysFirst.Routed shuffled(Optional<KeysFirst> keysFirst, Profile profile) {
         JoinSpec withIds = inputs.withDictionaries();
+        keysFirstPlan = keysFirst.map(KeysFirst::plan);
         return keysFirst
                 .map(chosen -> chosen.run(withIds, profile))
                 .orElseGet(() -> new KeysFirst.Routed(inputs.bothSides(withIds), profile));
@@ -277,6 +284,9 @@ public final class JoinRun implements AutoCloseable {
                 stages.shuffledBytes() + lazilyFetchedBytes,
                 accounting.sentRatio(stages.tables().refetchedBytes()),
                 spec.hash().equals(APPLICATION_HASH) ? 0 : spec.hash().seed(),
-                accounting.loads().largestScan());
+                accounting.loads().largestScan(),
+                keysFirstPlan
+                        .map(plan -> plan.report(accounting.unroutedRows()))
+                        .orElse(KeysFirstReport.NONE));
     }
 }

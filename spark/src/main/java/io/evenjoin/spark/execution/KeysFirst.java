@@ -2,10 +2,10 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.KeysFirstPlan.Form;
 import io.evenjoin.core.filter.KeysFirstPlanner;
-import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
@@ -51,11 +51,11 @@ record KeysFirst(
             SparkContext spark,
             StageRunner runner,
             String mode,
-            Planner estimates,
+            JoinSpec spec,
             Profile profile,
             Operands operands,
             Both<JoinInput> inputs) {
-        JoinSpec spec = estimates.spec();
+
         Tuning tuning = spec.tuning();
         if (mode.equals("never")
                 || inputs.left().sizesByPartition(tuning).isEmpty()
@@ -70,7 +70,8 @@ record KeysFirst(
                 spec,
                 profile,
                 Both.of(side -> new KeysFirstPlanner.Input(
-                        estimates.rowBytes().on(side),
+                        inputs.on(side).sizesByPartition(tuning).orElseThrow().stream()
+                                .reduce(Volume.NONE, Volume::plus),
                         inputs.on(side).storedBytes(),
                         hasSplits && !inputs.on(side).readsShuffle() && !spec.hasUnplannedOutput())),
                 TaskResults.limitBytes(spark));

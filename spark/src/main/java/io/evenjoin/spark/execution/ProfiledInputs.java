@@ -159,8 +159,8 @@ final class ProfiledInputs implements AutoCloseable {
 
     /** @param mode the value of the setting */
     Optional<KeysFirst> keysFirst(String mode, Profile profile) {
-        Planner estimates = new Planner(withDictionaries(), planner(profile).rowBytes());
-        return KeysFirst.plan(spark, runner, mode, estimates, profile, operands, inputs);
+
+        return KeysFirst.plan(spark, runner, mode, withDictionaries(), profile, operands, inputs);
     }
 
     Planner planner(Profile profile) {

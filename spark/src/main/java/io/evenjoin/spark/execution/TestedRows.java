@@ -49,12 +49,19 @@ final class TestedRows {
         });
     }
 
-    Iterator<Batch> rejected(TaskContext context) {
-        return complete(source.select(new Selector(test::selectRejected, List.of())), context);
+    /** @param keptChecksum that of the scan whose rows were routed */
+    Iterator<Batch> rejected(long keptChecksum, TaskContext context) {
+        return Iterators.thenRun(
+                complete(source.select(new Selector(test::selectRejected, List.of())), context),
+                () -> test.requireKeptChecksum(keptChecksum));
     }
 
     Side side() {
         return side;
+    }
+
+    long keptChecksum() {
+        return test.keptChecksum();
     }
 
     long seen() {
@@ -108,6 +115,7 @@ final class TestedRows {
 
         @Override
         public void skipped(long rows) {
+            test.skip(rows);
             seen += rows;
             leftOut += rows;
         }

@@ -38,8 +38,11 @@ final class TestedScan {
     private final CollectionAccumulator<Tally> tallies;
     private final RDD<TestedRows> tested;
 
+    /** By task. {@link #unrouted} fills it in, before any stage gets the scan of the rejected rows. */
+    private final long[] keptChecksums;
+
     /** What a scan task has read, after the side's own filter. */
-    private record Tally(int task, long rows, long rejected) implements Serializable {}
+    private record Tally(int task, long rows, long rejected, long keptChecksum) implements Serializable {}
 
     TestedScan(
             SparkContext spark,
@@ -52,6 +55,7 @@ final class TestedScan {
         Both<RDD<BatchSource>> sides = InputScan.sources(inputs, layouts, spec, Coverage.ALL);
         whole = InputScan.of(spark, inputs, layouts, spec, sides);
         tallies = spark.collectionAccumulator();
+        keptChecksums = new long[whole.partitions().getNumPartitions()];
         int leftTasks = whole.leftTasks();
         tested = new DependentRdd<>(InputScan.union(spark, sides), source.shuffles(), (task, rows, context) -> {
             Side side = task < leftTasks ? Side.LEFT : Side.RIGHT;
@@ -65,17 +69,19 @@ final class TestedScan {
             TestedRows rows = own.next();
             Iterator<Batch> batches = Iterators.thenRun(
                     rows.kept(context),
-                    () -> shipped.add(new Tally(context.partitionId(), rows.seen(), rows.leftOut())));
+                    () -> shipped.add(
+                            new Tally(context.partitionId(), rows.seen(), rows.leftOut(), rows.keptChecksum())));
             return List.of(new Rows(rows.side(), batches)).iterator();
         });
         return new InputScan(partitions, whole.leftTasks(), whole.knownSizes(), whole.filtered());
     }
 
     RDD<Rows> rejected() {
-        RDD<Rows> partitions = new MappedRdd<>(tested, (own, context) -> {
-            TestedRows rows = own.next();
-            return List.of(new Rows(rows.side(), rows.rejected(context))).iterator();
-        });
+        long[] shipped = keptChecksums;
+        RDD<Rows> partitions = new DependentRdd<>(
+                tested,
+                List.of(),
+                (task, rows, context) -> new Rows(rows.side(), rows.rejected(shipped[task], context)));
         // No stage has this RDD, so Spark would not fix its dependencies before it is serialised.
         partitions.dependencies();
         return partitions;
@@ -98,6 +104,7 @@ final class TestedScan {
         List<UnroutedRows> unrouted = new ArrayList<>();
         byTask.forEach((task, tally) -> {
             CountCheck.require(whole.sampledRows(task).orElse(tally.rows()) - tally.rows(), "rows were not tested");
+            keptChecksums[task] = tally.keptChecksum();
             Split split = new SparkScans.ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
             Side side = task < whole.leftTasks() ? Side.LEFT : Side.RIGHT;

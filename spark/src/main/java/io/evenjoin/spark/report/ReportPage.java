@@ -6,6 +6,7 @@ import static io.evenjoin.spark.report.Html.figure;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.Units;
@@ -115,15 +116,20 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
     }
 
     private Html paths() {
+        KeysFirstReport keysFirst = report().keysFirst();
         RowCounts counts = report().counts();
         return Html.of(
                 "Of the result's rows, %s came from keys hot in both tables, %s from keys hot in one"
-                        + " and %s from cold keys; %s are padding.%s",
+                        + " and %s from cold keys; %s are padding.%s%s",
                 count(counts.hotInBoth()),
                 count(counts.hotInOne()),
                 count(counts.cold()),
                 count(counts.padding()),
-                manifest.packed() ? " The other " + count(counts.packed().pairs()) + " are packed." : "");
+                manifest.packed() ? " The other " + count(counts.packed().pairs()) + " are packed." : "",
+                keysFirst.exists()
+                        ? " Before the shuffle, %s left out %s left and %s right rows without a partner."
+                                .formatted(keysFirst.means(), count(keysFirst.leftRows()), count(keysFirst.rightRows()))
+                        : "");
     }
 
     private Html keys() {

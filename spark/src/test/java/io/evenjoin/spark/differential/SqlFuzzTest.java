@@ -172,6 +172,8 @@ class SqlFuzzTest {
         settings.put(Setting.MAX_FAN_OUT.key(), dice.pick(2, 64));
         settings.put(Setting.SAMPLE_STRIDE.key(), dice.pick(1, 4, 1000));
         settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
+        settings.put(
+                Setting.KEYS_FIRST.key(), List.of("auto", "filter", "bits").get(Math.floorMod(dice.seed() / 5, 3)));
         settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
         settings.put(Setting.CLAIM_UNITS.key(), dice.pick(true, true, false));
         return apply(sessions, settings);

@@ -61,6 +61,8 @@ class KeysFirstTest {
         for (JoinType type : JoinType.values()) {
             JoinReport report = trial(tables, type, "l_k0 = r_k0", form).committed(JoinProgress.NONE);
 
+            assertThat(report.keysFirst().form()).isEqualTo(form);
+            assertThat(report.keysFirst().leftRows()).isBetween(3850L, 3960L);
             assertThat(report.counts().left()).isEqualTo(4000);
             assertThat(report.counts().right()).isEqualTo(4000);
             assertThat(report.stages())

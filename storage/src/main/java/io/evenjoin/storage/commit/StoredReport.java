@@ -2,11 +2,13 @@ package io.evenjoin.storage.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.StageSpan;
@@ -18,6 +20,7 @@ import java.util.List;
  * A {@link JoinReport} as JSON, inside a {@link StoredManifest} and under its rules.
  *
  * @param largestScan null in a manifest of 0.2
+ * @param keysFirst null if the join did not read its keys first
  */
 record StoredReport(
         Counts counts,
@@ -29,7 +32,8 @@ record StoredReport(
         long shuffledBytes,
         double sentRatio,
         long seed,
-        Scan largestScan) {
+        Scan largestScan,
+        @JsonInclude(JsonInclude.Include.NON_NULL) KeysFirst keysFirst) {
     StoredReport {
         requireNonNull(counts);
         workers = List.copyOf(workers);
@@ -48,7 +52,8 @@ record StoredReport(
                 report.shuffledBytes(),
                 report.sentRatio(),
                 report.seed(),
-                Scan.of(report.largestScan()));
+                Scan.of(report.largestScan()),
+                report.keysFirst().exists() ? KeysFirst.of(report.keysFirst()) : null);
     }
 
     JoinReport live() {
@@ -62,7 +67,22 @@ record StoredReport(
                 shuffledBytes,
                 sentRatio,
                 seed,
-                largestScan == null ? Volume.NONE : largestScan.live());
+                largestScan == null ? Volume.NONE : largestScan.live(),
+                keysFirst == null ? KeysFirstReport.NONE : keysFirst.live());
+    }
+
+    record KeysFirst(String form, long leftRows, long rightRows) {
+        KeysFirst {
+            requireNonNull(form);
+        }
+
+        static KeysFirst of(KeysFirstReport report) {
+            return new KeysFirst(report.form(), report.leftRows(), report.rightRows());
+        }
+
+        KeysFirstReport live() {
+            return new KeysFirstReport(form, leftRows, rightRows);
+        }
     }
 
     record Counts(
