@@ -30,8 +30,8 @@ public record KeysFirstPlan(
         Both<Integer> partWords,
         boolean onDriver)
         implements Serializable {
-    /** A broadcast join decodes every row, but shuffles none. */
-    private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.25;
+    /** A broadcast join shuffles no row, but decodes and groups them all, and may read them three times. */
+    private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.5;
 
     public enum Form {
         /** Every worker gets the whole filters. */

@@ -18,11 +18,14 @@ import java.util.stream.Stream;
  * bytes: one is the work of shuffling and joining a byte of a batch. journal/keys-first.md has their measurements.
  */
 public final class KeysFirstPlanner {
-    /** Decoding a byte, which a dropped row is spared and a padded side has twice. */
+    /** Decoding a byte, which a dropped row is spared and a second scan repeats. */
     private static final double DECODE = 0.25;
 
     /** Reading and decompressing a byte of a file. */
-    private static final double READ = 1.5;
+    private static final double READ = 2.5;
+
+    /** A shuffled byte costs this much if it crosses the network. It is a guess. */
+    private static final double REMOTE = 2;
 
     private static final double HASH = 0.25;
 
@@ -43,6 +46,7 @@ public final class KeysFirstPlanner {
     private static final int CACHED_ENTRY_BYTES = 8;
     private static final long MAX_FILTER_BYTES = 256 << 20;
     private static final int PARTS_ON_DRIVER = 4;
+    private static final double MIN_UNFILTERED = 0.75;
 
     private final JoinSpec spec;
     private final Tuning tuning;
@@ -53,9 +57,9 @@ public final class KeysFirstPlanner {
     /**
      * @param scanned the rows before the side's own filter
      * @param storedBytes the size of the files, or zero if that is unknown
-     * @param isRescannable whether the tasks that join can scan the side again, to pad its rejected rows
+     * @param canPad whether tasks of a fitting size can pad the side's rejected rows
      */
-    public record Input(Volume scanned, long storedBytes, boolean isRescannable) {
+    public record Input(Volume scanned, long storedBytes, boolean canPad) {
         double rowBytes() {
             return scanned.bytes() / Math.max(1, scanned.rows());
         }
@@ -77,7 +81,7 @@ public final class KeysFirstPlanner {
 
     /** Returns the plan that saves most, if any saves enough. */
     public Optional<KeysFirstPlan> best() {
-        double shuffle = sum(side -> rows(side) * inputs.on(side).rowBytes());
+        double shuffle = byteCost() * sum(side -> rows(side) * inputs.on(side).rowBytes());
         if (shuffle < STAGE * tuning.cores()) {
             return Optional.empty();
         }
@@ -98,7 +102,10 @@ public final class KeysFirstPlanner {
     }
 
     private boolean mayTest(Side side) {
-        return !spec.type().keepsUnmatched(side) || inputs.on(side).isRescannable();
+        // What a selective filter leaves of a side may all lie in the splits of one worker.
+        boolean isEven = tuning.workers() == 1
+                || rows(side) >= MIN_UNFILTERED * inputs.on(side).scanned().rows();
+        return !spec.type().keepsUnmatched(side) || (inputs.on(side).canPad() && isEven);
     }
 
     private KeysFirstPlan plan(Form form, Both<Boolean> tested, MatchEstimate estimate) {
@@ -130,8 +137,8 @@ public final class KeysFirstPlanner {
     private double saving(KeysFirstPlan plan) {
         double saved = sum(
                 side -> plan.tested().on(side) ? saving(side, plan.keptShares().on(side)) : 0);
-        double listing = sum(
-                side -> plan.lists(side) ? inputs.on(side).scanned().rows() * keyBytes() + rows(side) * 3 * LOOKUP : 0);
+        double listing = sum(side ->
+                plan.lists(side) ? inputs.on(side).scanned().rows() * READ * keyBytes() + rows(side) * 3 * LOOKUP : 0);
         double blocks = plan.onDriver() ? 0 : sum(side -> plan.lists(side) ? 2.0 * tuning.cores() * plan.parts() : 0);
         double answers = switch (plan.form()) {
             // The cores wait while the driver gathers the filters and each worker fetches them.
@@ -146,9 +153,16 @@ public final class KeysFirstPlanner {
         double secondScan = DECODE * inputs.on(side).scanned().bytes()
                 + READ * inputs.on(side).bytesRead();
         double test = rows(side) * (LOOKUP + HASH * keyBytes());
-        return spec.type().keepsUnmatched(side)
-                ? (1 - keptShare) * bytes - secondScan - 2 * test
-                : (1 - keptShare) * (1 + DECODE) * bytes - test;
+        double saved = (1 - keptShare) * bytes * byteCost() - test;
+        if (UnroutedRows.arePaddedByMappers(spec, side)) {
+            // The kept rows are copied out of their batches.
+            return saved - keptShare * DECODE * bytes;
+        }
+        return spec.type().keepsUnmatched(side) ? saved - secondScan - test : saved + (1 - keptShare) * DECODE * bytes;
+    }
+
+    private double byteCost() {
+        return tuning.workers() == 1 ? 1 : REMOTE;
     }
 
     private static double filterBytes(KeysFirstPlan plan) {

@@ -50,6 +50,11 @@ public final class PartnerTest {
         return select(rows, false, selected);
     }
 
+    /** Lists the rows that the last call of {@link #selectKept} has left out. */
+    public int listRejected(KeyedRows rows, int[] selected) {
+        return list(rows.count, false, selected);
+    }
+
     /** No row outside these ranges of the side's columns is kept. */
     public List<RowSelector.Range> ranges() {
         return reaches.on(side.other()).ranges();
@@ -85,15 +90,20 @@ public final class PartnerTest {
         }
         require(entries.lookUp(rows, mayMatch) && isInOwnReach(rows));
         reaches.on(side.other()).correct(rows, mayMatch);
-        int count = 0;
-        for (int row = 0; row < rows.count; row++) {
-            selected[count] = row;
-            count += mayMatch[row] == wanted ? 1 : 0;
-        }
+
         for (int row = 0; row < rows.count; row++) {
             keptChecksum += mayMatch[row] ? rows.hashes[row] * (2 * (position + row) + 1) : 0;
         }
         position += rows.count;
+        return list(rows.count, wanted, selected);
+    }
+
+    private int list(int rows, boolean wanted, int[] selected) {
+        int count = 0;
+        for (int row = 0; row < rows; row++) {
+            selected[count] = row;
+            count += mayMatch[row] == wanted ? 1 : 0;
+        }
         return count;
     }
 
@@ -102,7 +112,11 @@ public final class PartnerTest {
     }
 
     private void require(boolean wereListed) {
-        if (!wereListed) {
+        requireSameKeys(side, wereListed);
+    }
+
+    public static void requireSameKeys(Side side, boolean areSame) {
+        if (!areSame) {
             throw new EvenJoinException(
                     ErrorCode.NOT_REPEATABLE,
                     "The %s table had other keys when it was read again.".formatted(side),

@@ -10,22 +10,33 @@ import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.WorkUnit;
+import java.io.Serializable;
 import java.util.List;
 
 /**
- * The rows of one scan task that its {@link PartnerTest} has rejected. If the join pads them, a unit scans the split
- * again for just those rows. So they go from the reader to the writer, and are never packed or stored.
+ * The rows of one scan task that its {@link PartnerTest} has rejected. If the join pads them, they go from the reader to
+ * the output, and are never packed or stored. In a write, the scan task pads them itself. A lazy or aggregated join has no
+ * output yet while it routes, so a unit scans the split again for just those rows.
  *
  * @param keptRows the split's other rows
  */
-public record UnroutedRows(Side side, Split split, long rows, long keptRows) {
+public record UnroutedRows(Side side, Split split, long rows, long keptRows, Padded padded) {
+    /** What the scan task has emitted itself. */
+    public record Padded(String worker, Volume output) implements Serializable {
+        public static final Padded NONE = new Padded("", Volume.NONE);
+    }
+
     /** Their bytes are not known, since they were not decoded. */
     public Volume volume() {
         return split.size().times((double) rows / Math.max(1, split.size().rows()));
     }
 
-    public boolean arePadded(JoinSpec spec) {
-        return rows > 0 && spec.type().keepsUnmatched(side);
+    public static boolean arePaddedByMappers(JoinSpec spec, Side side) {
+        return spec.defers() && spec.type().keepsUnmatched(side);
+    }
+
+    public boolean areScannedAgain(JoinSpec spec) {
+        return rows > 0 && !spec.defers() && spec.type().keepsUnmatched(side);
     }
 
     public Task padding(JoinSpec spec) {

@@ -3,7 +3,6 @@ package io.evenjoin.core.join;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.result.OutputBatches;
@@ -34,6 +33,7 @@ final class SplitJoin {
     private final MatchedRows smallMatches;
     private final BatchBuilder slice;
     private final BatchBuilder nullKeys;
+    private int[] allPositions = new int[0];
 
     SplitJoin(
             JoinSpec spec,
@@ -56,7 +56,8 @@ final class SplitJoin {
 
     OutputBatches join(Iterator<Batch> batches) {
         if (unit.onlyPads()) {
-            return OutputBatches.ofEach(() -> batches, this::pad)
+            PaddedBatches padded = new PaddedBatches(spec, large);
+            return OutputBatches.ofEach(() -> batches, batch -> pad(batch, padded))
                     .thenRun(() -> CountCheck.require(
                             unit.rowsToPad() - emitter.rows(large).received,
                             "rows without a partner were not read again"));
@@ -67,16 +68,13 @@ final class SplitJoin {
                 .thenRun(smallSide::discard);
     }
 
-    /** Pads a whole batch as it is, unless its values have yet to be looked up in their dictionaries. */
-    private OutputBatches pad(Batch batch) {
+    private OutputBatches pad(Batch batch, PaddedBatches padded) {
         emitter.scanned(large, batch);
-        boolean hasIds = spec.dictionaries().on(large).keySet().stream()
-                .allMatch(column -> batch.column(column) instanceof DictionaryColumn);
-        if (!hasIds) {
-            slice.clear();
-            slice.append(batch);
+        emitter.rows(large).unpaired += batch.rows();
+        if (allPositions.length < batch.rows()) {
+            allPositions = IntStream.range(0, 2 * batch.rows()).toArray();
         }
-        return emitter.pairsAndPadding(joinOf(hasIds ? batch : slice.build(), smallSide), large);
+        return padded.of(batch, allPositions, batch.rows());
     }
 
     private OutputBatches add(Batch batch) {

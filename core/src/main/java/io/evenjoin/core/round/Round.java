@@ -119,7 +119,7 @@ final class Round {
     void addUnrouted(List<UnroutedRows> bySplit) {
         accounting.unrouted(bySplit);
         bySplit.stream()
-                .filter(rows -> rows.arePadded(planner.spec()))
+                .filter(rows -> rows.areScannedAgain(planner.spec()))
                 .forEach(rows -> unshuffled.add(rows.padding(planner.spec())));
     }
 

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  *   <li>the rows that it routed are those that the previous round deferred;
  *   <li>the buckets received all that was routed to them;
  *   <li>the units of a broadcast join scanned as many rows as were counted, and each had the whole small side;
- *   <li>the mappers got all the rows that may have a partner, and the others were scanned again if they are padded;
+ *   <li>the mappers got all the rows that may have a partner, and the others were padded if the join keeps them;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>the packed keys' chunks hold exactly their rows;
  *   <li>each row that may need padding was padded, found not to need it, or deferred, exactly once.
@@ -54,7 +54,7 @@ public final class RowAccounting {
     private long spilledBytes;
     private long sentBytes;
     private long scannedBytes;
-    private long droppedBytes;
+    private long unroutedBytes;
     private boolean countsOutputAtOnce;
 
     public RowAccounting(JoinSpec spec) {
@@ -98,15 +98,23 @@ public final class RowAccounting {
         uncoveredPairs = uncoveredPairs.add(BigInteger.valueOf(largeRows).multiply(BigInteger.valueOf(smallRows)));
     }
 
-    /** Counts the rows that were read but not routed, and expects units to scan those that are padded. */
+    /** Counts the rows that were read but not routed, and expects units to scan those that are yet to be padded. */
     void unrouted(List<UnroutedRows> bySplit) {
         for (UnroutedRows rows : bySplit) {
             unroutedRows[rows.side().ordinal()] += rows.rows();
-            if (rows.arePadded(spec)) {
+            long padded = (long) rows.padded().output().rows();
+            require(
+                    (UnroutedRows.arePaddedByMappers(spec, rows.side()) ? rows.rows() : 0) - padded,
+                    "rows were not padded by their mapper");
+            if (padded > 0) {
+                unpairedRows += padded;
+                loads.addOutput(rows.padded().worker(), rows.padded().output());
+            }
+            if (rows.areScannedAgain(spec)) {
                 expectedScannedRows += rows.rows();
                 undecidedRows[rows.side().ordinal()] += rows.rows();
             } else {
-                droppedBytes += (long) rows.volume().bytes();
+                unroutedBytes += (long) rows.volume().bytes();
             }
         }
         bySplit.stream()
@@ -244,7 +252,7 @@ public final class RowAccounting {
      * @param refetchedBytes the bytes that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
-        long plain = rounds.get(0).bytesRouted() + scannedBytes + droppedBytes;
+        long plain = rounds.get(0).bytesRouted() + scannedBytes + unroutedBytes;
         return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
     }
 }

@@ -32,6 +32,7 @@ import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.Timeline;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -145,22 +146,29 @@ public final class JoinRun implements AutoCloseable {
                         profile,
                         scans,
                         Math.max(plannedWorkers, workers.now().size()));
+        SinkFactory<Projected<R>> unnumbered =
+                ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
+        MapperOutput<Projected<R>> ofMappers = new MapperOutput<>(spark, unnumbered, runner.clock());
         KeysFirst.Routed routed = broadcast
                 .map(plan -> new KeysFirst.Routed(scans.smallSide(plan.small()), profile))
-                .orElseGet(() -> shuffled(keysFirst, profile));
-        SparkStages<Projected<R>> stages = stages(
-                routed.tables(),
-                new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads()),
-                spec.narrowerJoins() == 0
-                        ? DiscardSink.FACTORY
-                        : ProjectedOutput.before(
-                                sinks, projection, 0, spec.tuning().batchRows()));
+                .orElseGet(() -> shuffled(keysFirst, profile, ofMappers));
+        ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads());
+        SparkStages<Projected<R>> stages =
+                stages(routed.tables(), output, spec.narrowerJoins() == 0 ? DiscardSink.FACTORY : unnumbered);
         accounting.countOutputAtOnce();
         try {
             broadcast.ifPresentOrElse(
-                    plan -> Rounds.run(spec, plan, stages, accounting), () -> runRounds(profile, routed, stages));
+                    plan -> Rounds.run(spec, plan, stages, accounting),
+                    () -> Rounds.run(planner(profile), routed.profile(), stages, accounting, () -> {
+                        ofMappers
+                                .winners()
+                                .values()
+                                .forEach(task -> output.count(task.padded().worker(), task.result()));
+                        return routed.tables().withoutPartner();
+                    }));
             check.run();
-            List<Projected<R>> results = stages.taskResults();
+            List<Projected<R>> results = new ArrayList<>(stages.taskResults());
+            ofMappers.winners().values().forEach(task -> results.add(task.result()));
             return new JoinOutcome<>(
                     results.stream().map(Projected::result).toList(),
                     report(stages)
@@ -184,7 +192,7 @@ public final class JoinRun implements AutoCloseable {
             boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
         try (timeline) {
             Profile profile = profile();
-            KeysFirst.Routed routed = shuffled(inputs.keysFirst(keysFirstMode, profile), profile);
+            KeysFirst.Routed routed = shuffled(profile);
             SparkStages<Boolean> stages = stages(routed.tables(), new SinkOutput<>(DiscardSink.FACTORY));
             LazyStages lazy = new LazyStages(spec, stages, accounting, triesCondition);
             runRounds(profile, routed, lazy);
@@ -205,7 +213,7 @@ public final class JoinRun implements AutoCloseable {
         try (timeline) {
             Profile profile = profile();
             PartialAggregateOutput groups = new PartialAggregateOutput(aggregate);
-            KeysFirst.Routed routed = shuffled(inputs.keysFirst(keysFirstMode, profile), profile);
+            KeysFirst.Routed routed = shuffled(profile);
             SparkStages<Boolean> stages = stages(routed.tables(), groups);
             runRounds(profile, routed, stages);
             check.run();
@@ -232,12 +240,21 @@ public final class JoinRun implements AutoCloseable {
         inputs.close();
     }
 
+    /** For a join whose mappers have no output. */
+    private KeysFirst.Routed shuffled(Profile profile) {
+        SinkFactory<Boolean> none = (attempt, memoryBytes) -> {
+            throw new IllegalStateException("Only the mappers of a write can pad rows");
+        };
+        return shuffled(
+                inputs.keysFirst(keysFirstMode, profile), profile, new MapperOutput<>(spark, none, runner.clock()));
+    }
+
     /** Returns the tables of a join that shuffles both sides, after any stages that read their keys. */
-    private KeysFirst.Routed shuffled(Optional<KeysFirst> keysFirst, Profile profile) {
+    private KeysFirst.Routed shuffled(Optional<KeysFirst> keysFirst, Profile profile, MapperOutput<?> ofMappers) {
         JoinSpec withIds = inputs.withDictionaries();
         keysFirstPlan = keysFirst.map(KeysFirst::plan);
         return keysFirst
-                .map(chosen -> chosen.run(withIds, profile))
+                .map(chosen -> chosen.run(withIds, profile, ofMappers))
                 .orElseGet(() -> new KeysFirst.Routed(inputs.bothSides(withIds), profile));
     }
 

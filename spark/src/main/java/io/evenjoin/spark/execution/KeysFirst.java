@@ -25,7 +25,7 @@ import org.apache.spark.SparkContext;
  * <pre>
  *            +--> the driver ---+--> filters, broadcast --+    +--> route 1: the rows that may have a partner
  *   keys ----+--> "filter" -----+                         +----+
- *            +--> "partners" ------> bits, shuffled ------+    +--> join 1: the others, if they are padded
+ *            +--> "partners" ------> bits, shuffled ------+    +--> the output: the others, if they are padded
  * </pre>
  *
  * @param scanSpec has the dictionaries, and the tuning that decides the splits of all these scans
@@ -37,7 +37,7 @@ record KeysFirst(
         Operands operands,
         Both<JoinInput> inputs,
         KeysFirstPlan plan) {
-    /** A unit that pads is a whole split. With fewer, a worker that takes one over could get twice the average. */
+    /** One task pads a whole split. With fewer, a worker that takes one over could get twice the average. */
     private static final int MIN_SPLITS_PER_WORKER = 4;
 
     /** @param profile that of the rows that the tables will route */
@@ -73,7 +73,9 @@ record KeysFirst(
                         inputs.on(side).sizesByPartition(tuning).orElseThrow().stream()
                                 .reduce(Volume.NONE, Volume::plus),
                         inputs.on(side).storedBytes(),
-                        hasSplits && !inputs.on(side).readsShuffle() && !spec.hasUnplannedOutput())),
+                        hasSplits
+                                && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores()))
+                                && !spec.hasUnplannedOutput())),
                 TaskResults.limitBytes(spark));
         Optional<KeysFirstPlan> chosen =
                 mode.equals("auto") ? planner.best() : planner.forced(Form.valueOf(mode.toUpperCase(Locale.ROOT)));
@@ -87,7 +89,7 @@ record KeysFirst(
     }
 
     /** Runs the stages that read the keys. */
-    Routed run(JoinSpec spec, Profile profile) {
+    Routed run(JoinSpec spec, Profile profile, MapperOutput<?> output) {
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
         JoinSpec plain = scanSpec.with(Both.of(side -> Map.of()));
         Side first = plan.lists(Side.LEFT) ? Side.LEFT : Side.RIGHT;
@@ -103,7 +105,7 @@ record KeysFirst(
             case FILTER -> BroadcastFilters.of(spark, runner, plan, listing);
             case BITS -> ShuffledBits.of(runner, spec.tuning(), plan, listing);
         };
-        TestedScan tested = new TestedScan(spark, scanSpec, operands.layouts(), inputs, plan, source);
+        TestedScan tested = new TestedScan(spark, scanSpec, operands.layouts(), inputs, plan, source, output);
         return new Routed(
                 new RoutedTables(spark, runner, spec, operands, tested), plan.kept(profile, source.filters()));
     }

@@ -55,8 +55,11 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
     /** A worker's output is what its sinks were given, after lookups and filters. */
     @Override
     public void count(Attempt<Projected<R>> winner) {
-        Projected<R> task = winner.result();
-        loads.addOutput(winner.finished().worker(), new Volume((double) task.addedRows(), task.addedBytes()));
+        count(winner.finished().worker(), winner.result());
+    }
+
+    void count(String worker, Projected<R> task) {
+        loads.addOutput(worker, new Volume((double) task.addedRows(), task.addedBytes()));
     }
 
     /** Puts the projection in front of each sink, within the sink's memory. */

@@ -2,11 +2,13 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
+import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.filter.KeyedRows;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.PartnerTest;
+import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
@@ -25,6 +27,8 @@ final class TestedRows {
     private final BatchSource source;
     private final PartnerTest test;
     private final KeyedRows keyed;
+    private final Gatherer gatherer = new Gatherer();
+    private int[] positions = new int[0];
     private long seen;
     private long leftOut;
 
@@ -38,7 +42,13 @@ final class TestedRows {
         keyed = new KeyedRows(plan.cellBits());
     }
 
-    Iterator<Batch> kept(TaskContext context) {
+    Iterator<Batch> kept(MapperOutput<?> output, TaskContext context) {
+        if (plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side)) {
+            MapperOutput<?>.Attempt padding = output.open(spec, side, context);
+            return Iterators.thenRun(
+                    Iterators.map(complete(source.all(), context), batch -> padOthers(batch, padding)),
+                    padding::finish);
+        }
         if (plan.tested().on(side)) {
             return complete(source.select(new Selector(test::selectKept, ranges())), context);
         }
@@ -70,6 +80,19 @@ final class TestedRows {
 
     long leftOut() {
         return leftOut;
+    }
+
+    /** Returns the rows that may have a partner. */
+    private Batch padOthers(Batch batch, MapperOutput<?>.Attempt padding) {
+        if (positions.length < batch.rows()) {
+            positions = new int[batch.rows()];
+        }
+        int count = test.selectKept(keyed.load(spec, side, layout.key(), batch), positions);
+        Batch kept = count == batch.rows() ? batch : gatherer.gather(batch, positions, 0, count);
+        padding.pad(batch, positions, test.listRejected(keyed, positions));
+        seen += batch.rows();
+        leftOut += batch.rows() - count;
+        return kept;
     }
 
     private Iterator<Batch> complete(Iterator<Batch> scanned, TaskContext context) {

@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.KeysFirstPlan;
+import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Split;
@@ -34,6 +35,8 @@ import org.apache.spark.util.CollectionAccumulator;
  */
 final class TestedScan {
     private final PartnerSource source;
+    private final MapperOutput<?> output;
+    private final Both<Boolean> mappersPad;
     private final InputScan whole;
     private final CollectionAccumulator<Tally> tallies;
     private final RDD<TestedRows> tested;
@@ -50,7 +53,10 @@ final class TestedScan {
             Both<SideLayout> layouts,
             Both<JoinInput> inputs,
             KeysFirstPlan plan,
-            PartnerSource source) {
+            PartnerSource source,
+            MapperOutput<?> output) {
+        this.output = output;
+        mappersPad = Both.of(side -> plan.tested().on(side) && UnroutedRows.arePaddedByMappers(spec, side));
         this.source = source;
         Both<RDD<BatchSource>> sides = InputScan.sources(inputs, layouts, spec, Coverage.ALL);
         whole = InputScan.of(spark, inputs, layouts, spec, sides);
@@ -65,10 +71,11 @@ final class TestedScan {
 
     InputScan kept() {
         CollectionAccumulator<Tally> shipped = tallies;
+        MapperOutput<?> padding = output;
         RDD<Rows> partitions = new MappedRdd<>(tested, (own, context) -> {
             TestedRows rows = own.next();
             Iterator<Batch> batches = Iterators.thenRun(
-                    rows.kept(context),
+                    rows.kept(padding, context),
                     () -> shipped.add(
                             new Tally(context.partitionId(), rows.seen(), rows.leftOut(), rows.keptChecksum())));
             return List.of(new Rows(rows.side(), batches)).iterator();
@@ -87,8 +94,21 @@ final class TestedScan {
         return partitions;
     }
 
+    /** A task that pads is planned as if it padded all its rows. Any that it routes instead are load of a later stage. */
     List<TaskCost> costs() {
-        return whole.costs();
+        List<TaskCost> costs = new ArrayList<>();
+        for (TaskCost scan : whole.costs()) {
+            costs.add(
+                    mappersPad.on(sideOf(costs.size()))
+                            ? new TaskCost(
+                                    scan.rows(),
+                                    (double) scan.rows(),
+                                    2 * scan.bytes(),
+                                    scan.certain(),
+                                    scan.locations())
+                            : scan);
+        }
+        return costs;
     }
 
     PartnerSource source() {
@@ -98,7 +118,10 @@ final class TestedScan {
     /** Returns what each task of {@link #kept} has left out, once they have all run. */
     List<UnroutedRows> unrouted() {
         Map<Integer, Tally> byTask = new TreeMap<>();
-        tallies.value().forEach(tally -> byTask.put(tally.task(), tally));
+        for (Tally tally : tallies.value()) {
+            PartnerTest.requireSameKeys(
+                    sideOf(tally.task()), tally.equals(byTask.computeIfAbsent(tally.task(), any -> tally)));
+        }
         CountCheck.require(tested.getNumPartitions() - byTask.size(), "scan tasks did not count their rows");
         List<Volume> sizes = whole.scanned();
         List<UnroutedRows> unrouted = new ArrayList<>();
@@ -107,9 +130,16 @@ final class TestedScan {
             keptChecksums[task] = tally.keptChecksum();
             Split split = new SparkScans.ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
-            Side side = task < whole.leftTasks() ? Side.LEFT : Side.RIGHT;
-            unrouted.add(new UnroutedRows(side, split, tally.rejected(), tally.rows() - tally.rejected()));
+            UnroutedRows.Padded padded = output.winners().containsKey(task)
+                    ? output.winners().get(task).padded()
+                    : UnroutedRows.Padded.NONE;
+            unrouted.add(
+                    new UnroutedRows(sideOf(task), split, tally.rejected(), tally.rows() - tally.rejected(), padded));
         });
         return unrouted;
+    }
+
+    private Side sideOf(int task) {
+        return task < whole.leftTasks() ? Side.LEFT : Side.RIGHT;
     }
 }

@@ -3,7 +3,6 @@ package io.evenjoin.spark.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
@@ -14,7 +13,6 @@ import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,7 +66,7 @@ class KeysFirstTest {
             assertThat(report.stages())
                     .extracting(StageSpan::name)
                     .contains("keys", form.equals("bits") ? "partners" : "filter");
-            assertThat(rowsFetched(report, type)).isBetween(40L, 300L);
+            assertThat(rowsFetched(report)).isBetween(40L, 300L);
         }
     }
 
@@ -80,7 +78,13 @@ class KeysFirstTest {
 
         JoinReport report = trial(tables, JoinType.FULL, on, form).committed(JoinProgress.NONE);
 
-        assertThat(rowsFetched(report, JoinType.FULL)).isBetween(36L, 600L);
+        assertThat(rowsFetched(report)).isBetween(36L, 600L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"filter", "bits"})
+    void aLazyJoinPadsFromASecondScan(String form) {
+        trial(tables("id", "id + 3960"), JoinType.FULL, "l_k0 = r_k0", form).underSql();
     }
 
     /** It runs last, because a local Spark forgets its block manager after a fetch failure. */
@@ -112,9 +116,9 @@ class KeysFirstTest {
         return trial;
     }
 
-    /** The load that is left after one scan of each side, and a second of each that is padded. */
-    private static long rowsFetched(JoinReport report, JoinType type) {
-        long scans = 2 + Stream.of(Side.values()).filter(type::keepsUnmatched).count();
-        return report.workers().stream().mapToLong(WorkerLoad::rowsIn).sum() - scans * 4000;
+    /** The load that is left after one scan of each side. */
+    private static long rowsFetched(JoinReport report) {
+
+        return report.workers().stream().mapToLong(WorkerLoad::rowsIn).sum() - 2 * 4000;
     }
 }

@@ -1,0 +1,111 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.filter.UnroutedRows.Padded;
+import io.evenjoin.core.join.PaddedBatches;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.OutputBatches;
+import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.stage.TaskClock;
+import java.io.Serializable;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.CollectionAccumulator;
+
+/**
+ * The sinks of the map tasks that pad their rows without a partner themselves. A map task has no result, so an
+ * accumulator carries that of its sink. The first successful attempt of each task counts. One that runs again for its
+ * shuffle blocks writes nothing, and whatever any other has written is never committed.
+ */
+final class MapperOutput<R> implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final SinkFactory<R> sinks;
+    private final TaskClock clock;
+    private final CollectionAccumulator<Written<R>> attempts;
+    private final transient Map<Integer, Written<R>> winners = new TreeMap<>();
+
+    /** Spark serialises a stage anew whenever it submits it again. */
+    private volatile boolean isSettled;
+
+    record Written<R>(int task, Padded padded, R result) implements Serializable {}
+
+    MapperOutput(SparkContext spark, SinkFactory<R> sinks, TaskClock clock) {
+        this.sinks = sinks;
+        this.clock = clock;
+        attempts = spark.collectionAccumulator();
+    }
+
+    /** Returns the attempts that count, by task. Call it only once all tasks have run, since that settles them. */
+    Map<Integer, Written<R>> winners() {
+        if (!isSettled) {
+            attempts.value().forEach(attempt -> winners.putIfAbsent(attempt.task(), attempt));
+            isSettled = true;
+        }
+        return winners;
+    }
+
+    Attempt open(JoinSpec spec, Side side, TaskContext context) {
+        return new Attempt(spec, side, context);
+    }
+
+    /** One attempt's sink, which is opened only if it gets a row. */
+    final class Attempt {
+        private final JoinSpec spec;
+        private final PaddedBatches padding;
+        private final TaskContext context;
+        private OutputSink<R> sink;
+        private Volume written = Volume.NONE;
+
+        Attempt(JoinSpec spec, Side side, TaskContext context) {
+            this.spec = spec;
+            this.context = context;
+            padding = new PaddedBatches(spec, side);
+        }
+
+        void pad(Batch batch, int[] positions, int count) {
+            if (isSettled || count == 0) {
+                return;
+            }
+            long startNanos = System.nanoTime();
+            if (sink == null) {
+                sink = sinks.open(SinkOutput.attemptName(context), spec.tuning().sinkMemoryBytes());
+                context.addTaskCompletionListener(ended -> {
+                    close();
+                });
+            }
+            OutputBatches outputs = padding.of(batch, positions, count);
+            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
+                written = written.plus(new Volume(0, output.bytes()));
+                sink.accept(output);
+            }
+            written = written.plus(new Volume(count, 0));
+            clock.wroteSince(startNanos);
+        }
+
+        void finish() {
+            if (sink != null) {
+                long startNanos = System.nanoTime();
+                R result = sink.finish();
+                close();
+                clock.wroteSince(startNanos);
+                attempts.add(new Written<>(
+                        context.partitionId(), new Padded(ExecutorState.self().name(), written), result));
+            }
+        }
+
+        private void close() {
+            OutputSink<R> open = sink;
+            sink = null;
+            if (open != null) {
+                open.close();
+            }
+        }
+    }
+}
