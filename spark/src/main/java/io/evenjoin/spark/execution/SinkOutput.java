@@ -24,7 +24,7 @@ import org.apache.spark.rdd.RDD;
  * then ends successfully with those, and the driver plans the rest anew. So the loss costs the other workers none of
  * their work. In a join of fixed order the task fails instead, since its units must not move to another.
  */
-record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
+public record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializable {
     @Override
     public MappedRdd<WorkUnit, Attempt<R>> attempts(RDD<WorkUnit> tasks, TaskWork work) {
         return new MappedRdd<>(
@@ -49,7 +49,7 @@ record SinkOutput<R>(SinkFactory<R> sinks) implements TaskOutput<R>, Serializabl
         return true;
     }
 
-    static String attemptName(TaskContext context) {
+    public static String attemptName(TaskContext context) {
         return "%05d-%d".formatted(context.partitionId(), context.taskAttemptId());
     }
 

@@ -10,20 +10,17 @@ import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.Tuning;
-import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.shim.TaskKill;
 import io.evenjoin.spark.stage.MappedRdd;
-import io.evenjoin.spark.stage.TaskResults;
+import io.evenjoin.spark.stage.PlainJob;
 import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -31,16 +28,13 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.types.DataTypeUtils;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.StructType;
-import scala.concurrent.Await;
-import scala.concurrent.duration.Duration;
 
 /**
  * Makes batches of the rows of any plan of Spark's, in the tasks that compute them.
  *
- * <p>It runs an ordinary Spark job, without the load cap, since our own stages would hide from Spark that a shuffle is
+ * <p>It runs a {@link PlainJob}, since our own stages would hide from Spark that a shuffle is
  * indeterminate. Spark does not know of every such shuffle, so the job also fails with {@code NOT_REPEATABLE} if a task is
  * older than what it has read, unless that is among the {@link RepeatedShuffles}.
- * Otherwise finished tasks are kept while {@link RetryPolicy.ForStage} submits the others again.
  *
  * @param rows is called once for each run
  * @param check runs before and after the job, and may fail it
@@ -88,27 +82,9 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
         // This discards the stale shuffles that an earlier run has left.
         StaleShuffles.newestUnder(tasks);
         IndeterminateShuffles under = new IndeterminateShuffles(tasks);
-        TaskResults<Finished<R>> results = new TaskResults<>(tasks);
-        RetryPolicy.ForStage retries = new RetryPolicy.ForStage(
-                "write", RetryPolicy.inputTimeout(tasks.context(), SQLConf.get()), System.nanoTime());
-        // A task may be waiting for a machine that is gone. The property ends with the write's own thread.
-        tasks.context().setInterruptOnCancel(true);
-        for (boolean done = false; !done; ) {
-            try {
-                await(results.submitUnfinished());
-                done = true;
-            } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
-                boolean resubmits = retries.shouldResubmit(failure, results.finished());
-                // Spark gives the job up if it notices the mixture itself.
-                if (resubmits || JobFailures.of(failure).code() == ErrorCode.JOB_FAILED) {
-                    requireNoMixture(tasks, results.values(), under, failure);
-                }
-                if (!resubmits) {
-                    throw failure;
-                }
-            }
-        }
-        List<Finished<R>> winners = results.values();
+        // Spark gives the job up if it notices the mixture itself.
+        List<Finished<R>> winners =
+                PlainJob.run("write", tasks, (finished, failure) -> requireNoMixture(tasks, finished, under, failure));
         requireNoMixture(tasks, winners, under, null);
         return winners;
     }
@@ -118,17 +94,6 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
         long newestInput = StaleShuffles.newestUnder(tasks);
         if (finished.stream().anyMatch(task -> task.attemptId() < newestInput) || under.haveLostOutput()) {
             throw new EvenJoinException(ErrorCode.NOT_REPEATABLE, MIXTURE, "Run the query again.", cause);
-        }
-    }
-
-    private static void await(SimpleFutureAction<?> job) {
-        try {
-            Await.result(job, Duration.Inf());
-        } catch (InterruptedException interrupt) {
-            job.cancel();
-            throw JobFailures.interrupted(interrupt);
-        } catch (TimeoutException ofSpark) {
-            throw JobFailures.of(ofSpark);
         }
     }
 

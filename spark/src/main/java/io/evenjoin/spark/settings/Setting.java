@@ -33,6 +33,15 @@ public enum Setting {
             "Whether a write uses evenjoin's writer and commit even if aggregates, windows, sorts"
                     + " or other operators follow its large join, and evenjoin runs every large join under a write."),
     /**
+     * Gains the speed in journal/merging-files.md. It is off until an independent check under faults has passed. Turn it
+     * on where a write asks for few files, and the output's disks have room for the result twice.
+     */
+    MERGE_FILES(
+            "mergeFiles",
+            "false",
+            "Whether a last coalesce, or a repartition or REBALANCE by the partition columns,"
+                    + " concatenates the join's files in place of a shuffle of its rows."),
+    /**
      * With fail, no statement loses promises 2 and 4 unnoticed. It is not the default because it refuses writes that work
      * in a stock Spark, such as those of CSV. Set it in jobs that rely on the commit. See journal/any-plan-under-the-write.md.
      */

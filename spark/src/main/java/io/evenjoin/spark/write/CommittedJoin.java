@@ -36,6 +36,7 @@ public final class CommittedJoin {
     private final Output output;
     private final WriteRequest request;
     private final CommittedWrite write;
+    private volatile FileLayout layout = FileLayout.AS_WRITTEN;
 
     public CommittedJoin(SparkSession spark, InputFiles inputs, Output output, WriteRequest request) {
         this(spark, inputs, output, request, () -> {});
@@ -90,6 +91,12 @@ public final class CommittedJoin {
     /** For a caller that may write again after an expression has failed, and counts only the last outcome in the metrics. */
     public CommittedJoin notCountingBadValues() {
         write.notCountingBadValues();
+        return this;
+    }
+
+    /** The output must be a folder on a local disk or HDFS. */
+    public CommittedJoin withLayout(FileLayout wanted) {
+        layout = wanted;
         return this;
     }
 
@@ -152,7 +159,7 @@ public final class CommittedJoin {
         return write.runAttempts(monitor, progress, latch -> {
             try (StagedJoin written = staged.getAndSet(null)) {
                 return written == null
-                        ? write.attempt(files, monitor, latch, progress)
+                        ? write.attempt(laidOut(files), monitor, latch, progress)
                         : write.publish(written.begun().commit(), files.adopt(written), latch, progress);
             }
         });
@@ -166,7 +173,7 @@ public final class CommittedJoin {
                 request,
                 commit -> new BoundedRows(
                         spark.sparkContext(), rows, request.limit().at(output), freeSpace(commit)));
-        return write.run(files, new JobMonitor(spark), progress);
+        return write.run(laidOut(files), new JobMonitor(spark), progress);
     }
 
     /** Begins the commit for a join that the caller runs. Empty if the result is already committed. */
@@ -180,6 +187,17 @@ public final class CommittedJoin {
     public BoundedJoin bounded(PlannedJoin join, PendingCommit commit, TileSizeEstimator sizes) {
         SizeLimit limit = request.limit();
         return new BoundedJoin(spark.sparkContext(), join, sizes, limit.at(output), freeSpace(commit), limit.refusal());
+    }
+
+    private FileProducer laidOut(BatchFiles files) {
+        if (layout.equals(FileLayout.AS_WRITTEN)) {
+            return files;
+        }
+        return (commit, awaitWorkers, progress) -> {
+            FileProducer.Written written = files.write(commit, awaitWorkers, progress);
+            return new FileProducer.Written(
+                    layout.arrange(spark.sparkContext(), commit.staging(), written.files()), written.report());
+        };
     }
 
     private FreeSpaceCheck freeSpace(PendingCommit commit) {

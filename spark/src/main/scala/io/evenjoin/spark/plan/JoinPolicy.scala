@@ -221,7 +221,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    * The cores at the join's first evaluation. The decision must stay the same in later ones, although executors have
    * come or gone.
    */
-  private def cores(join: Join): Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse {
+  private[spark] def cores(join: Join): Long = Some(Setting.CORES.number(conf)).filter(_ > 0).getOrElse {
     ClusterSize.firstSeen(SparkSession.active.sparkContext, ("policy", fingerprint(join))).cores.toLong
   }
 

@@ -7,7 +7,7 @@ import io.evenjoin.spark.input.SparkInput
 import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rerun.{RecordWrittenShuffles, SparksRun}
 import io.evenjoin.spark.shim.SessionScope
-import io.evenjoin.spark.write.{CommittedJoin, InputFiles, SizeLimit, WriteRequest}
+import io.evenjoin.spark.write.{CommittedJoin, FileLayout, InputFiles, SizeLimit, WriteRequest}
 import io.evenjoin.storage.commit.{Baseline, Committed}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
@@ -20,9 +20,14 @@ import scala.jdk.CollectionConverters._
 /**
  * A write over a join that goes through our writer, and then through our commit.
  *
+ * @param layout stands for the last operator of the target's query, if the source lacks that
  * @param baseline what it may replace, if that was noted before it runs
  */
-final case class DirectWrite(source: WriteSource, target: WriteTarget, baseline: Option[Baseline] = None) {
+final case class DirectWrite(
+    source: WriteSource,
+    target: WriteTarget,
+    layout: FileLayout = FileLayout.AS_WRITTEN,
+    baseline: Option[Baseline] = None) {
 
   /** The same write with the baseline of the command's first plan. Later plans of the command find it in a tag. */
   def asSubmitted(command: LogicalPlan): DirectWrite = {
@@ -44,8 +49,9 @@ final case class DirectWrite(source: WriteSource, target: WriteTarget, baseline:
    * would delete the old result first, and then most likely fail too.
    */
   def runInSparkAfter(failure: Throwable, spark: SparkSession): Committed = SessionScope.run(spark) {
-    RecordWrittenShuffles.in(target.query)
-    val plan = SparksRun.after(failure, spark, WrittenRows.projection(target.columns, target.query), source.join)
+    val query = if (layout == FileLayout.AS_WRITTEN) target.query else source.query
+    RecordWrittenShuffles.in(query)
+    val plan = SparksRun.after(failure, spark, WrittenRows.projection(target.columns, query), source.join)
     runFrom(spark, new SparkRowsProducer(schema, () => SparkInput.rowsOf(plan), () => SparksRun.requireNoUnseenLoss(plan)))
   }
 
@@ -73,7 +79,7 @@ final case class DirectWrite(source: WriteSource, target: WriteTarget, baseline:
     val options = Map(WriteRequest.SQL -> text, "write" -> UUID.randomUUID.toString)
     val request = new WriteRequest(
       output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
-    val write = new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request, () => target.beforeCommit())
+    val write = new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request, () => target.beforeCommit()).withLayout(layout)
     baseline.fold(write)(write.replacing)
   }
 }

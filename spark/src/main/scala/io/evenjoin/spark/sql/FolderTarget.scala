@@ -111,6 +111,9 @@ final class FolderTarget private (
     else catalog.map(_.id).orElse(write.options.get(ReplaceTable.KeepsRecord)).fold(folder)(folder.withCatalog)
   }
 
+  override def canMergeFiles: Boolean =
+    fileOptions.maxFileRows == FileOptions.DEFAULT.maxFileRows && WritePolicy.unlessRefused(isOnObjectStore).contains(false)
+
   override def overwrites: Boolean = effect.overwrites
 
   override def description: String = {

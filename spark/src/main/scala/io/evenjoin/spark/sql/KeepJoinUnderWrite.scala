@@ -78,7 +78,7 @@ object KeepJoinUnderWrite {
     }
 
     private def ours(write: LogicalPlan): Option[WrittenJoin] =
-      WritePolicy.plan(UnbuiltScans.hiddenIn(write)).collect { case Right(DirectWrite(source: WrittenJoin, _, _)) => source }
+      WritePolicy.plan(UnbuiltScans.hiddenIn(write)).collect { case Right(DirectWrite(source: WrittenJoin, _, _, _)) => source }
 
     /**
      * If the left side may fail on everyday values, a copy of the join moves as in Spark, and removes their rows first.

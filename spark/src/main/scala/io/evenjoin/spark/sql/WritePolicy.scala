@@ -16,8 +16,7 @@ object WritePolicy {
   def plan(command: LogicalPlan): Option[Either[String, DirectWrite]] = targetOf(command).map { found =>
     for {
       target <- found
-      source <- WriteSource.of(target.columns, target.query)
-      direct = DirectWrite(source, target)
+      direct <- LayoutOfFiles.writeOf(target).map(Right(_)).getOrElse(WriteSource.of(target.columns, target.query).map(DirectWrite(_, target)))
       _ <- unlessRefused(direct.check(SparkSession.active))
     } yield direct
   }

@@ -35,6 +35,9 @@ trait WriteTarget {
 
   def output(spark: SparkSession): Output
 
+  /** Whether staged files can be read back and concatenated before the commit. */
+  def canMergeFiles: Boolean = false
+
   /** Whether the commit may replace what the output holds. */
   def overwrites: Boolean
 

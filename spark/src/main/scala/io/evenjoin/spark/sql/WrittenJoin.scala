@@ -34,7 +34,7 @@ final class WrittenJoin private (
 
   /** The operator runs its child as a [[io.evenjoin.spark.operator.ProjectedJoin]]. */
   override def operator(direct: DirectWrite): SparkPlan = {
-    WholeStatements.noteWriteAbove(query)
+    WholeStatements.noteWriteOver(join)
     EvenJoinWriteExec(direct, planned(DeferredColumns.around(join)(EvenJoinExec.of(_, reason))))
   }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SqlFuzzTest {
     private static final int CASES = 22;
     private static final int QUERIES_PER_CASE = 9;
+    private static final int STATEMENTS_PER_CASE = Integer.getInteger("statements", 2);
     private static final String STOPPED_EARLY = "Spark stopped before the error";
     private static final String LOST_IN_READER = "Spark's own rows change with Parquet's filters";
 
@@ -71,7 +72,7 @@ class SqlFuzzTest {
             sessions.table("t" + number, query);
             tables.add("table t" + number + "\n" + query);
         }
-        assertAll(IntStream.range(0, QUERIES_PER_CASE)
+        assertAll(IntStream.range(0, QUERIES_PER_CASE + STATEMENTS_PER_CASE)
                 .mapToObj(number -> () -> runQuery(number, tables, sessions, dice)));
     }
 
@@ -86,17 +87,25 @@ class SqlFuzzTest {
                 sampled ? "parquet" : "csv");
     }
 
-    /** A case's last query has an unusual form, in a session with unusual settings, and may be read as an RDD. */
+    /**
+     * A case's last query has an unusual form, in a session with unusual settings, and may be read as an RDD. Statements
+     * that write the rows of other operators follow it.
+     */
     private void runQuery(int number, List<String> tables, Sessions sessions, Dice dice) throws IOException {
         String name = dice.seed() + "-" + number;
         boolean unusual = number == QUERIES_PER_CASE - 1;
+        boolean isStatement = number >= QUERIES_PER_CASE;
         List<String> settings = new ArrayList<>(applySettings(sessions, dice));
-        if (unusual) {
+        settings.addAll(apply(sessions, Map.of(Setting.WHOLE_STATEMENTS.key(), isStatement || number % 2 == 0)));
+        settings.addAll(apply(sessions, Map.of(Setting.MERGE_FILES.key(), number % 4 > 0)));
+        if (unusual || isStatement) {
             settings.addAll(apply(sessions, unusualSettings(dice)));
         }
-        boolean written = dice.oneIn(unusual ? 3 : 5);
+        boolean written = isStatement || dice.oneIn(unusual ? 3 : 5);
         RandomQuery queries = new RandomQuery(dice);
-        String marked = unusual ? queries.unusual() : written ? queries.selection() : queries.any();
+        String marked = isStatement
+                ? queries.statement()
+                : unusual ? queries.unusual() : written ? queries.selection() : queries.any();
         String query = Fallible.RAISING.spell(marked);
         Outcome stock = sessions.ofStock(query);
         Outcome ours = unusual && !written && dice.oneIn(2)

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark's operators stand between a large join and our write. */
@@ -103,6 +104,7 @@ class WholeStatementsTest {
     @ValueSource(strings = {"COALESCE(1)", "REPARTITION(5, a)", "REPARTITION(day)", "REBALANCE(day)"})
     void filesHaveTheRowsOfSparks(String hint) {
         String query = "SELECT /*+ %s */ a, b, day%s".formatted(hint, FROM);
+        spark.conf().set(Setting.MERGE_FILES.key(), true);
         List<List<List<String>>> layouts = new ArrayList<>();
         for (String mode : List.of("never", "auto")) {
             spark.conf().set(Setting.MODE.key(), mode);
@@ -114,6 +116,34 @@ class WholeStatementsTest {
 
         assertThat(out.resolve("_manifest.json")).exists();
         assertThat(layouts.get(1)).isEqualTo(layouts.get(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            COALESCE(1)               |     | 1 | overwrite
+            COALESCE(3)               |     | 3 | append
+            REPARTITION(1)            | day | 3 | overwrite
+            COALESCE(2)               | day | 6 | overwrite
+            REPARTITION(7, day)       | day | 3 | append
+            REPARTITION_BY_RANGE(day) | day | 3 | overwrite
+            REBALANCE(day)            | day | 3 | overwrite
+            REBALANCE                 |     | 1 | overwrite
+            """)
+    void aNumberOfFilesNeedsNoShuffle(String hint, String byColumn, int files, String mode) {
+        spark.conf().set(Setting.MERGE_FILES.key(), true);
+        String query = "SELECT /*+ %s */ a, b, text, array(b) c, day%s".formatted(hint, FROM);
+        String table = table(
+                "a bigint, b bigint, text string, c array<bigint>, day bigint",
+                byColumn == null ? "" : "PARTITIONED BY (day)");
+        String statement = "INSERT %s %s %s".formatted(mode.equals("append") ? "INTO" : "OVERWRITE", table, query);
+
+        assertThat(explain(spark, statement)).contains("EvenJoinWrite ").doesNotContain("Exchange", "Coalesce");
+        spark.sql(statement);
+
+        assertThat(spark.table(table).inputFiles()).hasSize(files);
+        // A reader finds the row groups of a split by their offsets.
+        spark.conf().set("spark.sql.files.maxPartitionBytes", 8000);
+        assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(query));
     }
 
     @Test
@@ -160,6 +190,21 @@ class WholeStatementsTest {
                 .hasSize(2);
         assertThat(plan).contains("EvenJoinWrite", "BroadcastHashJoin");
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(query));
+    }
+
+    /** The lower join runs in a stage before the write, where a rerun with other rows would fail the statement. */
+    @ParameterizedTest
+    @CsvSource({"l, 2", "(SELECT * FROM l WHERE rand() < 0.5) l, 1"})
+    void aJoinInAnEarlierStageIsOursOnlyIfItRepeats(String side, int joins) {
+        spark.conf().set(Setting.MIN_PAIRS.key(), Long.MAX_VALUE);
+        String query =
+                "SELECT a, n FROM l FULL JOIN (SELECT b, count(a) n FROM %s FULL JOIN r ON a = b GROUP BY b) ON a = b";
+
+        String plan = explain(spark, "INSERT INTO " + table("a bigint, n bigint", "") + " " + query.formatted(side));
+
+        assertThat(Pattern.compile("EvenJoin FULL").matcher(plan).results())
+                .as(plan)
+                .hasSize(joins);
     }
 
     @Test

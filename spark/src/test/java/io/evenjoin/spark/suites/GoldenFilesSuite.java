@@ -92,6 +92,7 @@ class GoldenFilesSuite {
                 .config("spark.sql.leafNodeDefaultParallelism", 2)
                 .config(Setting.MODE.key(), "always")
                 .config(Setting.WHOLE_STATEMENTS.key(), true)
+                .config(Setting.MERGE_FILES.key(), true)
                 .config(Setting.CORES.key(), 1)
                 .config(Setting.MIN_TASK_ROWS.key(), 1)
                 .config(Setting.BATCH_ROWS.key(), 3)

@@ -4,7 +4,6 @@ import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.JoinProgress;
@@ -159,7 +158,7 @@ class SparkRowsWriteTest {
     @Test
     void sparksJoinCanTakeOverWithACollatedColumn() {
         String left = "SELECT id k, cast(id AS string) COLLATE UTF8_LCASE c FROM range(100)";
-        assumeTrue(SparkLine.isAtLeast("4.0"));
+        SparkLine.assumeAtLeast("4.0", "Collations");
 
         assertThat(written(JOIN.formatted("/*+ EVENJOIN(r) */ c", left) + " LIMIT 20")
                         .count())

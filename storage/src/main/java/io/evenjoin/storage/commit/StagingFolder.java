@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileConcatenation;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.store.LocalUmask;
@@ -56,6 +58,15 @@ public record StagingFolder(URI root, String folder, String jobId, Map<String, S
 
     public Store store() throws IOException {
         return Store.at(root, this::hadoop);
+    }
+
+    /** Makes one staged file of several, which stay where they are. */
+    public DataFile concatenate(List<DataFile> parts, String attemptName) throws IOException {
+        Store store = Store.at(root, this::hadoop);
+        return FileConcatenation.write(
+                parts,
+                (part, offset, length) -> store.read(folder + "/" + part.baseName(), offset, length),
+                filesOf(FileKind.PLAIN, attemptName));
     }
 
     @Override
