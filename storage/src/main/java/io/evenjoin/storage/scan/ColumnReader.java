@@ -68,6 +68,11 @@ final class ColumnReader {
         rowsToSkip += rows;
     }
 
+    /** See {@link Pages#wantOnly}. The positions count from the next window's first row. */
+    void wantOnly(int[] positions, int kept) {
+        chunk.wantOnly(rowsToSkip, positions, kept);
+    }
+
     /** The most rows that the next window can span, when that many are still wanted from the row group. */
     int nextWindowRows(long rowsWanted) {
         if (rowsToSkip >= leftInPage) {

@@ -56,6 +56,13 @@ final class ColumnSet {
         }
     }
 
+    /** See {@link ColumnReader#wantOnly}. */
+    void wantOnly(int[] positions, int kept) {
+        for (ColumnReader reader : readers) {
+            reader.wantOnly(positions, kept);
+        }
+    }
+
     /** How many of the next {@code most} rows one window can span. */
     int nextWindowRows(int most) {
         int rows = (int) Math.min(rowsLeft, most);

@@ -26,6 +26,7 @@ final class ListPages implements Pages, Decoder {
     private final EntryBlock block;
     private final Dictionary dictionary;
     private final long chunkRows;
+    private final WantedRows wanted = new WantedRows();
 
     /** The rows of the chunk up to the end of the latest page, and those that were read or skipped. */
     private long pageEnd;
@@ -62,18 +63,24 @@ final class ListPages implements Pages, Decoder {
     }
 
     @Override
+    public void wantOnly(long rowsAhead, int[] positions, int kept) {
+        wanted.set(position + rowsAhead, positions, kept);
+    }
+
+    @Override
     public long heldBytes() {
         return block.heldBytes() + bytes.length + (long) Integer.BYTES * starts.length;
     }
 
     @Override
-    public int limit(int count) {
+    public int limit(int most) {
+        long known = wanted.knownFrom(position);
+        int count = known == 0 ? most : (int) Math.min(most, known);
         if (needsMore(count)) {
             dropReadRows();
             do {
                 if (entry < block.entries() || nextBlock()) {
-                    // A few ids of a dictionary can stand for gigabytes.
-                    assemble(blockBytes > WINDOW_BYTES ? entry + 1 : block.entries());
+                    advance(known > 0);
                 }
             } while (needsMore(count));
         }
@@ -172,6 +179,52 @@ final class ListPages implements Pages, Decoder {
         first = 0;
     }
 
+    /** Takes at least one of the block's entries. */
+    private void advance(boolean selectively) {
+        int end = block.entries();
+        if (selectively) {
+            long nextRow = position + begun - first;
+            long row = beginsRow(entry) ? nextRow : nextRow - 1;
+            if (wanted.firstFrom(row) > row) {
+                passOver(wanted.firstFrom(row) - nextRow);
+                return;
+            }
+            for (end = entry + 1; end < block.entries() && !beginsRow(end); ) {
+                end++;
+            }
+        }
+        // A few ids of a dictionary can stand for gigabytes.
+        assemble(blockBytes > WINDOW_BYTES ? entry + 1 : end);
+    }
+
+    private boolean beginsRow(int index) {
+        return format.repetition(block.headers()[index]) == 0;
+    }
+
+    /** Leaves out the rest of the current row and that many more, as far as the block has them. They get no bytes. */
+    private void passOver(long rows) {
+        makeRoomForStarts(block.entries());
+        int[] headers = block.headers();
+        int most = (int) Math.min(rows, EntryBlock.MAX_ENTRIES);
+        int passed = 0;
+        int values = 0;
+        int i = entry;
+        for (int end = block.entries(); i < end && passed + rowsBegunBy(headers[i]) <= most; i++) {
+            passed += rowsBegunBy(headers[i]);
+            values += format.values(headers[i]);
+        }
+        Arrays.fill(starts, begun, begun + passed + 1, size);
+        begun += passed;
+        value += values;
+        entry = i;
+    }
+
+    private void makeRoomForStarts(int end) {
+        if (begun + end - entry >= starts.length) {
+            starts = Arrays.copyOf(starts, 2 * begun + end - entry + 1);
+        }
+    }
+
     /** Appends the block's entries up to that one. */
     private void assemble(int end) {
         long valueBytes =
@@ -181,9 +234,7 @@ final class ListPages implements Pages, Decoder {
             bytes = Arrays.copyOf(
                     bytes, Math.toIntExact(Math.max(needed, Math.min(needed * 3 / 2, Integer.MAX_VALUE - 8))));
         }
-        if (begun + end - entry >= starts.length) {
-            starts = Arrays.copyOf(starts, 2 * begun + end - entry + 1);
-        }
+        makeRoomForStarts(end);
         if (block.holdsBytes()) {
             assembleBytes(end);
         } else {
@@ -229,6 +280,10 @@ final class ListPages implements Pages, Decoder {
     /** Returns the number of rows that have begun with this entry. */
     private int noteStart(int header, int rows, int at) {
         starts[rows] = at;
-        return rows + ((format.repetition(header) - 1) >>> (Integer.SIZE - 1));
+        return rows + rowsBegunBy(header);
+    }
+
+    private int rowsBegunBy(int header) {
+        return (format.repetition(header) - 1) >>> (Integer.SIZE - 1);
     }
 }

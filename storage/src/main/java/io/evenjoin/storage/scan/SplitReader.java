@@ -155,10 +155,14 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private void decodeLate(int[] kept, int from, int to) {
         int first = kept[from];
         late.skip(late.rowsLeft() - (leftBeforeBatch - first));
+        for (int i = from; i < to; i++) {
+            positions[i - from] = kept[i] - first;
+        }
+        late.wantOnly(positions, to - from);
         int rows = late.nextWindowRows(kept[to - 1] + 1 - first);
         int count = 0;
-        for (int i = from; i < to && kept[i] - first < rows; i++) {
-            positions[count++] = kept[i] - first;
+        while (count < to - from && positions[count] < rows) {
+            count++;
         }
         late.decode(rows, positions, count);
     }

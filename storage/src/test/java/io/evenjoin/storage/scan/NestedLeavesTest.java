@@ -62,7 +62,7 @@ class NestedLeavesTest {
     void readsOnlyTheKeptRowsFromAnyStart(WriterVersion version) throws IOException {
         int rows = 20_000;
         write(version, rows, NestedLeavesTest::tags);
-        for (int stride : new int[] {1, 3, 700, 6000}) {
+        for (int stride : new int[] {1, 3, 6, 499, 6000}) {
             for (int first : new int[] {0, 1, 999, 12_345}) {
                 List<String> read = new ArrayList<>();
                 try (SplitReader reader = new SplitReader(rowsFrom(first, rows), ID, LEAVES, LIMITS, hadoop)) {
