@@ -51,11 +51,44 @@ class NestedFuzzTest {
         Dice.check(12, Sessions.THREADS, dice -> check(folder.resolve("case-" + dice.seed()), dice));
     }
 
+    /** The second file lacks a field of a, spells that of b in another case, and has c's dates in the old calendar. */
+    @Test
+    void sparkReadsTheColumnsThatOneFileHasOtherwise(@TempDir Path folder) {
+        String path = folder.resolve("t").toString();
+        for (boolean old : List.of(false, true)) {
+            SparkSession writer = context.newSession();
+            writer.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", old ? "LEGACY" : "CORRECTED");
+            writer.range(0, 20, 1, 1)
+                    .selectExpr(
+                            "id",
+                            "IF(id > 0, named_struct(%s'y', id), NULL) AS a".formatted(old ? "" : "'x', id, "),
+                            "array(named_struct('%s', id)) AS b".formatted(old ? "X" : "x"),
+                            "array(DATE '1000-01-01') AS c",
+                            "map(id, 'v') AS d")
+                    .write()
+                    .mode("append")
+                    .parquet(path);
+        }
+        Sessions sessions = new Sessions(folder);
+        sessions.set(Setting.NESTED_LEAVES.key(), "true");
+        String view = "CREATE TEMPORARY VIEW t (id LONG, a STRUCT<x: LONG, y: LONG>, b ARRAY<STRUCT<x: LONG>>,"
+                + " c ARRAY<DATE>, d MAP<LONG, STRING>) USING parquet OPTIONS (path '" + path + "')";
+        sessions.ofStock(view);
+        sessions.planned(view);
+        sessions.table("u", "SELECT id AS k FROM range(5, 30)");
+        String query = "SELECT * FROM t FULL JOIN u ON id = k";
+
+        assertThat(PlannedJoin.of(sessions.planned(query)).inLeaves().shape().firstLeaves())
+                .hasSize(1);
+        compare(sessions, query, true);
+    }
+
     private static void check(Path folder, Dice dice) {
         Sessions sessions = new Sessions(folder);
         SqlFuzzTest.applySettings(sessions, dice);
         sessions.set(Setting.NESTED_LEAVES.key(), "true");
         sessions.set(Setting.KEYS_FIRST.key(), dice.pick("never", "filter", "bits"));
+        sessions.set("spark.sql.parquet.outputTimestampType", dice.pick("TIMESTAMP_MICROS", "INT96"));
         Stream.of("datetime", "int96")
                 .forEach(kind -> sessions.set("spark.sql.parquet." + kind + "RebaseModeInRead", "CORRECTED"));
         Stream.of("datetime", "int96")
