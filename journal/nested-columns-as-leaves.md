@@ -29,6 +29,28 @@ Only the last was built. The others were judged by reading the code.
   Any other use does, and so does the right side of an as-of join, whose ties are broken by the bytes of Spark's form.
 - A column stays with Spark's reader if any file lacks one of its fields, spells one in another case, needs its dates rebased, or has a type that our reader does not know.
 
+## What it gains
+
+These are CPU seconds from `harness/profile`, on 8 cores of a machine with a load of 25 to 50. Each is one run, unless it has two figures, so differences under a tenth mean nothing.
+
+| `bid-requests` at scale 1, cold | all | without the start and the compiler | shuffle, GB |
+| --- | ---: | ---: | ---: |
+| Spark's reader | 132 | 101 | not noted; 4 in the earlier profile |
+| leaves | 81 | 54 | 1.53 |
+| leaves, and the job's dictionaries for whole lists | 81, 80 | 54, 52 | 1.28 |
+
+That was before the shuffle and the writer were reworked for wide rows. The dictionaries of lists come from 2,048 rows of each of 8 files. They cost the reader and the writer about what they save the shuffle, and were kept for their bytes.
+
+- **`nested` at scale 1.** Four joins in one process took 58 seconds besides the start and the compiler, so 14.5 each, with the reworked shuffle. The first of them was cold. The floor is 1.5, and the goal of 12 is missed.
+  The shuffle has 278 MB for 1,403. What only nested columns need is under a fifth of the 58: 2.5 seconds to assemble lists, 4.2 to take them apart, and about 3 for levels. The rest is what flat columns cost.
+- **A selective read.** With 1% of the rows of `bid-requests` kept, assembling all lists took 3.7 seconds in four joins, and passing over the others takes 1.3 (`WantedRows`). Levels and values are still decoded for all rows of a page, which with decompressing takes 5.
+
+## What is left
+
+- A task that starts within a row group decodes a list's pages up to there, since a version 1 page does not say how many rows it has. That was 3 of 21 seconds in the selective read. An offset index would tell.
+- The writer hashes each string of a list again. It could decode a dictionary of lists once, into ids of their elements. We estimate 5%.
+- A field that only some files have could be read as nulls.
+
 ## Wrong guesses
 
 - `ScanColumn.holdsBytes` meant both that the values are bytes and that the column is. For a list of small decimals those differ, and the random types of `NestedFuzzTest` found wrong values at once.
