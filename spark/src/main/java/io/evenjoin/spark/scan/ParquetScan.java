@@ -247,8 +247,10 @@ public final class ParquetScan {
         return leaves.getOrDefault(column.exprId(), List.of());
     }
 
+    /** A nested column in Spark's form is always Spark's to read. */
     boolean readsItself(String column) {
-        return ownColumns.values().stream().anyMatch(own -> own.name().equals(column));
+        return ownColumns.values().stream()
+                .anyMatch(own -> own.path() == null && own.name().equals(column));
     }
 
     private void addOwn(Attribute column, List<ScanColumn> stored) {
