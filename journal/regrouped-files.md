@@ -21,6 +21,21 @@ Only the last was built.
 
 A task cannot know which folders will stay small. So it buffers each folder until it has 8 MB, and only then opens a writer for it.
 
+## Result
+
+6 million x 6 million rows with one product, 15 million result rows, 31 days, on a local disk. One warm JVM with six task threads on a busy machine, without and with the setting in turn.
+The regrouped results had the count and the hash of Spark's own join.
+
+| planned cores | files | MB | CPU seconds | seconds |
+| --- | --- | --- | --- | --- |
+| 16 | 992 | 122 | 26, 19 | 4.0, 3.4 |
+| 16, regrouped | 31 | 114 | 18, 16 | 3.3, 3.3 |
+| 200 | 12,400 | 164 | 91 | 19.6 |
+| 200, regrouped | 31 | 118 | 62 | 20.5 |
+
+We had guessed that the extra copies would cost a third more CPU. Here they cost no more than the small files did, although the JVM was still warming up.
+The worst case was not measured: shares just above 8 MB, which are buffered and then gain nothing. Nor was HDFS.
+
 ## What is left
 
 - Files between 8 MB in memory and the target size are not merged.

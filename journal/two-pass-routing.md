@@ -42,4 +42,4 @@ A task's request for a bucket goes to each machine once, over connections that i
 ## What is left
 
 It has not run on a real cluster of that size. It is not used for a join that feeds Spark's operators, whose plan may not depend on where mappers ran, nor under a remote shuffle service.
-Both passes' files stay on disk until the job ends.
+Both passes' files stay on disk until the job ends. [A later decision](host-shuffle.md) merges by host, also for such joins.
