@@ -28,6 +28,8 @@ The last column also lacks the copy of the kept rows, which the others do not ne
 - A chunk's dictionary is translated to the job's only once about as many values are read as it has entries.
 - A selector may name ranges, and row groups outside them are skipped. Only signed integers count, for [the reasons of N2](bug-n02-statistics-that-do-not-cover-a-row.md).
   Nothing is skipped under a side's filter, since the number of skipped rows would be unknown, or beside a column of Spark's reader.
+- **A fault of the first version.** No checksum covers a page's count of rows. A damaged count used to show at the chunk's end, which a selective read may never reach, and so gave
+  values of other rows. Whoever has read beyond a chunk's first page now also reads the remaining headers. That is one small read for each page, and was not timed on an object store.
 - Skipping pages by the page index was not built. It would save only the lead columns of the row groups at a range's ends.
 
 ## Buffers and decoders

@@ -170,6 +170,11 @@ final class ColumnReader {
         return chunk.heldBytes() + arrayBytes + bytes.length;
     }
 
+    /** See {@link PageReader#checkCounts}. No more of the row group can then be read. */
+    void checkCounts() {
+        pages.checkCounts();
+    }
+
     void close() {
         pages.close();
     }

@@ -111,6 +111,13 @@ final class ColumnSet {
         return bytes;
     }
 
+    /** See {@link ColumnReader#checkCounts}. */
+    void checkCounts() {
+        for (ColumnReader reader : readers) {
+            reader.checkCounts();
+        }
+    }
+
     void close() {
         for (ColumnReader reader : readers) {
             reader.close();

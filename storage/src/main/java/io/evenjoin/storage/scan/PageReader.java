@@ -33,6 +33,7 @@ final class PageReader implements Pages, AutoCloseable {
     private int repetitionBits;
     private int definitionBits;
     private long rowsLeft;
+    private long dataPages;
     private StreamingDecoder stream;
 
     /**
@@ -89,6 +90,7 @@ final class PageReader implements Pages, AutoCloseable {
         definitionBits = BytesUtils.getWidthFromMaxInt(maxDefinition);
         this.column = column;
         this.chunk = chunk;
+        dataPages = 0;
         rowsLeft = chunk.getNum_values();
         input.open(file, Footer.startOf(chunk), chunk.getTotal_compressed_size());
     }
@@ -98,10 +100,7 @@ final class PageReader implements Pages, AutoCloseable {
      */
     @Override
     public Page next(long rowsAhead) {
-        if (stream != null) {
-            stream.skipRest();
-            closeStream();
-        }
+        skipStream();
         long rowsSkipped = 0;
         while (true) {
             PageHeader header = nextHeader();
@@ -147,6 +146,17 @@ final class PageReader implements Pages, AutoCloseable {
         return sizes;
     }
 
+    /**
+     * Checks that the pages' rows add up to the chunk's, if a page after the first was read. Otherwise a damaged count
+     * would shift values to other rows unnoticed, where nobody reads the chunk to its end.
+     */
+    void checkCounts() {
+        if (dataPages > 1) {
+            skipStream();
+            var unused = sizes();
+        }
+    }
+
     /** The memory of its buffers, its dictionary and the latest page. */
     @Override
     public long heldBytes() {
@@ -174,6 +184,13 @@ final class PageReader implements Pages, AutoCloseable {
         levelBuffer.release();
     }
 
+    private void skipStream() {
+        if (stream != null) {
+            stream.skipRest();
+            closeStream();
+        }
+    }
+
     private void closeStream() {
         if (stream != null) {
             stream.close();
@@ -197,6 +214,7 @@ final class PageReader implements Pages, AutoCloseable {
         // No checksum covers a header, and a count that is too large would shift all later values to other rows.
         MalformedFileException.check(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
         rowsLeft -= rows;
+        dataPages += header.getType() == PageType.DICTIONARY_PAGE ? 0 : 1;
         return rows;
     }
 

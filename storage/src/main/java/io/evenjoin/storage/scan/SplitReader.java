@@ -103,14 +103,19 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     /**
      * Returns the late columns of the latest batch's rows {@code kept[from .. to)}, which ascend. It may return only
-     * the first few of them, and must then be called for the rest.
+     * the first few of them, and must then be called for the rest. It must be called for the last batch even if no
+     * row of that is kept, since it then finishes its checks of the file.
      */
     public Batch late(int[] kept, int from, int to) {
         return withFileErrors(() -> {
             if (late.untakenRows() == 0 && from < to) {
                 decodeLate(kept, from, to);
             }
-            return late.take(late.nextBatchRows());
+            Batch batch = late.take(late.nextBatchRows());
+            if (leftInGroup() == 0 && from + batch.rows() == to) {
+                late.checkCounts();
+            }
+            return batch;
         });
     }
 
@@ -168,6 +173,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     }
 
     private RowGroup openGroup() {
+        late.checkCounts();
         while (leftInRange == 0) {
             openRange(ranges.next());
         }

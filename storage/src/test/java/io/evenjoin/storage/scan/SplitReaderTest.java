@@ -14,6 +14,8 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -31,6 +33,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
@@ -109,6 +113,28 @@ class SplitReaderTest {
         Files.writeString(file(), Files.readString(file(), ISO_8859_1).replace("broken", "BROKEN"), ISO_8859_1);
 
         assertReadsLate(1000, text, id -> id / 100 % 4 == 1 && id % 100 % 33 == 0);
+        assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200)).hasMessageContaining("CORRUPT_INPUT");
+    }
+
+    /** No checksum covers a page's header, and the last page, where the counts would fall short, has no kept row. */
+    @Test
+    void noticesADamagedCountOfRowsInASkippedPage() throws IOException {
+        IntFunction<String> text = id -> "text " + id;
+        write(1000, text, builder -> builder.withDictionaryEncoding(false).withPageRowCountLimit(100));
+        int start = InputParquetFile.inspect(
+                        input(),
+                        hadoop,
+                        footer -> Optional.of((int) Footer.startOf(
+                                footer.rowGroups().get(0).getColumns().get(1).getMeta_data())))
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file());
+        PageHeader header = Util.readPageHeader(new ByteArrayInputStream(bytes, start, bytes.length - start));
+        header.getData_page_header().setNum_values(99);
+        ByteArrayOutputStream damaged = new ByteArrayOutputStream();
+        Util.writePageHeader(header, damaged);
+        System.arraycopy(damaged.toByteArray(), 0, bytes, start, damaged.size());
+        Files.write(file(), bytes);
+
         assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200)).hasMessageContaining("CORRUPT_INPUT");
     }
 
@@ -302,12 +328,13 @@ class SplitReaderTest {
                     int[] kept = IntStream.range(0, batch.rows())
                             .filter(row -> keeps.test((int) ids[row]))
                             .toArray();
-                    for (int done = 0; done < kept.length; ) {
+                    int done = 0;
+                    do {
                         Batch late = reader.late(kept, done, kept.length);
                         for (String value : values(late, 0)) {
                             read.add(ids[kept[done++]] + " " + value);
                         }
-                    }
+                    } while (done < kept.length);
                 }
             }
         }
