@@ -203,7 +203,7 @@ public enum Setting {
             "shuffleCompression",
             "none",
             "How evenjoin compresses shuffled rows: none, lz4 for their text, or zstd for all of them, which pays on networks"
-                    + " under about 0.5 Gbit/s a core. Auto is lz4, except in local mode and where `spark.shuffle.compress` is true."),
+                    + " under about 0.25 Gbit/s a core. Auto is lz4, except in local mode and where `spark.shuffle.compress` is true."),
     SEED(
             "seed",
             "0",
