@@ -141,7 +141,8 @@ public final class Words {
         }
     }
 
-    static long getBit(boolean[] flags, int index) {
+    /** Reads one boolean as {@link #getBits} does. */
+    public static long getBit(boolean[] flags, int index) {
         return UNSAFE.getByte(flags, FLAGS_BASE + Objects.checkIndex(index, flags.length));
     }
 

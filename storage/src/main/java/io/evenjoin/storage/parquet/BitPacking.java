@@ -4,6 +4,8 @@ import io.evenjoin.core.batch.Words;
 
 /** Packs unsigned numbers, lowest bit first, as all of Parquet's current encodings do. */
 final class BitPacking {
+    static final int MAX_TABLE_BITS = Long.SIZE / 4;
+
     /** The most bits that one store can add: a word, less the byte that the previous store may have left unfinished. */
     private static final int BITS_PER_STORE = Long.SIZE - Byte.SIZE;
 
@@ -19,6 +21,30 @@ final class BitPacking {
         } else {
             packSingly(values, from, to, width, out.array(), at);
         }
+    }
+
+    /**
+     * Appends the table's value for each of {@code indexes[from .. to)}, a multiple of eight. Eight values fill whole
+     * bytes, so no group waits for the one before it.
+     *
+     * @param width at most {@link #MAX_TABLE_BITS}
+     */
+    static void pack(int[] table, int[] indexes, int from, int to, int width, ByteList out) {
+        int start = out.extend((long) (to - from) / Byte.SIZE * width);
+        byte[] target = out.array();
+        for (int i = from, at = start; i < to; i += Byte.SIZE, at += width) {
+            long low = four(table, indexes, i, width);
+            long high = four(table, indexes, i + 4, width);
+            // Two shifts, because Java takes one of 64 bits for none.
+            Words.put(target, at, low | high << 1 << (4 * width - 1));
+            Words.put(target, at + Long.BYTES, high >>> (Long.SIZE - 4 * width));
+        }
+    }
+
+    private static long four(int[] table, int[] indexes, int at, int width) {
+        long low = table[indexes[at]] | (long) table[indexes[at + 1]] << width;
+        long high = table[indexes[at + 2]] | (long) table[indexes[at + 3]] << width;
+        return low | high << (2 * width);
     }
 
     private static void packFourAtOnce(long[] values, int from, int to, int width, byte[] target, int start) {

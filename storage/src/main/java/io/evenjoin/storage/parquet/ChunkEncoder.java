@@ -140,12 +140,11 @@ final class ChunkEncoder {
 
     void encodeBuffer(PageMemory memory) {
         Choice choice = chunk.choice == null ? Choice.PLAIN : chunk.choice;
-        int[] defined = pageEncoder.definedEntries(leaf);
         if (choice.encoding().isDictionary()) {
-            pageEncoder.lookUp(chunk.dictionary, leaf.values(), defined, leaf.definedCount());
+            pageEncoder.lookUp(chunk.dictionary, leaf.values(), pageEncoder.definedEntries(leaf), leaf.definedCount());
         } else {
             leaf.values().decode();
-            chunk.statistics.add(leaf.values(), defined, leaf.definedCount());
+            chunk.statistics.add(leaf.values(), () -> pageEncoder.definedEntries(leaf), leaf.definedCount());
         }
         if (choice.searchesSomePages()) {
             encodeWithinBudget(choice.encoding(), memory);
@@ -161,7 +160,7 @@ final class ChunkEncoder {
             Values entries = chunk.dictionary.entries();
             chunk.pages.add(0, pageEncoder.dictionaryPage(entries, memory));
             chunk.encodings.add(Encoding.PLAIN);
-            chunk.statistics.add(entries, pageEncoder.identity(entries.count()), entries.count());
+            chunk.statistics.add(entries, () -> pageEncoder.identity(entries.count()), entries.count());
         }
         ColumnMetaData metadata = new ColumnMetaData()
                 .setType(physicalType())

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Words;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.io.api.Binary;
@@ -27,7 +28,7 @@ final class ColumnChunkStatistics {
     }
 
     /** Adds all the values that are not null, which are those at {@code indexes[0 .. count)}. */
-    void add(Values values, int[] indexes, int count) {
+    void add(Values values, Supplier<int[]> indexes, int count) {
         if (count == 0) {
             return;
         }
@@ -36,8 +37,8 @@ final class ColumnChunkStatistics {
                 addInteger(values.min());
                 addInteger(values.max());
             }
-            case FLOAT, DOUBLE -> addFloats(values, indexes, count);
-            case BINARY, FIXED_LEN_BYTE_ARRAY -> addBinaries(values, indexes, count);
+            case FLOAT, DOUBLE -> addFloats(values, indexes.get(), count);
+            case BINARY, FIXED_LEN_BYTE_ARRAY -> addBinaries(values, indexes.get(), count);
             case INT96 -> isUnordered = true;
         }
     }

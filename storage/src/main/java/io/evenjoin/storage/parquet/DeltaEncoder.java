@@ -61,16 +61,19 @@ final class DeltaEncoder {
     }
 
     /** Writes the binaries at {@code indexes[0 .. count)} as DELTA_BYTE_ARRAY. */
-    void writePrefixesAndSuffixes(Values values, int[] indexes, int count, ByteList out) {
+    void writePrefixesAndSuffixes(Values values, int[] indexes, int count, PageBody body) {
+        ByteList out = body.literals();
         int[] offsets = values.offsets();
         byte[] source = values.bytes();
         int[] prefixes = prefixLengths.scratch(count);
         int[] suffixes = suffixLengths.scratch(count);
+        int shared = sharedPrefix(source, offsets, indexes, count);
         long bytes = 0;
         for (int i = 0, previous = 0, previousLength = 0; i < count; i++) {
             int from = offsets[indexes[i]];
             int length = offsets[indexes[i] + 1] - from;
-            int prefix = commonPrefix(source, previous, from, Math.min(length, previousLength));
+            int shorter = Math.min(length, previousLength);
+            int prefix = Math.max(Math.min(shared, shorter), commonPrefix(source, previous, from, shorter));
             prefixes[i] = prefix;
             suffixes[i] = length - prefix;
             bytes += length - prefix;
@@ -79,12 +82,30 @@ final class DeltaEncoder {
         }
         writeLengths(prefixes, count, out);
         writeLengths(suffixes, count, out);
+        body.startValues();
         int at = out.extend(bytes);
         byte[] target = out.array();
         for (int i = 0; i < count; i++) {
             Words.copyWithSlack(source, offsets[indexes[i]] + prefixes[i], target, at, suffixes[i]);
             at += suffixes[i];
         }
+    }
+
+    /**
+     * Returns how many bytes of the first word all values have in common, as the ids of one system often do. A value
+     * may be shorter than that. Equal lengths take no bits, so even a short prefix of this kind pays.
+     */
+    private static int sharedPrefix(byte[] bytes, int[] offsets, int[] indexes, int count) {
+        long ones = 0;
+        long zeros = 0;
+        for (int i = 0; i < count; i++) {
+            int from = offsets[indexes[i]];
+            long mask = Words.mask(Math.min(Long.BYTES, offsets[indexes[i] + 1] - from));
+            long word = Words.get(bytes, from);
+            ones |= word & mask;
+            zeros |= ~word & mask;
+        }
+        return Long.numberOfTrailingZeros(ones & zeros) / Byte.SIZE;
     }
 
     /**

@@ -20,6 +20,9 @@ final class EncodingTrial {
     /** A sample comes from this many places, because the join lists similar keys together. */
     private static final int WINDOWS = 4;
 
+    /** A larger sample is taken if the repeats in the first and in the buffer differ by this factor. */
+    private static final double MAX_SAMPLE_BIAS = 1.5;
+
     /** With fewer rows in the sample, its size says little. */
     private static final int MIN_SAMPLE_ROWS = 16;
 
@@ -53,6 +56,9 @@ final class EncodingTrial {
      * could seem to, because its entries are measured in a larger sample.
      */
     private static final double MAX_DISTINCT = 0.99;
+
+    /** Rows that are listed more often than this may be smallest as plain values, in which zstd finds them. */
+    private static final double FEW_REPEATS = 1.25;
 
     /** A look-up in a larger dictionary misses the CPU's cache. */
     private static final int CACHED_ENTRIES = 16 << 10;
@@ -94,6 +100,7 @@ final class EncodingTrial {
     private final Values values;
     private final IndexList rows;
     private final int buffers;
+    private final int bytesWithoutIds;
     private final IndexList sample = new IndexList();
     private final List<Candidate> candidates = new ArrayList<>();
 
@@ -102,6 +109,9 @@ final class EncodingTrial {
      * cycle.
      */
     private double unseenRepeats;
+
+    /** Whether a dictionary was tried, and will stay far smaller than one buffer, whose rows hardly repeat. */
+    private boolean hasFewValues;
 
     /** @param buffers how many the chunk is expected to have, with this one */
     EncodingTrial(ChunkEncoder chunk, PageEncoder encoder, boolean version2, int buffers) {
@@ -112,6 +122,7 @@ final class EncodingTrial {
         this.values = leaf.values();
         this.rows = chunk.rows();
         this.buffers = buffers;
+        this.bytesWithoutIds = values.areNumbers() ? 0 : values.offsets()[values.count()];
     }
 
     /** Returns the candidates, of which at least one has a usual encoding. */
@@ -144,16 +155,34 @@ final class EncodingTrial {
         // Rows that repeat often get no deltas, but a dictionary. If it is too late to begin one, deltas are tried
         // after all, because zstd misses the repeats of plain numbers.
         boolean deltas = version2 && (rows.expandedSize() < (long) MAX_DELTA_REPEATS * leaf.rows() || !chunk.isNew());
-        if (deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64))) {
+        boolean differences = deltas && (values.is(PrimitiveTypeName.INT32) || values.is(PrimitiveTypeName.INT64));
+        if (hasFewValues) {
+            // Only differences that are not searched can be faster than so small a dictionary, and nearly as small.
+            if (differences) {
+                attempt(ValueEncoding.DELTA, Effort.NONE);
+                attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES);
+            }
+        } else if (differences) {
             attempt(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
+            boolean tooWide = encoder.bodyEncoding() == ValueEncoding.PLAIN;
             attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
+            if (tooWide && rows.isExpanded()) {
+                // In a sorted column, only the steps between the sample's windows may be too wide.
+                sample.clear();
+                sample.addSpan(rows.indexes().array(), 0, rows.to(0), 1);
+                attempt(ValueEncoding.DELTA, Effort.NONE);
+            }
         } else if (version2 && values.is(PrimitiveTypeName.BINARY) && !recurring) {
             // Not for values that recur: Arrow's users ask for those as a dictionary, which it cannot make of these
             // encodings.
             attemptBinaries(ValueEncoding.DELTA_LENGTHS);
             if (!hasLongValues()) {
                 attempt(ValueEncoding.DELTA_STRINGS, Effort.SEARCH_AND_HUFFMAN);
+                if (rows.expandedSize() == leaf.rows()) {
+                    // This encoding knows no matches, so it suits only rows that are listed once.
+                    attempt(ValueEncoding.DELTA_STRINGS, Effort.KNOWN_MATCHES_AND_HUFFMAN);
+                }
             }
         } else if (values.areNumbers() || rows.hasCycles()) {
             attempt(
@@ -192,17 +221,29 @@ final class EncodingTrial {
     }
 
     private void takeSample() {
-        int windows = rows.expandedSize() > SAMPLE_ROWS ? WINDOWS : 1;
+        // Only repeats need long windows to show.
+        int sampleRows = rows.expandedSize() == leaf.rows() ? SAMPLE_ROWS / 2 : SAMPLE_ROWS;
+        double repeats = (double) rows.expandedSize() / leaf.rows();
+        double sampleRepeats = takeSample(sampleRows, rows.expandedSize() > sampleRows ? WINDOWS : 1);
+        if (Math.max(sampleRepeats / repeats, repeats / sampleRepeats) > MAX_SAMPLE_BIAS) {
+            // Keys of other shapes lie between the windows.
+            sampleRepeats = takeSample(2 * sampleRows, WINDOWS * WINDOWS);
+        }
+        unseenRepeats = Math.max(1, repeats / sampleRepeats);
+    }
+
+    /** Returns how often a row occurs in the sample, on average. */
+    private double takeSample(int sampleRows, int windows) {
+        sample.clear();
         for (int window = 0, next = 0; window < windows; window++) {
             int start = (int) ((long) rows.indexes().size() * window / windows);
-            next = addWindow(Math.max(next, start), SAMPLE_ROWS / windows, SAMPLE_BYTES / windows);
+            next = addWindow(Math.max(next, start), sampleRows / windows, SAMPLE_BYTES / windows);
         }
         BitSet sampledRows = new BitSet();
         for (int i = 0; i < sample.indexes().size(); i++) {
             sampledRows.set(sample.indexes().array()[i]);
         }
-        double sampleRepeats = (double) sample.expandedSize() / sampledRows.cardinality();
-        unseenRepeats = Math.max(1, (double) rows.expandedSize() / leaf.rows() / sampleRepeats);
+        return (double) sample.expandedSize() / sampledRows.cardinality();
     }
 
     /**
@@ -314,6 +355,8 @@ final class EncodingTrial {
         if (entries > MAX_ENTRIES) {
             return true;
         }
+        hasFewValues = entries * MANY_OCCURRENCES < leaf.definedCount()
+                && (double) rows.expandedSize() < FEW_REPEATS * leaf.rows();
         DictionaryCost cost = costOf(dictionary, entries);
         if (rows.expandedSize() < (long) MIN_REPEATS_TO_COMPRESS * leaf.rows()) {
             attempt(ValueEncoding.DICTIONARY, cost, Effort.NONE, Effort.SEARCH_AND_HUFFMAN);
@@ -330,12 +373,23 @@ final class EncodingTrial {
         int rawBytes = encoder.encodeEntries(dictionary.entries(), sampled);
         int bytes = encoder.compressedSize(Effort.SEARCH_AND_HUFFMAN);
         double scale = entries / sampled / buffers;
-        double lookUpNanos = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 6 : 16;
-        double nanos = lookUpNanos * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount()
-                + scale * (30.0 * sampled + zstdNanos(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN, rawBytes, bytes));
+        double nanos = lookUpNanos(dictionary, entries)
+                + scale
+                        * (30.0 * sampled
+                                + rawBytes
+                                + zstdNanos(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN, rawBytes, bytes));
         double idGrowth = (double) RleBitPackingEncoder.bitWidth((int) entries - 1)
                 / RleBitPackingEncoder.bitWidth(dictionary.entries().count() - 1);
         return new DictionaryCost(scale * bytes, nanos, (int) Math.max(CACHED_ENTRIES, 4 * entries), idGrowth);
+    }
+
+    /** Text without an id in the job's dictionary is hashed and compared byte by byte. */
+    private double lookUpNanos(HashDictionary dictionary, double entries) {
+        if (dictionary.hasRange()) {
+            return leaf.definedCount();
+        }
+        double perValue = values.jobDictionary() != null ? 1.5 : values.areNumbers() ? 4 : 10;
+        return perValue * (entries > CACHED_ENTRIES ? 2 : 1) * leaf.definedCount() + 0.7 * bytesWithoutIds;
     }
 
     private double nanosPerValue(ValueEncoding encoding) {

@@ -10,11 +10,12 @@ import org.apache.parquet.schema.PrimitiveType;
 
 /**
  * A dictionary that holds each distinct value once, in order of first occurrence. It is a hash table with 64-bit keys.
- * A number is its own key, and so is a binary of up to seven bytes. A longer binary's key is a negative hash, and only
- * then are bytes compared.
+ * A number is its own key, and so is a binary of up to seven bytes, or ASCII text of eight. Any other binary's key is a
+ * negative hash, and only then are bytes compared.
  *
  * <p>If the first values come as ids in the job's dictionary, an array translates those ids, and the hash table has
- * only the values that the job's dictionary lacks. The chunk still lists only the values that it has.
+ * only the values that the job's dictionary lacks. The chunk still lists only the values that it has. In the same way, if
+ * the first numbers mostly lie in a {@link NumberRange}, the array translates their positions in it.
  */
 final class HashDictionary implements ChunkDictionary {
 
@@ -28,7 +29,7 @@ final class HashDictionary implements ChunkDictionary {
     private static final int INITIAL_ENTRIES = 16;
 
     /** Below this many entries the table grows eightfold, because every encoding trial fills a new one. */
-    private static final int SMALL_ENTRIES = 8192;
+    private static final int SMALL_ENTRIES = 1024;
 
     /** The table is sparse, because that has fewer mispredicted probes. */
     private static final int SLOTS_PER_ENTRY = 4;
@@ -37,8 +38,14 @@ final class HashDictionary implements ChunkDictionary {
 
     private final long[] probeKeys = new long[STRIDE];
     private final int[] probeIds = new int[STRIDE];
+
+    /** The indexes of the values of a stride that {@link #ownIds} has no place for. */
+    private final int[] others = new int[STRIDE];
+
     private final Values entries;
     private final boolean numbers;
+
+    /** By id. For numbers it is the array of the entries. */
     private long[] keys = new long[INITIAL_ENTRIES];
 
     /** For each slot of the hash table, an id plus one, or zero if it is free. */
@@ -46,11 +53,17 @@ final class HashDictionary implements ChunkDictionary {
 
     private int hashed;
 
+    /** The range whose positions {@link #ownIds} translates, or null. */
+    private NumberRange range;
+
     /** The dictionary whose ids {@link #ownIds} translates, or null. */
     private Dictionary jobDictionary;
 
+    /** Its size when the first values came. Only a value with a later id can have been hashed here. */
+    private int firstLateJobId;
+
     /**
-     * Maps an id of the job's dictionary to this one's. Index and value are both the id plus one, so zero means none
+     * Maps an id of the job's dictionary, or a position, to an id here. One is added to both, so zero means none
      * yet.
      */
     private int[] ownIds = new int[0];
@@ -58,6 +71,11 @@ final class HashDictionary implements ChunkDictionary {
     HashDictionary(PrimitiveType type) {
         entries = new Values(type);
         numbers = entries.areNumbers();
+    }
+
+    /** Whether it looks up most numbers without hashing them. */
+    boolean hasRange() {
+        return range != null;
     }
 
     @Override
@@ -68,7 +86,7 @@ final class HashDictionary implements ChunkDictionary {
     @Override
     public long heldBytes() {
         return entries.heldBytes()
-                + (long) Long.BYTES * keys.length
+                + (numbers ? 0 : (long) Long.BYTES * keys.length)
                 + (long) Integer.BYTES * (slots.length + ownIds.length);
     }
 
@@ -81,6 +99,7 @@ final class HashDictionary implements ChunkDictionary {
     public void lookUp(Values values, int[] indexes, int count, int[] ids) {
         if (entries.count() == 0 && values.jobDictionary() != null) {
             jobDictionary = values.jobDictionary();
+            firstLateJobId = jobDictionary.size();
         }
         if (values.jobDictionary() != jobDictionary) {
             values.forgetIds();
@@ -97,36 +116,129 @@ final class HashDictionary implements ChunkDictionary {
             Arrays.fill(ids, 0, values.count(), ids[indexes[0]]);
             return;
         }
+        if (entries.count() == 0) {
+            range = NumberRange.of(values, indexes, count).orElse(null);
+            ownIds = new int[range == null ? 0 : range.size() + 1];
+        }
         for (int from = 0; from < count; from += STRIDE) {
             int size = Math.min(STRIDE, count - from);
-            computeKeys(values, indexes, from, size);
-            probeFirstSlots(size);
-            resolveMisses(values, indexes, from, size, ids);
+            if (range != null) {
+                if (!findInRange(values.numbers(), indexes, from, from + size, ids)) {
+                    findRest(values.numbers(), indexes, from, from + size, ids);
+                }
+            } else if (numbers) {
+                lookUpNumbers(values.numbers(), indexes, from, size, ids);
+            } else {
+                lookUpBinaries(values.bytes(), values.offsets(), indexes, from, size, ids);
+            }
         }
+    }
+
+    private void lookUpNumbers(long[] source, int[] indexes, int from, int size, int[] ids) {
+        copyKeys(source, indexes, from, size);
+        probeFirstSlots(size);
+        dropOtherKeys(size);
+        resolveNumbers(indexes, from, listMisses(indexes, from, size, ids), ids);
+    }
+
+    private void lookUpBinaries(byte[] bytes, int[] offsets, int[] indexes, int from, int size, int[] ids) {
+        boolean hasHashes = computeKeys(bytes, offsets, indexes, from, size);
+        probeFirstSlots(size);
+        dropOtherKeys(size);
+        if (hasHashes) {
+            dropOtherBytes(bytes, offsets, indexes, from, size);
+        }
+        resolveBinaries(bytes, offsets, indexes, from, listMisses(indexes, from, size, ids), ids);
+    }
+
+    /** Gives -1 to the numbers that are new or not in the range, and returns whether there was none. */
+    private boolean findInRange(long[] source, int[] indexes, int from, int to, int[] ids) {
+        NumberRange positions = range;
+        int[] known = ownIds;
+        int signs = 0;
+        for (int i = from; i < to; i++) {
+            int index = indexes[i];
+            int id = known[positions.positionOf(source[index]) + 1] - 1;
+            ids[index] = id;
+            signs |= id;
+        }
+        return signs >= 0;
+    }
+
+    private void findRest(long[] source, int[] indexes, int from, int to, int[] ids) {
+        int size = 0;
+        for (int i = 0, unknown = listUnknown(indexes, from, to, ids); i < unknown; i++) {
+            int index = others[i];
+            int place = range.positionOf(source[index]) + 1;
+            if (place == 0) {
+                others[size++] = index;
+            } else if (ownIds[place] == 0) {
+                addNumber(source[index]);
+                ownIds[place] = entries.count();
+            }
+            ids[index] = ownIds[place] - 1;
+        }
+        lookUpNumbers(source, others, 0, size, ids);
+    }
+
+    /** Lists in {@link #others} the indexes whose id is -1, and returns their number. */
+    private int listUnknown(int[] indexes, int from, int to, int[] ids) {
+        int[] unknown = others;
+        int size = 0;
+        for (int i = from; i < to; i++) {
+            int index = indexes[i];
+            unknown[size] = index;
+            size += ids[index] >>> (Integer.SIZE - 1);
+        }
+        return size;
+    }
+
+    private void addNumber(long number) {
+        entries.addNumber(number);
+        keys = entries.numbers();
     }
 
     private void translate(Values values, int[] indexes, int count, int[] ids) {
         int[] jobIds = values.jobIds();
-        int[] known = ownIds;
-        for (int i = 0; i < count; i++) {
-            int index = indexes[i];
-            int id = known[jobIds[index] + 1] - 1;
-            ids[index] = id >= 0 ? id : translateNew(values, index, jobIds[index]);
+        for (int from = 0; from < count; from += STRIDE) {
+            int to = Math.min(count, from + STRIDE);
+            if (!translateKnown(jobIds, indexes, from, to, ids)) {
+                translateRest(values, jobIds, indexes, from, to, ids);
+            }
         }
     }
 
-    private int translateNew(Values values, int index, int givenId) {
-        byte[] bytes = values.bytes();
-        int[] offsets = values.offsets();
-        int jobId = givenId != Dictionary.ABSENT
-                ? givenId
-                : jobDictionary.idOf(bytes, offsets[index], offsets[index + 1] - offsets[index]);
-        if (jobId == Dictionary.ABSENT) {
-            return idOf(keyOf(bytes, offsets, index), bytes, offsets, index);
+    /** Gives -1 to the values that have no id here yet, and returns whether there was none. */
+    private boolean translateKnown(int[] jobIds, int[] indexes, int from, int to, int[] ids) {
+        int[] known = ownIds;
+        int signs = 0;
+        for (int i = from; i < to; i++) {
+            int index = indexes[i];
+            int id = known[jobIds[index] + 1] - 1;
+            ids[index] = id;
+            signs |= id;
         }
+        return signs >= 0;
+    }
+
+    private void translateRest(Values values, int[] jobIds, int[] indexes, int from, int to, int[] ids) {
+        int size = 0;
+        for (int i = 0, unknown = listUnknown(indexes, from, to, ids); i < unknown; i++) {
+            int index = others[i];
+            if (jobIds[index] == Dictionary.ABSENT) {
+                others[size++] = index;
+            } else {
+                ids[index] = ownIdOf(jobIds[index]);
+            }
+        }
+        lookUpBinaries(values.bytes(), values.offsets(), others, 0, size, ids);
+    }
+
+    private int ownIdOf(int jobId) {
         if (ownIds[jobId + 1] == 0) {
             BytesColumn all = jobDictionary.entries();
-            ownIds[jobId + 1] = 1 + (hashed == 0 ? append(all, jobId) : findOrAppend(all, jobId));
+            ownIds[jobId + 1] =
+                    1 + (jobId < firstLateJobId || hashed == 0 ? append(all, jobId) : findOrAppend(all, jobId));
         }
         return ownIds[jobId + 1] - 1;
     }
@@ -144,35 +256,84 @@ final class HashDictionary implements ChunkDictionary {
         return idOf(keyOf(all.bytes(), all.offsets(), jobId), all.bytes(), all.offsets(), jobId);
     }
 
-    private void computeKeys(Values values, int[] indexes, int from, int size) {
-        if (numbers) {
-            long[] source = values.numbers();
-            for (int i = 0; i < size; i++) {
-                probeKeys[i] = source[indexes[from + i]];
-            }
-        } else {
-            for (int i = 0; i < size; i++) {
-                probeKeys[i] = keyOf(values.bytes(), values.offsets(), indexes[from + i]);
-            }
+    private void copyKeys(long[] source, int[] indexes, int from, int size) {
+        long[] target = probeKeys;
+        for (int i = 0; i < size; i++) {
+            target[i] = source[indexes[from + i]];
         }
+    }
+
+    /** Returns whether any key is a hash. */
+    private boolean computeKeys(byte[] bytes, int[] offsets, int[] indexes, int from, int size) {
+        long[] target = probeKeys;
+        long signs = 0;
+        for (int i = 0; i < size; i++) {
+            target[i] = keyOf(bytes, offsets, indexes[from + i]);
+            signs |= target[i];
+        }
+        return signs < 0;
     }
 
     /** Stores the id in each key's first slot, or -1 if that is free. */
     private void probeFirstSlots(int size) {
+        int[] table = slots;
+        long[] wanted = probeKeys;
+        int[] found = probeIds;
+        int shift = Long.numberOfLeadingZeros(table.length - 1);
         for (int i = 0; i < size; i++) {
-            probeIds[i] = slots[slotOf(probeKeys[i])] - 1;
+            found[i] = table[(int) (spread(wanted[i]) >>> shift)] - 1;
         }
     }
 
-    private void resolveMisses(Values values, int[] indexes, int from, int size, int[] ids) {
-        byte[] bytes = values.bytes();
-        int[] offsets = values.offsets();
+    /** Replaces by -1 each id that belongs to another key. It has no branch, so that no read waits for another. */
+    private void dropOtherKeys(int size) {
+        long[] known = keys;
+        long[] wanted = probeKeys;
+        int[] found = probeIds;
         for (int i = 0; i < size; i++) {
-            int index = indexes[from + i];
-            int id = probeIds[i];
-            ids[index] = id >= 0 && matches(id, probeKeys[i], bytes, offsets, index)
-                    ? id
-                    : idOf(probeKeys[i], bytes, offsets, index);
+            int id = found[i];
+            long difference = known[Math.max(id, 0)] ^ wanted[i];
+            found[i] = id | (int) ((difference | -difference) >> (Long.SIZE - 1));
+        }
+    }
+
+    private void dropOtherBytes(byte[] bytes, int[] offsets, int[] indexes, int from, int size) {
+        int[] found = probeIds;
+        for (int i = 0; i < size; i++) {
+            if (found[i] >= 0 && !hasBytes(found[i], bytes, offsets, indexes[from + i])) {
+                found[i] = -1;
+            }
+        }
+    }
+
+    /** Stores the ids that were found, lists the other probes in {@link #probeIds}, and returns their number. */
+    private int listMisses(int[] indexes, int from, int size, int[] ids) {
+        int[] found = probeIds;
+        int misses = 0;
+        for (int i = 0; i < size; i++) {
+            int id = found[i];
+            ids[indexes[from + i]] = id;
+            found[misses] = i;
+            misses += id >>> (Integer.SIZE - 1);
+        }
+        return misses;
+    }
+
+    private void resolveNumbers(int[] indexes, int from, int misses, int[] ids) {
+        for (int miss = 0; miss < misses; miss++) {
+            int probe = probeIds[miss];
+            ids[indexes[from + probe]] = idOf(probeKeys[probe], null, null, 0);
+        }
+    }
+
+    private void resolveBinaries(byte[] bytes, int[] offsets, int[] indexes, int from, int misses, int[] ids) {
+        for (int miss = 0; miss < misses; miss++) {
+            int probe = probeIds[miss];
+            int index = indexes[from + probe];
+            int jobId = jobDictionary == null
+                    ? Dictionary.ABSENT
+                    : jobDictionary.idOf(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+            ids[index] = jobId == Dictionary.ABSENT ? idOf(probeKeys[probe], bytes, offsets, index) : ownIdOf(jobId);
         }
     }
 
@@ -180,50 +341,60 @@ final class HashDictionary implements ChunkDictionary {
     private int idOf(long key, byte[] bytes, int[] offsets, int index) {
         int slot = slotOf(key);
         for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-            if (matches(slots[slot] - 1, key, bytes, offsets, index)) {
-                return slots[slot] - 1;
+            int id = slots[slot] - 1;
+            if (keys[id] == key && (numbers || key >= 0 || hasBytes(id, bytes, offsets, index))) {
+                return id;
             }
         }
         int id = entries.count();
         if (numbers) {
-            entries.addNumber(key);
+            addNumber(key);
         } else {
             entries.addBytes(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+            keys = id < keys.length ? keys : Arrays.copyOf(keys, 2 * id);
+            keys[id] = key;
         }
-        if (id >= keys.length) {
-            keys = Arrays.copyOf(keys, 2 * id);
-        }
-        keys[id] = key;
         slots[slot] = id + 1;
         if (++hashed * SLOTS_PER_ENTRY == slots.length) {
-            grow();
+            rebuild(slots.length * (hashed < SMALL_ENTRIES ? 8 : 2));
         }
         return id;
     }
 
-    private void grow() {
+    private void rebuild(int size) {
         int[] old = slots;
-        slots = new int[old.length * (hashed < SMALL_ENTRIES ? 8 : 2)];
+        slots = new int[size];
+        if (hashed == entries.count()) {
+            // All entries are in the table, so there is no need to search the old one for them.
+            for (int id = 0; id < hashed; id++) {
+                place(id);
+            }
+            return;
+        }
         for (int entry : old) {
             if (entry != 0) {
-                int slot = slotOf(keys[entry - 1]);
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & (slots.length - 1);
-                }
-                slots[slot] = entry;
+                place(entry - 1);
             }
         }
     }
 
-    private int slotOf(long key) {
-        return (int) (mix(mix(key + HASH.point(), Words.GOLDEN_RATIO), RANDOM_ODD)
-                >>> Long.numberOfLeadingZeros(slots.length - 1));
+    private void place(int id) {
+        int slot = slotOf(keys[id]);
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        slots[slot] = id + 1;
     }
 
-    private boolean matches(int id, long key, byte[] bytes, int[] offsets, int index) {
-        if (keys[id] != key || numbers || key >= 0) {
-            return keys[id] == key;
-        }
+    private int slotOf(long key) {
+        return (int) (spread(key) >>> Long.numberOfLeadingZeros(slots.length - 1));
+    }
+
+    private static long spread(long key) {
+        return mix(mix(key + HASH.point(), Words.GOLDEN_RATIO), RANDOM_ODD);
+    }
+
+    private boolean hasBytes(int id, byte[] bytes, int[] offsets, int index) {
         int entry = entries.offsets()[id];
         int length = offsets[index + 1] - offsets[index];
         return entries.offsets()[id + 1] - entry == length
@@ -235,6 +406,10 @@ final class HashDictionary implements ChunkDictionary {
         int length = offsets[index + 1] - from;
         if (length < Long.BYTES) {
             return (long) length << 56 | (Words.get(bytes, from) & Words.mask(length));
+        }
+        if (length == Long.BYTES && bytes[from + Long.BYTES - 1] >= Long.BYTES) {
+            // Its last byte is neither the length of a shorter value nor the sign of a hash.
+            return Words.get(bytes, from);
         }
         return HASH.hash(bytes, from, from + length) | Long.MIN_VALUE;
     }

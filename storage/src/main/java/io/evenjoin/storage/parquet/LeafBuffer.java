@@ -1,6 +1,7 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.Words;
 import org.apache.parquet.column.ColumnDescriptor;
 
 /**
@@ -208,7 +209,7 @@ final class LeafBuffer implements Shredder.Leaf {
         int[] levels = definitions.array();
         int present = 0;
         for (int i = from; i < to; i++) {
-            int level = isNull[rows[i]] ? 0 : 1;
+            int level = 1 - (int) Words.getBit(isNull, rows[i]);
             levels[shift + i] = level;
             present += level;
         }

@@ -180,6 +180,11 @@ final class PageEncoder implements AutoCloseable {
         writeValues(leaf.values(), notNull, bodyEncoding, withMatches);
     }
 
+    /** The encoding of the latest body, which is PLAIN if the one that was asked for could not hold its values. */
+    ValueEncoding bodyEncoding() {
+        return bodyEncoding;
+    }
+
     /** The size of the latest body after compression. */
     int compressedSize(Effort effort) {
         return compressor.compress(body, forBody(effort));
@@ -238,7 +243,7 @@ final class PageEncoder implements AutoCloseable {
                 delta.writeLengths(values, rows, count, out);
                 binaries.write(values, rows, count, false, withMatches, body);
             }
-            case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, rows, count, out);
+            case DELTA_STRINGS -> delta.writePrefixesAndSuffixes(values, rows, count, body);
             default -> writePlain(values, rows, count, repeats, withMatches);
         }
     }

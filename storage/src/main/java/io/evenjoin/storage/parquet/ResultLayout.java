@@ -184,7 +184,11 @@ public final class ResultLayout implements Serializable {
     }
 
     WriterLimits limits() {
-        return WriterLimits.forLeaves(leaves).withGroupsOfAtMost(options.maxFileRows());
+        return limits(1);
+    }
+
+    WriterLimits limits(int writers) {
+        return WriterLimits.forLeaves(leaves, writers).withGroupsOfAtMost(options.maxFileRows());
     }
 
     FileOptions options() {

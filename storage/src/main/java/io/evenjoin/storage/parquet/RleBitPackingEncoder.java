@@ -1,6 +1,7 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Words;
+import java.util.Arrays;
 
 /**
  * Parquet's hybrid of runs and bit packing, for levels, dictionary ids and booleans. Each stretch of values takes the
@@ -11,7 +12,7 @@ final class RleBitPackingEncoder {
     private static final int STRETCH = 512;
     private static final int PROBE = 64;
 
-    /** Bit-packed values wait here, so that neighbouring stretches get one header. */
+    /** Neighbouring stretches that are bit-packed get one header, up to this many values. */
     private static final int MAX_PACKED = 16 * STRETCH;
 
     private final long[] values = new long[MAX_PACKED];
@@ -47,14 +48,13 @@ final class RleBitPackingEncoder {
         int keptCount = 0;
         for (int from = 0, words; from < count; from += words * Long.SIZE) {
             words = Math.min(STRETCH, (count - from + Long.SIZE - 1) / Long.SIZE);
-            for (int word = 0, i = from; word < words; word++) {
-                long bits = 0;
-                for (int end = Math.min(count, i + Long.SIZE); i < end; i++) {
-                    int level = table[indexes[i]];
-                    bits |= (long) level << i;
-                    kept[keptCount] = indexes[i];
-                    keptCount += level;
-                }
+            for (int word = 0, start = from; word < words; word++, start += Long.SIZE) {
+                int end = Math.min(count, start + Long.SIZE);
+                long bits = isOneRow(indexes, start, end)
+                        ? (long) -table[indexes[start]] >>> (Long.SIZE - (end - start))
+                        : bitsOf(table, indexes, start, end);
+                keep(bits, indexes, start, kept, keptCount);
+                keptCount += Long.bitCount(bits);
                 values[word] = bits;
             }
             writeWords(Math.min(count - from, words * Long.SIZE), out);
@@ -92,6 +92,27 @@ final class RleBitPackingEncoder {
             out.repeatFrom(start, order.times(span));
         }
         return 0;
+    }
+
+    /** Returns up to 64 levels of one bit, the first as the lowest. */
+    private static long bitsOf(int[] table, int[] indexes, int from, int to) {
+        long bits = 0;
+        for (int i = to - 1; i >= from; i--) {
+            bits = 2 * bits + table[indexes[i]];
+        }
+        return bits;
+    }
+
+    /** Copies those of the indexes from {@code from} on whose bit is set. */
+    private static void keep(long bits, int[] indexes, int from, int[] kept, int start) {
+        if (bits == -1) {
+            System.arraycopy(indexes, from, kept, start, Long.SIZE);
+            return;
+        }
+        int at = start;
+        for (long rest = bits; rest != 0; rest &= rest - 1) {
+            kept[at++] = indexes[from + Long.numberOfTrailingZeros(rest)];
+        }
     }
 
     /** Writes the first {@code count} bits of {@link #values}. */
@@ -132,52 +153,86 @@ final class RleBitPackingEncoder {
         for (int start = from, count; start < to; start += count) {
             // The last few values cannot be packed without filler.
             count = to - start < GROUP ? to - start : Math.min(STRETCH, (to - start) & -GROUP);
-            gather(table, indexes, start, count, waiting);
             // Search the whole stretch for runs only if its first values have some.
-            boolean mayPay = count < GROUP || runsPay(findRuns(waiting, Math.min(count, PROBE)) - 1, PROBE, width);
-            int runs = mayPay ? findRuns(waiting, count) : count;
+            boolean mayPay =
+                    count < GROUP || runsPay(countChanges(table, indexes, start, Math.min(count, PROBE)), PROBE, width);
+            int runs = mayPay ? findRuns(table, indexes, start, count) : count;
             if (count < GROUP || runsPay(runs, count, width)) {
-                writePacked(waiting, width, out);
-                writeRuns(waiting, runs, width, out);
+                writePacked(table, indexes, start - waiting, waiting, width, out);
+                writeRuns(table, indexes, start, runs, width, out);
                 waiting = 0;
             } else if (waiting + count + STRETCH > MAX_PACKED) {
-                writePacked(waiting + count, width, out);
+                writePacked(table, indexes, start - waiting, waiting + count, width, out);
                 waiting = 0;
             } else {
                 waiting += count;
             }
         }
-        writePacked(waiting, width, out);
+        writePacked(table, indexes, to - waiting, waiting, width, out);
     }
 
-    private void gather(int[] table, int[] indexes, int from, int count, int at) {
+    private void gather(int[] table, int[] indexes, int from, int count) {
         long[] target = values;
         for (int i = 0; i < count; i++) {
-            target[at + i] = table[indexes[from + i]];
+            target[i] = table[indexes[from + i]];
         }
     }
 
-    /** Notes where the runs among {@code values[at .. at + count)} end, and returns their number. */
-    private int findRuns(int at, int count) {
-        long[] stretch = values;
-        int[] ends = runEnds;
-        long previous = stretch[at];
+    private static int countChanges(int[] table, int[] indexes, int from, int count) {
+        int previous = table[indexes[from]];
+        int changes = 0;
+        for (int i = from + 1; i < from + count; i++) {
+            int value = table[indexes[i]];
+            changes += -(value ^ previous) >>> (Integer.SIZE - 1);
+            previous = value;
+        }
+        return changes;
+    }
+
+    /** Notes where the runs among that many values end, counted from the first, and returns their number. */
+    private int findRuns(int[] table, int[] indexes, int from, int count) {
         int run = 0;
-        for (int i = 0; i < count; i++) {
-            run += (int) (-(stretch[at + i] ^ previous) >>> (Long.SIZE - 1));
-            ends[run] = i + 1;
-            previous = stretch[at + i];
+        for (int start = 0; start < count; start += PROBE) {
+            int end = Math.min(count, start + PROBE);
+            int previous = table[indexes[from + Math.max(0, start - 1)]];
+            int first = isOneRow(indexes, from + start, from + end) ? end - 1 : start;
+            run = extendRuns(table, indexes, from, first, end, previous, run);
         }
         return run + 1;
+    }
+
+    /** Continues the runs over the values {@code [start, end)}, counted from {@code from}, and returns the last run. */
+    private int extendRuns(int[] table, int[] indexes, int from, int start, int end, int lastValue, int lastRun) {
+        int[] ends = runEnds;
+        int previous = lastValue;
+        int run = lastRun;
+        for (int i = start; i < end; i++) {
+            int value = table[indexes[from + i]];
+            run += -(value ^ previous) >>> (Integer.SIZE - 1);
+            ends[run] = i + 1;
+            previous = value;
+        }
+        return run;
+    }
+
+    /** Whether all these indexes are equal, as they are where a row has many partners. */
+    private static boolean isOneRow(int[] indexes, int from, int to) {
+        return indexes[from] == indexes[to - 1] && Arrays.equals(indexes, from, to - 1, indexes, from + 1, to);
     }
 
     private static boolean runsPay(int runs, int count, int width) {
         return runs * (1 + valueBytes(width)) < count / GROUP * width;
     }
 
-    private void writePacked(int count, int width, ByteList out) {
-        if (count > 0) {
-            out.writeVarint((long) (count / GROUP) << 1 | 1);
+    private void writePacked(int[] table, int[] indexes, int from, int count, int width, ByteList out) {
+        if (count == 0) {
+            return;
+        }
+        out.writeVarint((long) (count / GROUP) << 1 | 1);
+        if (width <= BitPacking.MAX_TABLE_BITS) {
+            BitPacking.pack(table, indexes, from, from + count, width, out);
+        } else {
+            gather(table, indexes, from, count);
             BitPacking.pack(values, 0, count, width, out);
         }
     }
@@ -186,7 +241,7 @@ final class RleBitPackingEncoder {
      * Writes the runs that {@link #findRuns} has found. None is longer than a stretch, so a header takes one byte or
      * two.
      */
-    private void writeRuns(int first, int runs, int width, ByteList out) {
+    private void writeRuns(int[] table, int[] indexes, int first, int runs, int width, ByteList out) {
         int valueBytes = valueBytes(width);
         int at = out.extend((long) runs * (2 + valueBytes));
         byte[] target = out.array();
@@ -196,7 +251,7 @@ final class RleBitPackingEncoder {
                 target[at++] = (byte) (header | 0x80);
                 header >>>= 7;
             }
-            Words.put(target, at, header | values[first + start] << Byte.SIZE);
+            Words.put(target, at, header | (long) table[indexes[first + start]] << Byte.SIZE);
             at += 1 + valueBytes;
         }
         out.truncate(at);

@@ -24,6 +24,7 @@ final class Values {
     private long[] numbers = new long[0];
     private ByteList bytes = new ByteList();
     private ByteList spare = new ByteList();
+    private boolean swapped;
     private final IntList offsets = new IntList();
     private int count;
     private long min = Long.MAX_VALUE;
@@ -140,6 +141,10 @@ final class Values {
     }
 
     void clear() {
+        if (swapped) {
+            // Each list returns to its own role, so that it has the right size for the next buffer.
+            swapLists();
+        }
         bytes.recycle();
         spare.recycle();
         offsets.truncate(1);
@@ -224,8 +229,7 @@ final class Values {
             from = to;
         }
         decoded.truncate(ends[count]);
-        spare = bytes;
-        bytes = decoded;
+        swapLists();
         undecodedBytes = 0;
     }
 
@@ -239,6 +243,13 @@ final class Values {
         }
     }
 
+    private void swapLists() {
+        ByteList other = spare;
+        spare = bytes;
+        bytes = other;
+        swapped = !swapped;
+    }
+
     private void makeRoomForNumbers(int more) {
         if (count + more > numbers.length) {
             numbers = Arrays.copyOf(numbers, Math.max(count + more, count + count / 2));
@@ -249,13 +260,19 @@ final class Values {
         fixedLength = count == 0 || length == fixedLength ? length : BytesColumn.VARIABLE;
     }
 
+    private void gatherNumbers(LongColumn column, int[] rows, int from, int to) {
+        makeRoomForNumbers(to - from);
+        if (column.nulls() == null) {
+            gatherDefined(column.values(), rows, from, to);
+        } else {
+            gatherWithNulls(column.values(), column.nulls(), rows, from, to);
+        }
+    }
+
     /**
      * Copies numbers and updates their bounds in one loop. The bounds cost nothing, because the loop waits for memory.
      */
-    private void gatherNumbers(LongColumn column, int[] rows, int from, int to) {
-        makeRoomForNumbers(to - from);
-        long[] source = column.values();
-        boolean[] nulls = column.nulls();
+    private void gatherDefined(long[] source, int[] rows, int from, int to) {
         long[] target = numbers;
         int shift = count - from;
         long least = min;
@@ -263,9 +280,33 @@ final class Values {
         for (int i = from; i < to; i++) {
             long value = source[rows[i]];
             target[shift + i] = value;
-            if (nulls == null || !nulls[rows[i]]) {
-                least = Math.min(least, value);
-                greatest = Math.max(greatest, value);
+            if (value < least) {
+                least = value;
+            }
+            if (value > greatest) {
+                greatest = value;
+            }
+        }
+        min = least;
+        max = greatest;
+    }
+
+    /** A null is compared as the extreme that moves no bound, so that no branch depends on which rows are null. */
+    private void gatherWithNulls(long[] source, boolean[] nulls, int[] rows, int from, int to) {
+        long[] target = numbers;
+        int shift = count - from;
+        long least = min;
+        long greatest = max;
+        for (int i = from; i < to; i++) {
+            long value = source[rows[i]];
+            long isNull = -Words.getBit(nulls, rows[i]);
+            target[shift + i] = value;
+            long low = (value & ~isNull) | (isNull >>> 1);
+            if (low < least) {
+                least = low;
+            }
+            if ((low ^ isNull) > greatest) {
+                greatest = low;
             }
         }
         min = least;
@@ -309,8 +350,24 @@ final class Values {
         }
         if (end > start) {
             bytes.extend(end - start);
-            copyBinaries(column, rows, from, to, shift);
+            if (areConsecutive(rows, from, to)) {
+                System.arraycopy(column.bytes(), starts[rows[from]], bytes.array(), start, end - start);
+            } else {
+                copyBinaries(column, rows, from, to, shift);
+            }
         }
+    }
+
+    /** Whether there are rows, and each follows the one before it, as those that come straight from a file do. */
+    private static boolean areConsecutive(int[] rows, int from, int to) {
+        if (from == to || rows[to - 1] - rows[from] != to - 1 - from) {
+            return false;
+        }
+        int gaps = 0;
+        for (int i = from + 1; i < to; i++) {
+            gaps |= rows[i] - rows[i - 1] - 1;
+        }
+        return gaps == 0;
     }
 
     private void gatherFixed(BytesColumn column, int[] rows, int from, int to) {
@@ -321,6 +378,10 @@ final class Values {
         int first = column.offsets()[0];
         byte[] source = column.bytes();
         byte[] target = bytes.array();
+        if (length > 0 && areConsecutive(rows, from, to)) {
+            System.arraycopy(source, first + rows[from] * length, target, at, (to - from) * length);
+            return;
+        }
         for (int i = from; i < to && length > 0; i++, at += length) {
             Words.copyWithSlack(source, first + rows[i] * length, target, at, length);
         }

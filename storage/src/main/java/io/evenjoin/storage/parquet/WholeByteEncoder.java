@@ -58,9 +58,7 @@ abstract class WholeByteEncoder {
 
             @Override
             void put(int from, int to, byte[] target, int start) {
-                for (int i = from, at = start; i < to; i++, at += width) {
-                    Words.put(target, at, numbers[rows[i]]);
-                }
+                putNumbers(numbers, rows, from, to, width, target, start);
             }
         }.write(repeats, 1);
     }
@@ -75,9 +73,7 @@ abstract class WholeByteEncoder {
 
             @Override
             void put(int from, int to, byte[] target, int start) {
-                for (int i = from, at = start; i < to; i++, at += width) {
-                    Words.put(target, at, table[rows[i]]);
-                }
+                putIds(table, rows, from, to, width, target, start);
             }
         }.write(repeats, ID_GROUP);
     }
@@ -107,15 +103,34 @@ abstract class WholeByteEncoder {
 
             @Override
             void put(int from, int to, byte[] target, int start) {
-                long previous = numbers[rows[from - 1]];
-                for (int i = from, at = start; i < to; i++, at += width) {
-                    long value = numbers[rows[i]];
-                    Words.put(target, at, value - previous - min);
-                    previous = value;
-                }
+                putDifferences(numbers, rows, from, to, width, min, target, start);
             }
         }.write(repeats, MINIBLOCK_VALUES);
         return true;
+    }
+
+    // These loops take all that they need as arguments: after each store by Unsafe, a field would be read again.
+
+    private static void putNumbers(long[] numbers, int[] rows, int from, int to, int width, byte[] target, int start) {
+        for (int i = from, at = start; i < to; i++, at += width) {
+            Words.put(target, at, numbers[rows[i]]);
+        }
+    }
+
+    private static void putIds(int[] table, int[] rows, int from, int to, int width, byte[] target, int start) {
+        for (int i = from, at = start; i < to; i++, at += width) {
+            Words.put(target, at, table[rows[i]]);
+        }
+    }
+
+    private static void putDifferences(
+            long[] numbers, int[] rows, int from, int to, int width, long min, byte[] target, int start) {
+        long previous = numbers[rows[from - 1]];
+        for (int i = from, at = start; i < to; i++, at += width) {
+            long value = numbers[rows[i]];
+            Words.put(target, at, value - previous - min);
+            previous = value;
+        }
     }
 
     abstract void writeHeader(int blockValues, ByteList out);

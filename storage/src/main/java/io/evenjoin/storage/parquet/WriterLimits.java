@@ -3,7 +3,7 @@ package io.evenjoin.storage.parquet;
 /**
  * The size limits of the writer's buffers, pages, row groups and files.
  *
- * @param bufferBytes the raw values that are buffered before they are encoded, few enough to stay in the CPU cache
+ * @param bufferBytes the raw values that are buffered before they are encoded
  * @param pageBytes a page before compression
  * @param tilePageBytes the same in a tile's own row group, where each further page costs as much as the first
  * @param groupBytes the compressed pages and the dictionaries of a row group
@@ -24,29 +24,38 @@ record WriterLimits(
     private static final int GROUPS_PER_ATTEMPT = 4;
     private static final int GROUPS_PER_FILE = 31;
     private static final int MIN_GROUP_BYTES = MIB;
+    private static final int USUAL_GROUP_BYTES = 16 * MIB;
 
     /**
      * The limits for a schema with that many leaf columns. A wide table gets larger buffers, or its pages would hold
-     * only a few rows, and smaller tile pages, because a reader holds one page for each column.
+     * only a few rows, and smaller tile pages, because a reader holds one page for each column. A single writer
+     * can afford more: each buffer has to fetch all dictionaries into the CPU cache again, and each row group to fill
+     * them.
+     *
+     * @param writers how many may share one {@link WriterPool}
      */
-    static WriterLimits forLeaves(int leaves) {
-        int bufferBytes = (int) Math.max(clamp(leaves * 64L * KIB, MIB, 4 * MIB), leaves * 2L * KIB);
+    static WriterLimits forLeaves(int leaves, int writers) {
+        int wanted =
+                writers == 1 ? clamp((leaves - 8) * 128L * KIB, MIB, 8 * MIB) : clamp(leaves * 64L * KIB, MIB, 4 * MIB);
+        int bufferBytes = (int) Math.max(wanted, leaves * 2L * KIB);
         int tilePageBytes = clamp(128 * MIB / Math.max(1, leaves), MIB, 8 * MIB);
-        int groupBytes = Math.max(16 * MIB, 4 * bufferBytes);
+        int groupBytes = Math.max(USUAL_GROUP_BYTES, 4 * bufferBytes);
         return new WriterLimits(bufferBytes, MIB, tilePageBytes, groupBytes, 1 << 20, 1 << 26, 512L * MIB);
     }
 
     /** These limits, with row groups reduced as far as needed and possible to stay within that much memory. */
     WriterLimits within(long bytes) {
-        int half = Math.max(MIN_GROUP_BYTES, groupBytes / 2);
+        int smaller = groupBytes > USUAL_GROUP_BYTES
+                ? Math.max(USUAL_GROUP_BYTES, groupBytes - groupBytes / 8)
+                : Math.max(MIN_GROUP_BYTES, groupBytes / 2);
         if (memoryBytes() <= bytes || groupBytes <= MIN_GROUP_BYTES) {
             return this;
         }
         return new WriterLimits(
-                        Math.min(bufferBytes, half / 4),
-                        Math.min(pageBytes, half / 8),
-                        Math.min(tilePageBytes, half / 2),
-                        half,
+                        Math.min(bufferBytes, smaller / 4),
+                        Math.min(pageBytes, smaller / 8),
+                        Math.min(tilePageBytes, smaller / 2),
+                        smaller,
                         minGroupRows,
                         maxGroupRows,
                         fileBytes)

@@ -28,8 +28,8 @@ public final class WriterPool implements AutoCloseable {
     public WriterPool(ResultLayout layout, long memoryBytes, int maxWriters) {
         this(
                 layout,
-                layout.limits().within(memoryBytes),
-                Math.min(maxWriters, layout.limits().writersWithin(memoryBytes)));
+                layout.limits(maxWriters).within(memoryBytes),
+                Math.min(maxWriters, layout.limits(maxWriters).writersWithin(memoryBytes)));
     }
 
     WriterPool(ResultLayout layout, WriterLimits limits, int maxWriters) {
@@ -42,7 +42,8 @@ public final class WriterPool implements AutoCloseable {
 
     /** The memory that a pool of that many writers needs. */
     public static long memoryBytes(ResultLayout layout, int writers) {
-        return layout.limits().memoryBytes() + (writers - 1) * layout.limits().furtherWriterBytes();
+        WriterLimits limits = layout.limits(writers);
+        return limits.memoryBytes() + (writers - 1) * limits.furtherWriterBytes();
     }
 
     /** Whether there is memory for one more writer, beside those that have not finished. */

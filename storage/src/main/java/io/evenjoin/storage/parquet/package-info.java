@@ -18,7 +18,7 @@
  *
  * <pre>
  *   Parquet's encodings   RleBitPackingEncoder, DeltaEncoder, WholeByteEncoder, BinaryEncoder
- *   its dictionaries      HashDictionary, DeBruijnDictionary
+ *   its dictionaries      HashDictionary (NumberRange), DeBruijnDictionary
  *   zstd, RFC 8878        ZstdFrames, ZstdLiterals (HuffmanCode, HuffmanEncoder), ZstdSequences (FseEncoder)
  * </pre>
  */

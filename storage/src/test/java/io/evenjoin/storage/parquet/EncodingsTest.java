@@ -17,6 +17,7 @@ import io.evenjoin.storage.parquet.EncodingChooser.Candidate;
 import io.evenjoin.storage.parquet.EncodingChooser.Choice;
 import io.evenjoin.storage.parquet.PageCompressor.Effort;
 import io.evenjoin.storage.parquet.SampleResult.Field;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -185,6 +187,61 @@ class EncodingsTest {
         assertThat(chunks(result).get(0).getEncodings()).contains(ofNumbers);
         assertThat(chunks(result).get(1).getEncodings()).containsAnyOf(DELTA_LENGTH_BYTE_ARRAY, DELTA_BYTE_ARRAY);
         result.assertExact();
+    }
+
+    /** Some values are only the start of the prefix. */
+    @Test
+    void aShortPrefixOfAllValuesIsStoredOnce() throws Exception {
+        int rows = 8192;
+        SampleResult sample = new SampleResult(List.of(field(
+                ColumnKind.STRING,
+                rows,
+                row -> row % 1000 == 0
+                        ? "USER_".substring(0, row / 1000 % 6)
+                        : "USER_" + HexFormat.of().toHexDigits(random.nextLong()))));
+        sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
+
+        ReadBack result = new ReadBack(
+                sample, folder, writeAs(ValueEncoding.DELTA_STRINGS, sample, Effort.KNOWN_MATCHES_AND_HUFFMAN));
+
+        assertThat(result.bytes()).isLessThan(9L * rows);
+        result.assertExact();
+    }
+
+    /** The sample's windows are far apart, and the steps between them too wide. */
+    @Test
+    void sortedNumbersOfAWideRangeAreDeltaEncoded() throws Exception {
+        int rows = 30_000;
+        SampleResult sample = new SampleResult(List.of(
+                field(ColumnKind.LONG, rows, row -> "" + (((long) row << 22) + random.nextInt(1 << 16)))));
+        sample.addPairs(IntStream.range(0, rows).toArray(), new int[rows]);
+
+        ReadBack result = write(sample, sample.layout().limits());
+
+        assertThat(chunks(result).get(0).getEncodings()).contains(DELTA_BINARY_PACKED);
+        result.assertExact();
+    }
+
+    @Test
+    void idsOfEveryWidthReadBack() throws Exception {
+        int count = 20_003;
+        IndexList order = new IndexList();
+        order.addSpan(IntStream.range(0, count).toArray(), 0, count, 1);
+        for (int width = 1; width <= 24; width++) {
+            int[] ids = new int[count];
+            for (int i = 1; i < count; i++) {
+                ids[i] = i / 1500 == 7 && i % 50 > 0 ? ids[i - 1] : random.nextInt(1 << width);
+            }
+            ByteList out = new ByteList();
+            new RleBitPackingEncoder().write(ids, order, width, out);
+
+            var decoder = new RunLengthBitPackingHybridDecoder(width, new ByteArrayInputStream(out.toArray()));
+            int[] read = new int[count];
+            for (int i = 0; i < count; i++) {
+                read[i] = decoder.readInt();
+            }
+            assertThat(read).as("%d bits", width).isEqualTo(ids);
+        }
     }
 
     @Test

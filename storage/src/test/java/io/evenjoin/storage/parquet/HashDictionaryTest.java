@@ -11,6 +11,9 @@ import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.Words;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.Types;
 import org.junit.jupiter.api.Test;
@@ -69,11 +72,59 @@ class HashDictionaryTest {
         assertThat(dictionary.entries().count()).isEqualTo(2);
     }
 
+    /** The first buffer suggests a range. Later ones also have numbers between its steps, beyond its ends, and far away. */
+    @Test
+    void numbersInAndAroundARangeEachGetOneId() {
+        Random random = new Random(1);
+        long[] origins = {0, -7, Long.MIN_VALUE, Long.MAX_VALUE, Double.doubleToLongBits(100)};
+        long[] steps = {1, 2, 3, 10_000, 1L << 46, 3L << 55, 1L << 60};
+        int withRange = 0;
+        for (int trial = 0; trial < 500; trial++) {
+            long origin = origins[random.nextInt(origins.length)];
+            long step = steps[random.nextInt(steps.length)] * (random.nextBoolean() ? 1 : -1);
+            int size = 2 << random.nextInt(12);
+            Values values = new Values(Types.required(INT64).named("n"));
+            HashDictionary dictionary = new HashDictionary(values.type());
+            Set<Long> distinct = new HashSet<>();
+            for (int buffer = 0; buffer < 3; buffer++) {
+                int count = 1 + random.nextInt(700);
+                for (int i = 0; i < count; i++) {
+                    long noise = buffer > 0 && random.nextInt(4) == 0 ? 1L << random.nextInt(Long.SIZE) : 0;
+                    values.addNumber(origin + step * random.nextInt(-buffer * size, size + buffer * size) + noise);
+                }
+                int[] ids = new int[count];
+                dictionary.lookUp(values, IntStream.range(0, count).toArray(), count, ids);
+
+                long[] entries = dictionary.entries().numbers();
+                assertThat(Arrays.stream(ids).mapToLong(id -> entries[id]).toArray())
+                        .isEqualTo(Arrays.copyOf(values.numbers(), count));
+                Arrays.stream(values.numbers(), 0, count).forEach(distinct::add);
+                assertThat(dictionary.entries().count()).isEqualTo(distinct.size());
+                values.clear();
+            }
+            withRange += dictionary.hasRange() ? 1 : 0;
+        }
+        assertThat(withRange).isBetween(250, 490);
+    }
+
+    /** Text of eight bytes is its own key, and so is a shorter value with its length in the eighth byte. */
+    @Test
+    void valuesOfEightBytesDifferFromShorterOnes() {
+        Values values = new Values(Types.required(BINARY).named("s"));
+        for (int length = 0; length < Long.BYTES; length++) {
+            values.addBytes(new byte[Long.BYTES], 0, length);
+        }
+        for (int last = 0; last < 256; last++) {
+            values.addBytes(new byte[] {0, 0, 0, 0, 0, 0, 0, (byte) last}, 0, Long.BYTES);
+        }
+        assertAllDiffer(values);
+    }
+
     private static void assertAllDiffer(Values values) {
-        int[] ids = new int[COUNT];
-        new HashDictionary(values.type())
-                .lookUp(values, IntStream.range(0, COUNT).toArray(), COUNT, ids);
-        assertThat(ids).isEqualTo(IntStream.range(0, COUNT).toArray());
+        int[] all = IntStream.range(0, values.count()).toArray();
+        int[] ids = new int[all.length];
+        new HashDictionary(values.type()).lookUp(values, all, all.length, ids);
+        assertThat(ids).isEqualTo(all);
     }
 
     private static long fold(long word) {

@@ -218,7 +218,7 @@ class ResultWriterTest {
     @Test
     void anySchemaFitsInTheMinimumMemory() {
         for (int leaves : new int[] {1, 12, 500, 20_000}) {
-            assertThat(WriterLimits.forLeaves(leaves).within(0).memoryBytes())
+            assertThat(WriterLimits.forLeaves(leaves, 1).within(0).memoryBytes())
                     .isLessThanOrEqualTo(ResultWriter.MIN_MEMORY_BYTES);
         }
     }
