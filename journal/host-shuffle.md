@@ -48,11 +48,12 @@ second pass is empty. So the threshold is 16 MB, and the driver ends a span once
 
 **A missed key.** A bucket was kept for the next round only if it took under a fifth of a task's memory, and the planner aims at a quarter. Otherwise it was fetched again, which sent 1.97 times a hash
 shuffle's bytes in a test with 100 missed keys. The first idea was to keep the deferred rows sorted by mapper and position. But a row has no position any more once its bucket has been partitioned.
-`DeferredRows` sorts by content instead, which both the copy and a second fetch can do. A bucket that runs out of its output budget, or defers over 64 MB, takes the old way, and so does a join of fixed order.
+`DeferredRows` sorts by content instead, which both the copy and a second fetch can do. The same test, on two executors of one machine, now sends 1.06 times. A bucket that runs out of its output budget, or defers over 64 MB, takes the old way, and so does a join of fixed order.
 
 ## What is left
 
 - Reports still grow with hosts times buckets, and buckets grow with the bytes. They arrive while other mappers run.
 - Under a band, each hot block also has a sample, which stays an object of 200 bytes or more, and padding lists every block of a shared side. That is not simulated.
 - The two passes have about 200,000 tasks at 100 TB. Spark's rate of launching them is not measured.
+- Sixty joins at once in one local application all committed in a heap of 8 GB. They had only 100,000 rows a side, so that says little of sixty large ones.
 - Both passes' files stay on disk until the job ends.
