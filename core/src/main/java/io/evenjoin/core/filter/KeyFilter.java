@@ -3,7 +3,6 @@ package io.evenjoin.core.filter;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.core.key.Key;
 import java.io.Serializable;
-import java.nio.IntBuffer;
 import java.util.BitSet;
 
 /**
@@ -22,17 +21,20 @@ public record KeyFilter(long[][] parts) implements Serializable {
     }
 
     /** Adds a chunk of an {@link EntryLister} to a filter of one part. */
-    public void addAll(IntBuffer fingerprints) {
-        for (int index = 0; index < fingerprints.limit(); index++) {
-            add(fingerprints.get(index));
+    public void addAll(int[] fingerprints) {
+        long[] words = parts[0];
+        for (int fingerprint : fingerprints) {
+            words[wordOf(fingerprint, words)] |= bitsOf(fingerprint);
         }
     }
 
     /** Returns which of a chunk's entries a filter of one part may have. */
-    public BitSet lookUp(IntBuffer fingerprints) {
-        long[] found = new long[fingerprints.limit() / Long.SIZE + 1];
-        for (int index = 0; index < fingerprints.limit(); index++) {
-            found[index >>> 6] |= (mayHave(fingerprints.get(index)) ? 1L : 0L) << index;
+    public BitSet lookUp(int[] fingerprints) {
+        long[] found = new long[fingerprints.length / Long.SIZE + 1];
+        for (int index = 0; index < fingerprints.length; index++) {
+            // Only zero has 64 leading zeros. A branch could not be predicted.
+            found[index >>> 6] |=
+                    (long) (Long.numberOfLeadingZeros(missingBits(fingerprints[index], parts[0])) >>> 6) << index;
         }
         return BitSet.valueOf(found);
     }
@@ -52,8 +54,11 @@ public record KeyFilter(long[][] parts) implements Serializable {
     }
 
     boolean mayHave(long entry) {
-        long[] words = parts[partOf(entry, parts.length)];
-        return (bitsOf(entry) & ~words[wordOf(entry, words)]) == 0;
+        return missingBits(entry, parts[partOf(entry, parts.length)]) == 0;
+    }
+
+    private static long missingBits(long entry, long[] words) {
+        return bitsOf(entry) & ~words[wordOf(entry, words)];
     }
 
     private static int wordOf(long entry, long[] words) {

@@ -6,6 +6,7 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +34,9 @@ public record KeysFirstPlan(
     /** A broadcast join shuffles no row, but decodes and groups them all, and may read them three times. */
     private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.5;
 
+    private static final int MAX_REDUCTION = 256;
+    private static final int BUCKETS_PER_CORE = 4;
+
     public enum Form {
         /** Every worker gets the whole filters. */
         FILTER,
@@ -58,19 +62,23 @@ public record KeysFirstPlan(
     }
 
     /**
-     * Estimates the profile of the rows that are routed.
+     * Estimates the profile of the rows that are routed. The sample may have missed the one row group that has the
+     * partners of all other rows. So the estimate is never too low for the buckets that an even load needs.
      *
      * @param filters null for a side whose filter the driver does not have
      */
-    public Profile kept(Profile all, Both<KeyFilter> filters) {
+    public Profile kept(Profile all, Both<KeyFilter> filters, Tuning tuning) {
         List<KeyCount> keys = all.keys().stream()
                 .map(key -> new KeyCount(key.hash(), kept(key, Side.LEFT, filters), kept(key, Side.RIGHT, filters)))
                 .filter(key -> key.leftRows() + key.rightRows() > 0)
                 .toList();
+        long rowsOfAllBuckets =
+                (long) tuning.cores() * tuning.minTaskRows() * (tuning.workers() == 1 ? 1 : BUCKETS_PER_CORE);
         Both<Long> rows = Both.of(side -> {
             long ofSide = all.rows().on(side);
             long rejected = frequentRows(all.keys(), side, ofSide) - frequentRows(keys, side, ofSide);
-            return Math.max(0, Math.round(keptShares.on(side) * (double) ofSide) - rejected);
+            long least = Math.min(ofSide, Math.max(ofSide / MAX_REDUCTION, rowsOfAllBuckets));
+            return Math.max(least, Math.round(keptShares.on(side) * (double) ofSide) - rejected);
         });
         return new Profile(rows, all.unseenRows(), keys, all.band());
     }

@@ -19,7 +19,6 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -159,7 +158,7 @@ class PartnerTestTest {
                         .filter(chunk -> chunk.part() == part)
                         .map(Chunk::fingerprints)
                         .map(chunk -> new Answers(
-                                chunk.length, other.parts().get(part).lookUp(IntBuffer.wrap(chunk))))
+                                chunk.length, other.parts().get(part).lookUp(chunk)))
                         .toList())
                 .toList();
         return new PartnerTest(
@@ -183,7 +182,7 @@ class PartnerTestTest {
         lister.forEachRemaining(chunks::add);
         List<KeyFilter> parts =
                 Stream.generate(() -> KeyFilter.ofWords(64)).limit(PARTS).toList();
-        chunks.forEach(chunk -> parts.get(chunk.part()).addAll(IntBuffer.wrap(chunk.fingerprints())));
+        chunks.forEach(chunk -> parts.get(chunk.part()).addAll(chunk.fingerprints()));
         return new Listing(chunks, lister.summary(), parts);
     }
 

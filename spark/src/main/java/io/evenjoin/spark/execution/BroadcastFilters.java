@@ -10,7 +10,6 @@ import io.evenjoin.core.filter.Reach;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
-import java.nio.IntBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
@@ -60,7 +59,7 @@ record BroadcastFilters(Broadcast<long[][][]> words, Both<Reach> reaches) implem
         Both<List<int[]>> chunks = listing.collect();
         return wordsOf(Both.of(side -> {
             KeyFilter filter = KeyFilter.ofWords(plan.partWords().on(side));
-            chunks.on(side).forEach(chunk -> filter.addAll(IntBuffer.wrap(chunk)));
+            chunks.on(side).forEach(filter::addAll);
             return filter;
         }));
     }

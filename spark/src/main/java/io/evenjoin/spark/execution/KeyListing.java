@@ -141,7 +141,7 @@ final class KeyListing {
         for (Frame frame : part) {
             KeyFilter filter = filters.on(frame.header().side());
             if (filter != null) {
-                filter.addAll(contentOf(frame).asIntBuffer());
+                filter.addAll(entriesOf(frame));
             }
         }
         return filters;
@@ -160,6 +160,12 @@ final class KeyListing {
         writer.accept(payload.order(ByteOrder.LITTLE_ENDIAN));
         SerializedRows content = SerializedRows.of(payload.array());
         return Frame.of(side, partition, context.partitionId(), 0, 1, content.length(), content);
+    }
+
+    static int[] entriesOf(Frame chunk) {
+        int[] entries = new int[chunk.payload().length() / Integer.BYTES];
+        contentOf(chunk).asIntBuffer().get(entries);
+        return entries;
     }
 
     static ByteBuffer contentOf(Frame frame) {

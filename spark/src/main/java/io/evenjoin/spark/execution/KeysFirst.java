@@ -107,6 +107,7 @@ record KeysFirst(
         };
         TestedScan tested = new TestedScan(spark, scanSpec, operands.layouts(), inputs, plan, source, output);
         return new Routed(
-                new RoutedTables(spark, runner, spec, operands, tested), plan.kept(profile, source.filters()));
+                new RoutedTables(spark, runner, spec, operands, tested),
+                plan.kept(profile, source.filters(), spec.tuning()));
     }
 }

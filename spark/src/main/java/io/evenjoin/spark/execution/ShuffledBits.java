@@ -17,7 +17,6 @@ import io.evenjoin.spark.shuffle.Shuffles;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -102,14 +101,14 @@ final class ShuffledBits implements PartnerSource {
             if (!plan.tested().on(side)) {
                 return Collections.emptyIterator();
             }
-            IntBuffer entries = KeyListing.contentOf(chunk).asIntBuffer();
+            int[] entries = KeyListing.entriesOf(chunk);
             byte[] found = filters.on(side.other()).lookUp(entries).toByteArray();
 
             return List.of(KeyListing.frame(
                             side,
                             chunk.header().mapper(),
                             Integer.BYTES + found.length,
-                            payload -> payload.putInt(entries.limit()).put(found),
+                            payload -> payload.putInt(entries.length).put(found),
                             context))
                     .iterator();
         });
