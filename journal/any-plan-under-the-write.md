@@ -33,6 +33,9 @@ Nothing had needed it. Reading the writer showed three ways in which it changed 
 Whether the write is evenjoin's rests on the listed bytes of the tables. Whether a join is evenjoin's still rests on the estimate, since a wrong one costs only time. In it, an outer join no longer shrinks the side that it keeps.
 Taking every write over a join would have made the commit independent of any size, but would change the files and the time of each tiny statement. That is what `onWriteFallback=fail` does.
 
+The first version took every large join. Three even joins that were then grouped by their key gained nothing, since Spark's join spares that shuffle. They took 18, 21 and 6 CPU seconds against Spark's 17, 20 and 5,
+under an aggregate, a window, and an aggregate of bucketed tables. Such a join is now taken only on evidence of skew, and its write is still evenjoin's.
+
 For Iceberg, Spark's shuffle by partition stays in the plan. There are no tiles to keep whole, and without it each task would write into each partition.
 
 ## Evidence through unions and joins

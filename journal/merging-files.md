@@ -20,6 +20,17 @@ That was 14.8 of the statement's 19.3 CPU seconds. `coalesce(2)` leaves the whol
 
 A merged file keeps the row groups of all the tasks. So it is used only up to 4,096 cores times columns, which keeps a footer near the writer's own limit of 20,000 column chunks. The staging folder holds the result twice for a moment.
 
+## The gain
+
+These are the CPU seconds of single runs on Spark 4.1, for 8 million result rows. The machine was overloaded, so wall times say little.
+
+| | Spark | its operator under evenjoin's writer | merged files | files |
+| --- | --- | --- | --- | --- |
+| `repartition("day")` | 53 | 27 | 19, as the first statement of its kind in the JVM | 31 in each |
+| `coalesce(2)` | 32 | not run | 6 | 2 in each |
+
+The merged files were 8% and 11% larger than Spark's.
+
 ## `ORDER BY` still joins twice
 
 Spark samples the rows for the bounds of its ranges, which runs the join's last stage once more, but not its scan or its shuffle. That was 3.4 of 27.3 CPU seconds. Storing the rows for the sample would cost more:

@@ -252,9 +252,13 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
     else Option.when(!WholeStatements.areTaken && hasBucketedSide(join))("a side is already bucketed by the key")
   }
 
-  /** A value that depends on a row's position must be the same in a query without the write. */
+  /**
+   * A value that depends on a row's position must be the same in a query without the write. And if the rows are grouped by the key,
+   * their further shuffle costs all that our join saves, unless it is skewed.
+   */
   private def isLargeUnderWrite(join: Join): Boolean =
-    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isTagged(join) && alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
+    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isTagged(join) && !TagReusedPartitioning.isGroupedByKey(join) &&
+      alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
 
   /**
    * Whether a broadcast join keeps every row of its large side, so that there is much to write. An inner join may keep

@@ -21,6 +21,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
  */
 object TagReusedPartitioning extends Rule[LogicalPlan] with JoinSelectionHelper {
   private val Reused = TreeNodeTag[Unit]("evenjoin.reusedPartitioning")
+  private val Grouped = TreeNodeTag[Unit]("evenjoin.groupedByKey")
   private val Merged = TreeNodeTag[Unit]("evenjoin.feedsMergeJoin")
 
   /**
@@ -34,13 +35,20 @@ object TagReusedPartitioning extends Rule[LogicalPlan] with JoinSelectionHelper 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     for (operator <- plan.collect { case overJoin if overJoin.children.exists(_.containsPattern(JOIN)) => overJoin }) {
       // Under a write, the upper join is likely to be ours, which reads its sides to their ends.
-      val tags = if (operator.isInstanceOf[Join] && !plan.isInstanceOf[Command]) Seq(Reused, Merged) else Seq(Reused)
+      val tags = operator match {
+        case _: Join if !plan.isInstanceOf[Command] => Seq(Reused, Merged)
+        case _: Aggregate | _: Window => Seq(Reused, Grouped)
+        case _ => Seq(Reused)
+      }
       operator.children.zip(required(operator)).foreach { case (child, wanted) => mark(child, wanted, tags) }
     }
     plan
   }
 
   def isTagged(join: Join): Boolean = join.getTagValue(Reused).nonEmpty
+
+  /** Whether the operator that would be spared its shuffle is an aggregate or a window. */
+  def isGroupedByKey(join: Join): Boolean = join.getTagValue(Grouped).nonEmpty
 
   /** Whether Spark may stream the join's rows into a merge join, which stops reading them once its other side has ended. */
   def feedsMergeJoin(join: Join): Boolean = join.getTagValue(Merged).nonEmpty

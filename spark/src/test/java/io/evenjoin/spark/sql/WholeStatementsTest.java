@@ -198,13 +198,21 @@ class WholeStatementsTest {
     void aJoinInAnEarlierStageIsOursOnlyIfItRepeats(String side, int joins) {
         spark.conf().set(Setting.MIN_PAIRS.key(), Long.MAX_VALUE);
         String query =
-                "SELECT a, n FROM l FULL JOIN (SELECT b, count(a) n FROM %s FULL JOIN r ON a = b GROUP BY b) ON a = b";
+                "SELECT a, n FROM l FULL JOIN (SELECT max(b) b, count(a) n FROM %s FULL JOIN r ON a = b GROUP BY text) ON a = b";
 
         String plan = explain(spark, "INSERT INTO " + table("a bigint, n bigint", "") + " " + query.formatted(side));
 
         assertThat(Pattern.compile("EvenJoin FULL").matcher(plan).results())
                 .as(plan)
                 .hasSize(joins);
+    }
+
+    @Test
+    void anEvenJoinThatIsGroupedByItsKeyStaysSparksUnderOurWrite() {
+        String query = "SELECT a, max(text || b) FROM l JOIN r ON a = b GROUP BY a";
+
+        assertThat(explain(spark, "INSERT INTO " + table("a bigint, x string", "") + " " + query))
+                .contains("EvenJoinWriteRows", "SortMergeJoin");
     }
 
     @Test
