@@ -45,3 +45,9 @@ The CSV's time was not profiled. The survey, which has one core for each file, i
 
 The mark on a CSV's column of figures was lost once a subquery named an expression over it, so `SELECT max(w) FROM (SELECT trim(v) AS w ...)` gave 9 for 10.
 `NumbersAsText` now follows text through aliases, unions, CTEs, generators and subqueries. A column that also holds words is simply text, as it is for Spark and DuckDB.
+
+## Surveying one large CSV on all cores
+
+One core [surveyed 14 MB a second](runs/cost-since-4dc6c761.md). A sample would be faster, but would miss the late value that decides a type. So `CsvSurvey` cuts an uncompressed file at line ends, into ranges of 4 MB.
+A cut may fall inside a quoted field, but the range before it then ends in an open quote. If any range fails, the file is read again from its start, which also gives the error its true line.
+In one profile of 700 MB on a busy machine, the survey took about 65 of 203 CPU seconds, and Spark's own parser 77. JSON still takes one core for each file.

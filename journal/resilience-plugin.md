@@ -83,3 +83,11 @@ The fault harness found no violation in 42 faulted jobs on 5 workers, on a busy 
 - An executor on the same machine is fetched from over the network, as in 0.1: Spark's short cut first asks it for its folders,
   and would wait for a frozen one.
 - The shim has been built and run only against Spark 4.3.
+
+## One jar and one setting
+
+A user of Spark SQL needed a second jar and a dozen settings, and so a silent machine cost nine minutes. The released jar now holds the plugin's classes. The modules stay apart, so the join still cannot import them.
+Spark initialises a driver plugin before it makes its scheduler, and before any executor asks for the settings. So the plugin sets those that are missing.
+
+- `spark.network.timeout` and the heartbeats are left alone. The driver has read them by then, and they govern every call of a user's application. The plugin shortens only the shuffle's own timeout.
+- The HDFS client is left alone too. An executor may fetch the application's jars from HDFS, before it has the class that `fs.hdfs.impl` would name.

@@ -13,3 +13,8 @@ them. And under `spark-submit` the JVM has started before Python does, so `spark
 now added to the driver's class loader too. `.ci/install` tries both.
 
 `report` first was to run the command. That would have lost the session's credentials, and needed Spark 4.3. The page's code moved into the jar instead.
+
+## Installing from a git URL
+
+`pip install git+URL` failed, since only `./release` put the jars into the package. The root's `pyproject.toml` now names a backend of one function, which calls `./release wheel`, so the wheel is made in one way.
+The first version failed after five minutes: the inner pip inherited the outer one's `PEP517_BACKEND_PATH`. The second installed in 5 min 50 s on a busy machine, and `evenjoin demo` verified its result. CI does not repeat that build.

@@ -29,6 +29,7 @@ class DocumentationTest {
             "EvenJoin",
             "EvenJoinAggregate",
             "EvenJoinWrite",
+            "EvenJoinWriteRows",
             "JoinBeforeOverwrite",
             "SharedSide",
             "SnapshotFiles",
