@@ -34,7 +34,7 @@ trait CommittingExec extends UnaryExecNode {
         attempt -> attempt.write()
       } catch {
         case NonFatal(failure) if SparksRun.isOfExpression(failure) =>
-          ApplicationMetrics.of(sparkContext).writeFailed(ErrorKind.USER)
+          ApplicationMetrics.of(session.sparkContext).writeFailed(ErrorKind.USER)
           throw failure
       }
     postMetrics(manifest.files.asScala.toSeq)
@@ -46,6 +46,6 @@ trait CommittingExec extends UnaryExecNode {
     metrics("numOutputBytes").set(files.map(_.bytes).sum)
     metrics("numOutputRows").set(files.map(_.rows).sum)
     metrics("numParts").set(files.filter(_.isInFolder).map(_.folder).distinct.size.toLong)
-    JoinMetrics.post(sparkContext, metrics.values)
+    JoinMetrics.post(session.sparkContext, metrics.values)
   }
 }
