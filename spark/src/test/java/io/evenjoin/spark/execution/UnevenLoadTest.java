@@ -166,7 +166,7 @@ class UnevenLoadTest {
 
     /** With small batches the driver measures less, and leaves this table to the workers. Only a filter keeps them from doing that in the stage of the profile. */
     @ParameterizedTest
-    @CsvSource({"4096, true, false", "256, true, false", "256, k >= 0, true"})
+    @CsvSource({"4096, true, false", "4096, k >= 0, false", "256, true, false", "256, k >= 0, true"})
     void tasksShareALargePage(int batchRows, String filter, boolean hasStage) throws SQLException {
         spark.conf().set(Setting.BATCH_ROWS.key(), batchRows);
         duckDbTable(
