@@ -15,7 +15,7 @@ import java.util.List;
 
 /**
  * The rows of one scan task that its {@link PartnerTest} has rejected. If the join pads them, they go from the reader to
- * the output, and are never packed or stored. In a write, the scan task pads them itself. A lazy or aggregated join has no
+ * the output, and are never packed or stored. In a write, the scan task pads them itself. An aggregated join has no
  * output yet while it routes, so a unit scans the split again for just those rows.
  *
  * @param keptRows the split's other rows

@@ -141,9 +141,7 @@ public final class LazyStages implements Stages {
         }
         Deferral deferral = unit instanceof WorkUnit.Bucket bucket ? bucket.deferral() : Deferral.NONE;
         Both<TileOutcome.Rows> rows = Both.of(side -> {
-            long received = unit instanceof WorkUnit.Scan scan && scan.side() == side
-                    ? scan.rowsToPad()
-                    : unit.fetch().expected().on(side).rows();
+            long received = unit.fetch().expected().on(side).rows();
             long deferred = deferral.rows().on(side);
             return new TileOutcome.Rows(received, 0, unit.owns(side) ? received - deferred : 0, deferred);
         });

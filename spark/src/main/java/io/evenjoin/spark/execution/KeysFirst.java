@@ -66,6 +66,8 @@ record KeysFirst(
         // The splits of a filtered side have been evened out for the present tuning only.
         boolean hasSplits = splits == tuning.cores()
                 || (!inputs.left().isFiltered() && !inputs.right().isFiltered());
+        // A lazy join would scan its files again as its rows are read. Spark's overwrite may have deleted them by then.
+        boolean mayPad = hasSplits && !spec.isLazy() && !spec.hasUnplannedOutput();
         KeysFirstPlanner planner = new KeysFirstPlanner(
                 spec,
                 profile,
@@ -73,9 +75,7 @@ record KeysFirst(
                         inputs.on(side).sizesByPartition(tuning).orElseThrow().stream()
                                 .reduce(Volume.NONE, Volume::plus),
                         inputs.on(side).storedBytes(),
-                        hasSplits
-                                && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores()))
-                                && !spec.hasUnplannedOutput())),
+                        mayPad && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores())))),
                 TaskResults.limitBytes(spark));
         Optional<KeysFirstPlan> chosen =
                 mode.equals("auto") ? planner.best() : planner.forced(Form.valueOf(mode.toUpperCase(Locale.ROOT)));

@@ -3,6 +3,7 @@ package io.evenjoin.spark.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
@@ -10,9 +11,13 @@ import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -83,8 +88,33 @@ class KeysFirstTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"filter", "bits"})
-    void aLazyJoinPadsFromASecondScan(String form) {
-        trial(tables("id", "id + 3960"), JoinType.FULL, "l_k0 = r_k0", form).underSql();
+    void anAggregatedJoinPadsFromASecondScan(String form) {
+        Query totals = new Query(
+                JoinType.FULL, "l_k0 = r_k0 GROUP BY ALL", "count(*) AS c0, count(l_id) AS c1, max(r_id) AS c2");
+        Trial trial = Trial.of(spark, tables("id", "id + 3960"), totals, SEVERAL_PARTS)
+                .with(Setting.KEYS_FIRST, form);
+
+        assertThat(trial.isInOperator()).isTrue();
+        trial.underSql();
+    }
+
+    /** Spark's own overwrite deletes its folder at that point, and the folder may be an input. */
+    @ParameterizedTest
+    @CsvSource({"filter, FULL", "bits, FULL", "filter, LEFT", "bits, ANTI"})
+    void aLazyJoinNeedsNoFileOnceItHasReturnedItsRdd(String form, JoinType type) throws IOException {
+        Tables tables = tables("id", "id + 3960");
+        Trial trial = trial(tables, type, "l_k0 = r_k0", form);
+        Dataset<Row> rows = trial.spark().sql(trial.query().sql()).localCheckpoint(false);
+
+        for (Side side : Side.values()) {
+            Files.move(Path.of(tables.path(side)), folder.resolve("aside-" + side));
+        }
+        rows.write().parquet(trial.out().toString());
+        for (Side side : Side.values()) {
+            Files.move(folder.resolve("aside-" + side), Path.of(tables.path(side)));
+        }
+
+        Reference.check(tables, trial.query(), List.of(trial.out().resolve("*.parquet")));
     }
 
     /** It runs last, because a local Spark forgets its block manager after a fetch failure. */
