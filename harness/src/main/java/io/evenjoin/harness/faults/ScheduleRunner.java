@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
@@ -52,6 +54,9 @@ final class ScheduleRunner {
             description =
                     "PLAIN; TEXT, which gets dictionaries; SMALL, which gets broadcast joins too; or HEX, with hexadecimal ids.")
     private Tables tables = Tables.PLAIN;
+
+    @Option(names = "--conf", paramLabel = "KEY=VALUE", description = "A Spark setting for every job.")
+    private Map<String, String> givenSettings = new TreeMap<>();
 
     @Option(names = "--launcher", description = "The evenjoin to test.")
     private Path launcher = Path.of(System.getProperty("evenjoin.home", "."), "cli/target/evenjoin/bin/evenjoin");
@@ -101,6 +106,12 @@ final class ScheduleRunner {
         return tables;
     }
 
+    Map<String, String> settings() {
+        Map<String, String> settings = new TreeMap<>(tables.settings());
+        settings.putAll(givenSettings);
+        return settings;
+    }
+
     List<String> clientNames() {
         return numbered("client", clients);
     }
@@ -115,7 +126,7 @@ final class ScheduleRunner {
                 catalogFile(),
                 nameNodes,
                 login(),
-                tables.settings());
+                settings());
     }
 
     HdfsLogin login() {

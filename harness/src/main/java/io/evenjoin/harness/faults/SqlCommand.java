@@ -23,7 +23,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -149,7 +148,7 @@ final class SqlCommand implements Callable<Integer> {
         cluster.store().put(reference.folderOf(SqlReference.Clicks.USUAL), Store.CLICKS, workers);
         cluster.store().put(reference.impressions(), Store.IMPRESSIONS, workers);
 
-        Map<String, String> settings = new TreeMap<>(runner.tables().settings());
+        Map<String, String> settings = runner.settings();
         hive.ifPresent(jars -> settings.put(StockSpark.HIVE_JARS, jars.toAbsolutePath() + "/*"));
         if (auto) {
             settings.putAll(Map.of(SqlRequest.MODE, "auto", "spark.evenjoin.minPairs", "100000"));

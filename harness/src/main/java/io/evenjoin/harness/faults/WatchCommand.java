@@ -51,7 +51,7 @@ final class WatchCommand implements Callable<Void> {
                         runner.catalogFile(),
                         List.of(),
                         runner.login(),
-                        runner.tables().settings()))
+                        runner.settings()))
                 .toList();
         try (Store store = new Store(coordinators, clusterFolder, runner.catalogFile())) {
             Cluster cluster = new Cluster(

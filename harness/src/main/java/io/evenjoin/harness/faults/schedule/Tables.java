@@ -13,7 +13,9 @@ public enum Tables {
     /**
      * The key and a column of each are hexadecimal ids, which travel as numbers. Some are null, short or in capitals.
      */
-    HEX(Tables.WITH_HEX);
+    HEX(Tables.WITH_HEX),
+    /** Both have arrays and structs, with nulls at every level and empty arrays. */
+    NESTED(Tables.WITH_NESTED);
 
     private static final String WITH_TEXT = """
             CREATE MACRO words(x, kinds) AS
@@ -31,6 +33,14 @@ public enum Tables {
               SELECT * REPLACE (hashed(device_id) AS device_id), misspelt(md5('' || click_id)::UUID::VARCHAR, u(click_id, 21)) AS visit FROM clicks;
             CREATE OR REPLACE TABLE impressions AS
               SELECT * REPLACE (hashed(device_id) AS device_id, misspelt(md5('' || impression_id)[1:17], u(impression_id, 23)) AS bid) FROM impressions;
+            """;
+
+    private static final String WITH_NESTED = """
+            CREATE MACRO tags(x) AS
+              CASE WHEN x > 0.05 THEN [CASE WHEN n <> 2 THEN 'https://example.com/' || n || '/' || x END FOR n IN range((x * 997)::INTEGER % 5)] END;
+            CREATE OR REPLACE TABLE clicks AS SELECT *, tags(u(click_id, 21)) AS pages FROM clicks;
+            CREATE OR REPLACE TABLE impressions AS
+              SELECT * REPLACE (CASE WHEN bid > 0.1 THEN {'price': nullif(bid, 1), 'deals': tags(u(impression_id, 23))} END AS bid) FROM impressions;
             """;
 
     private final String change;
