@@ -46,6 +46,8 @@ In `StageClaimsTest`, 32,000 simulated cores made 304,000 claims in 5.7 s of one
 - **Claims alone would use newcomers.** A plan for two cores has eight buckets, and six cores were as idle as before. A cluster needs eight for each core and at least 128, as far as its blocks stay large.
 - **Every task that is submitted will claim.** One that starts on a frozen executor never does, and the last units would have waited for it. After 2 s it no longer counts.
 - **A core that was given up is seen at once.** The scheduler is read five times a second, and in the simulation one debt ended several tasks.
+- **Every wait at the cap is a stall.** A backup that had no room for its next copy waited unnoticed. With one of three workers hung, 3 of 1,000 simulated stages never ended, since both others were such backups.
+  That wait now counts, so the cap is lifted after about two minutes, and all 1,000 end. Lifting it at once would break the bound for a worker that is only slow.
 
 ## Tests that changed
 

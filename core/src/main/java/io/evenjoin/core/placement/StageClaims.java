@@ -327,6 +327,8 @@ public final class StageClaims extends CappedStage {
         Worker worker = loads.workerOf(claimant.executor);
         TaskCost cost = costs.get(unit.getAsInt());
         if (!fits(worker, loads.taken(worker), cost, () -> 1) && !keepsBound(worker, loads.taken(worker), cost)) {
+            // The slow attempt may hang. Only a stall then ends the wait.
+            note(Activity.DECLINED);
             return Optional.empty();
         }
         ledger.copy(claimant.account, unit.getAsInt());

@@ -28,6 +28,9 @@ import java.util.Set;
 final class ClaimingCluster {
     private static final double LATENCY = 0.001;
 
+    /** By default, {@link StallPolicy} lifts the cap after a stall of this length. */
+    private static final int LONGEST_STALL_SECONDS = 123;
+
     final List<Executor> executors = new ArrayList<>();
     final List<Integer> unitsInOrderGiven = new ArrayList<>();
 
@@ -54,6 +57,7 @@ final class ClaimingCluster {
     private final Set<Integer> accepted = new HashSet<>();
     private final Map<Integer, Integer> failuresByTask = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
+    private final StallTimer stall = new StallTimer(this::nanos);
     private WorkerHistory history;
     private WorkerPool pool;
     private StageClaims claims;
@@ -189,6 +193,12 @@ final class ClaimingCluster {
         pool.update(cores().count());
         claims.update();
         claims.look(cores());
+        stall.look(
+                claims.takeActivity(),
+                claims.hasRunningTasks() ? StallTimer.Watched.SOME_RAN : StallTimer.Watched.NONE);
+        if (stall.stalled().toSeconds() >= LONGEST_STALL_SECONDS) {
+            claims.lift();
+        }
         pending.addAll(claims.newTasks());
         List<Executor> shuffled = new ArrayList<>(executors);
         Collections.shuffle(shuffled, random);

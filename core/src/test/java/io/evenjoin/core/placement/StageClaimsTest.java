@@ -101,6 +101,18 @@ class StageClaimsTest {
     }
 
     @Test
+    void aHungAttemptIsOvertakenThoughItsBackupsReachTheirCap() {
+        for (int seed = 0; seed < 100; seed++) {
+            for (int from = 1; from < 5; from++) {
+                ClaimingCluster cluster = new ClaimingCluster(3, 1, mixed(12 + seed % 4, new Random(seed)), seed);
+                cluster.at(from, () -> cluster.executors.get(0).speed = 1e-9);
+
+                assertEachOnce(cluster.run(), 12 + seed % 4, "seed " + seed);
+            }
+        }
+    }
+
+    @Test
     void aTaskThatStartsOnAFrozenWorkerIsReplaced() {
         for (int seed = 0; seed < 20; seed++) {
             ClaimingCluster cluster = new ClaimingCluster(3, 1, buckets(1), seed);
