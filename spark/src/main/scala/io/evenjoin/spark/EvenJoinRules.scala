@@ -10,7 +10,7 @@ import io.evenjoin.spark.operator.OperatorRules
 import io.evenjoin.spark.plan.{PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.RerunRules
-import io.evenjoin.spark.scan.VersionedScans
+import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
 import io.evenjoin.spark.sql.SqlRules
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
@@ -63,6 +63,12 @@ import org.apache.spark.sql.SparkSessionExtensions
  */
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
+    // An extension gets its session only when a rule is built. This one is built before the first query, and checks nothing.
+    extensions.injectCheckRule { session =>
+      VectoredReads.turnOffByDefault(session.sparkContext)
+      _ => ()
+    }
+
     RerunRules.replanCaches(extensions) // 1
     SqlRules.restoreOutput(extensions)
     GuardRules.inject(extensions)
