@@ -33,7 +33,8 @@ import scala.jdk.CollectionConverters._
  */
 final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] =
-    if (!queryOf(plan).exists(_.containsPattern(JOIN)) || isSwitchedOff) Nil
+    if (fillsStagedTable(plan)) Seq(StockPlan.of(spark, plan))
+    else if (!queryOf(plan).exists(_.containsPattern(JOIN)) || isSwitchedOff) Nil
     else DeltaPolicy.unsupportedVersion.orElse(knownReason(plan)) match {
       case Some(reason) =>
         WriteFallbackReasons.noteOwnWriter(plan, reason)
@@ -42,6 +43,16 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
     }
 
   private def isSwitchedOff: Boolean = Setting.MODE.choice(spark.sessionState.conf, "auto", "always", "never") == "never"
+
+  /**
+   * Within CREATE or REPLACE TABLE AS, this write only hands the query to Delta, so it must not count as a fallback.
+   * Delta keeps the table's class private.
+   */
+  private def fillsStagedTable(plan: LogicalPlan): Boolean =
+    Some(plan).collect { case write: V2WriteCommand if write.query.containsPattern(JOIN) => write.table }.exists {
+      case relation: DataSourceV2Relation => relation.table.getClass.getName.endsWith("StagedDeltaTableV2")
+      case _ => false
+    }
 
   private def queryOf(plan: LogicalPlan): Option[LogicalPlan] = plan match {
     case write: V2WriteCommand if tableOf(write).nonEmpty => Some(write.query)

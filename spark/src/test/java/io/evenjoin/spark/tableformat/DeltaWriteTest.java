@@ -56,6 +56,17 @@ class DeltaWriteTest extends WriteContract {
     }
 
     @Test
+    void createsATableThoughNoWriteMayFallBack() {
+        SparkSession strict = lake.newSession();
+        strict.conf().set(Setting.ON_WRITE_FALLBACK.key(), "fail");
+        Lake.Table table = lake.table("no_fallback");
+        for (String verb : List.of("CREATE", "REPLACE")) {
+            table.write((session, name) -> (name.equals(table.name) ? strict : session)
+                    .sql(verb + " TABLE " + name + " USING delta AS " + ROWS));
+        }
+    }
+
+    @Test
     void theFilesAreAsTheOptionsAsk() throws SQLException {
         Lake.Table table = lake.table("options").prepare(CREATE);
         table.write((session, name) -> session.sql(ROWS)
