@@ -23,15 +23,17 @@ object TagOrderedFetches extends Rule[LogicalPlan] {
     if (sensitive.size > 1 && all.exists(TagSharedSides.mayBecomeOurs))
       for {
         alike <- sensitive.groupBy(node => (node.nodeName, node.collectLeaves().map(tableOf).toSet)).values
-        // Those of one chain are each under the next.
-        if !alike.exists(top => top.collect { case node if alike.exists(_ eq node) => node }.size == alike.size)
-        use <- alike
+        lowest = alike.filter(countIn(_, alike) == 1)
+        // One that is above all of those has no second use.
+        use <- alike if countIn(use, lowest) < lowest.size
       } use.foreach(_.setTagValue(Ordered, ()))
     plan
   }
 
   /** None for an operator that Spark has added for the one above it, such as a sort. */
   def isTagged(operator: SparkPlan): Option[Boolean] = operator.logicalLink.map(hasTag)
+
+  private def countIn(plan: LogicalPlan, nodes: Seq[LogicalPlan]): Int = plan.collect { case node if nodes.exists(_ eq node) => node }.size
 
   private def hasTag(node: LogicalPlan): Boolean = node match {
     case stage: LogicalQueryStage => hasTag(stage.logicalPlan)

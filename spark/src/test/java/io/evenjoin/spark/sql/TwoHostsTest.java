@@ -68,6 +68,16 @@ class TwoHostsTest {
     }
 
     @Test
+    void alsoUnderAThirdAggregateOfTheSameTable() {
+        Dataset<Row> total = spark.sql("""
+                WITH side AS (SELECT id % 100 k, collect_list(id) d, max(id) e FROM range(0, 6000, 1, 12) GROUP BY k)
+                SELECT count(*), avg(a.e) FROM side a JOIN side b USING (k, d)""");
+
+        assertThat(total.collectAsList().get(0).getLong(0)).isEqualTo(100);
+        assertThat(total.queryExecution().executedPlan().toString()).contains("FetchInOrder");
+    }
+
+    @Test
     void aTruncatedBlockUnderTheShuffleOfAnRddIsFoundOnEitherHost() throws IOException {
         JavaRDD<Long> ids = spark.range(0, 2000, 1, 4).javaRDD().persist(StorageLevel.DISK_ONLY());
         int cache = ids.id();
