@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.ArrayMax;
+import org.apache.spark.sql.catalyst.expressions.ArrayMin;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Between;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
@@ -17,11 +19,16 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Greatest;
+import org.apache.spark.sql.catalyst.expressions.HigherOrderFunction;
+import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
+import org.apache.spark.sql.catalyst.expressions.SortArray;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
@@ -29,7 +36,9 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinBy;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.Expand;
 import org.apache.spark.sql.catalyst.plans.logical.Generate;
+import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.types.ArrayType;
@@ -57,6 +66,9 @@ public final class NumbersAsText {
             Greatest.class,
             Min.class,
             Max.class,
+            ArrayMin.class,
+            ArrayMax.class,
+            SortArray.class,
             SortOrder.class);
 
     /** The name of the input's column, for each column that a query has computed from it as text. */
@@ -90,12 +102,14 @@ public final class NumbersAsText {
 
     private void follow(LogicalPlan operator, List<LogicalPlan> all) {
         asJava(operator.expressions()).forEach(this::followAliases);
-        if (operator instanceof Union) {
-            asJava(operator.children()).forEach(branch -> followByPosition(branch, operator));
+        if (operator instanceof Union || operator instanceof Intersect) {
+            asJava(operator.children()).forEach(branch -> followByPosition(asJava(branch.output()), operator));
         } else if (operator instanceof CTERelationRef use) {
             all.stream()
                     .filter(other -> other instanceof CTERelationDef definition && definition.id() == use.cteId())
-                    .forEach(definition -> followByPosition(definition, use));
+                    .forEach(definition -> followByPosition(asJava(definition.output()), use));
+        } else if (operator instanceof Expand expand) {
+            asJava(expand.projections()).forEach(row -> followByPosition(asJava(row), expand));
         } else if (operator instanceof Generate generate) {
             asJava(generate.generatorOutput()).forEach(column -> note(column, (Expression) generate.generator()));
         }
@@ -103,20 +117,24 @@ public final class NumbersAsText {
 
     private void followAliases(Expression expression) {
         if (expression instanceof Alias alias) {
-            note(alias.toAttribute(), alias.child());
+            note(alias, alias.child());
+        } else if (expression instanceof HigherOrderFunction call) {
+            asJava(call.functions()).stream()
+                    .flatMap(function -> asJava(((LambdaFunction) function).arguments()).stream())
+                    .forEach(parameter -> asJava(call.arguments()).forEach(argument -> note(parameter, argument)));
         }
         asJava(expression.children()).forEach(this::followAliases);
     }
 
-    private void followByPosition(LogicalPlan from, LogicalPlan to) {
-        List<Attribute> values = List.copyOf(asJava(from.output()));
+    private void followByPosition(List<? extends Expression> from, LogicalPlan to) {
+        List<Expression> values = List.copyOf(from);
         List<Attribute> columns = List.copyOf(asJava(to.output()));
         for (int i = 0; i < columns.size(); i++) {
             note(columns.get(i), values.get(i));
         }
     }
 
-    private void note(Attribute column, Expression value) {
+    private void note(NamedExpression column, Expression value) {
         sourceOf(value).ifPresent(source -> sources.put(column.exprId(), source));
     }
 
@@ -127,6 +145,8 @@ public final class NumbersAsText {
             source = column.metadata().contains(MARK)
                     ? Optional.of(column.name())
                     : Optional.ofNullable(sources.get(column.exprId()));
+        } else if (value instanceof NamedLambdaVariable parameter) {
+            source = Optional.ofNullable(sources.get(parameter.exprId()));
         } else {
             source = partsOf(value).stream()
                     .flatMap(part -> sourceOf(part).stream())

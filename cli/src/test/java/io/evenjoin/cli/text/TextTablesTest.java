@@ -181,6 +181,14 @@ class TextTablesTest {
                 table.sparkSession().sql("SELECT (SELECT first(v) FROM figures) > '9'"),
                 table.sparkSession()
                         .sql("SELECT 1 FROM figures WHERE EXISTS (SELECT 1 FROM range(9) WHERE string(id) < v)"),
+                table.sparkSession().sql("SELECT trim(v) w FROM figures GROUP BY ROLLUP (trim(v)) ORDER BY w"),
+                table.sparkSession().sql("SELECT max(w) FROM figures UNPIVOT (w FOR name IN (v))"),
+                table.selectExpr("'9' AS w").intersect(table).sort("w"),
+                table.selectExpr("array_max(collect_list(v))"),
+                table.selectExpr("array_min(collect_list(v))"),
+                table.selectExpr("sort_array(collect_list(v))"),
+                table.selectExpr("array_sort(collect_list(v))"),
+                table.selectExpr("filter(collect_list(v), w -> w > '9')"),
                 table.sort("v"))) {
             assertThatThrownBy(() -> UnreadableColumns.checked(query)).hasMessageContaining("'v' looks like numbers");
         }
