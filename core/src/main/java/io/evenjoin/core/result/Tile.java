@@ -73,6 +73,20 @@ public record Tile(Chunk left, Chunk right) implements OutputBatch {
         lists.accept(RowPairs.of(innerSide, inner.batch(), innerRows, outer.batch(), outerRows, listed));
     }
 
+    /** Lists the pairs by their left rows and then their right, from the one at {@code first}, until the arrays are full. */
+    public RowPairs pairsFrom(long first, int[] leftRows, int[] rightRows) {
+        int count = (int) Math.min(leftRows.length, rows() - first);
+        int leftRow = (int) (first / right.rows());
+        int rightRow = (int) (first % right.rows());
+        for (int at = 0; at < count; leftRow++, rightRow = 0) {
+            int run = Math.min(count - at, right.rows() - rightRow);
+            Arrays.fill(leftRows, at, at + run, left.positions()[left.from() + leftRow]);
+            System.arraycopy(right.positions(), right.from() + rightRow, rightRows, at, run);
+            at += run;
+        }
+        return new RowPairs(left.batch(), leftRows, right.batch(), rightRows, count);
+    }
+
     @Override
     public long rows() {
         return (long) left.rows() * right.rows();

@@ -6,7 +6,6 @@ import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.spark.shim.TaskKill;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import org.apache.spark.TaskContext;
@@ -49,23 +48,10 @@ final class ListedPairs implements Iterator<RowPairs> {
             throw new NoSuchElementException();
         }
         TaskKill.throwIfKilled(task);
-        RowPairs pairs = current instanceof Tile tile ? nextRowsOf(tile) : (RowPairs) current;
+        RowPairs pairs = current instanceof Tile tile
+                ? tile.pairsFrom(rowsDone, ofTile.left(), ofTile.right())
+                : (RowPairs) current;
         rowsDone += pairs.count();
         return pairs;
-    }
-
-    private RowPairs nextRowsOf(Tile tile) {
-        Tile.Chunk left = tile.left();
-        Tile.Chunk right = tile.right();
-        int count = (int) Math.min(TILE_BATCH_ROWS, tile.rows() - rowsDone);
-        int leftRow = (int) (rowsDone / right.rows());
-        int rightRow = (int) (rowsDone % right.rows());
-        for (int at = 0; at < count; leftRow++, rightRow = 0) {
-            int run = Math.min(count - at, right.rows() - rightRow);
-            Arrays.fill(ofTile.left(), at, at + run, left.positions()[left.from() + leftRow]);
-            System.arraycopy(right.positions(), right.from() + rightRow, ofTile.right(), at, run);
-            at += run;
-        }
-        return new RowPairs(left.batch(), ofTile.left(), right.batch(), ofTile.right(), count);
     }
 }

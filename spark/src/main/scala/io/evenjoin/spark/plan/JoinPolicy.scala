@@ -257,7 +257,7 @@ object JoinPolicy extends JoinSelectionHelper with SQLConfHelper {
    * their further shuffle costs all that our join saves, unless it is skewed.
    */
   private def isLargeUnderWrite(join: Join): Boolean =
-    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isTagged(join) && !TagReusedPartitioning.isGroupedByKey(join) &&
+    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isAnywhereBelow(join) && !TagReusedPartitioning.isGroupedByKey(join) &&
       alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
 
   /**

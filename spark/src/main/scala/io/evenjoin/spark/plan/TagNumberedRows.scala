@@ -13,16 +13,22 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 object TagNumberedRows extends Rule[LogicalPlan] {
   private val Numbered = TreeNodeTag[Unit]("evenjoin.numbered")
   private val Repeatable = TreeNodeTag[Unit]("evenjoin.repeatableValues")
+  private val Below = TreeNodeTag[Unit]("evenjoin.belowNumbered")
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     if (LateJoins.mayJoin(plan)) plan.foreach { node =>
       if (numbers(node)) node.children.foreach(mark(_, Numbered))
+      if (numbers(node)) node.children.foreach(_.foreach(_.setTagValue(Below, ())))
       if (!node.isInstanceOf[Aggregate] && drawsRepeatableValues(node)) node.children.foreach(mark(_, Repeatable))
     }
     plan
   }
 
   def isTagged(plan: LogicalPlan): Boolean = has(plan, Numbered)
+
+  /** The same through shuffles and any other operators, whose order of rows follows from that of their input. */
+  def isAnywhereBelow(plan: LogicalPlan): Boolean = plan.getTagValue(Below).nonEmpty ||
+    (!numbers(plan) && (if (plan.children.isEmpty) TagLimitedPlans.streamedChildren(plan) else plan.children).exists(isAnywhereBelow))
 
   /** Whether a column or a filter above it has a value that another query, such as a write of ours, is expected to repeat. */
   def hasRepeatableValues(plan: LogicalPlan): Boolean = has(plan, Repeatable)
@@ -43,7 +49,7 @@ object TagNumberedRows extends Rule[LogicalPlan] {
   }
 
   /** A DataFrame fixes the seeds. Other nondeterministic expressions include the counters of Delta's `MERGE`. */
-  private def isRepeatable(expression: Expression): Boolean = !expression.deterministic && expression.exists {
+  def isRepeatable(expression: Expression): Boolean = !expression.deterministic && expression.exists {
     case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID => true
     case _ => false
   }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.projection
 
+import io.evenjoin.spark.plan.TagNumberedRows
 import scala.collection.compat._
 import scala.collection.mutable
 
@@ -206,6 +207,7 @@ object ProjectionPlanner extends PredicateHelper {
         coalesced.getOrElseUpdate(new Both(left, right), Alias(key, left.name)().toAttribute)
     })
 
+    if (nodes.flatMap(_.expressions).exists(TagNumberedRows.isRepeatable)) planner.steps += new PairsInOrder
     // These two steps look for padding, which later steps replace by rows of nulls.
     val extra = Option.when(indicator)(planner.addIndicator())
     planner.addCoalescedKeys(coalesced.toSeq)

@@ -216,6 +216,22 @@ class ComputedTwiceTest {
                 "SELECT a, b FROM l JOIN r ON a = b");
     }
 
+    /** The hot key's pairs come as tiles, which a writer would list in another order than a query. */
+    @ParameterizedTest
+    @ValueSource(strings = {"l JOIN r", "r JOIN l"})
+    void aWriteAndAQueryAgreeOnThePairsOfAHotKey(String join) {
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 100_000);
+        String pairs = " FROM " + join + " ON if(a < 1500, 0, a) = if(b < 9, 0, b)";
+
+        for (String query : List.of(
+                "SELECT a, b, monotonically_increasing_id() id" + pairs,
+                "SELECT a, b FROM (SELECT a, b, rand(42) chance" + pairs + ") WHERE chance < 0.5")) {
+            assertThat(sorted(written(query)).equals(sorted(spark.sql(query))))
+                    .as(query)
+                    .isTrue();
+        }
+    }
+
     @Test
     void theFirstRowsHaveTheIdsThatAreWritten() {
         assertFirstRowsAreWritten("a = b");
