@@ -25,8 +25,8 @@ import org.apache.spark.sql.execution.datasources.SchemaColumnConvertNotSupporte
 
 /** Turns whatever Spark or Hadoop threw into an error with a code, a problem and a remedy. */
 public final class JobFailures {
-    /** The SQL states of bad data, of raise_error, and of a failed UDF. */
-    private static final String STATES_OF_THE_QUERY = "22...|P0001|39000";
+    /** The SQL states of a subquery with too many rows, of bad data, of raise_error, and of a failed UDF. */
+    private static final String STATES_OF_THE_QUERY = "21000|22...|P0001|39000";
 
     private static final String EVALUATORS =
             "org\\.apache\\.spark\\.(sql\\.(catalyst|errors|execution)|api\\.python|unsafe\\.types)\\..*";

@@ -78,7 +78,8 @@ final case class DirectWrite(
     val text = spark.sessionState.conf.stringRedactionPattern.fold(source.text)(_.replaceAllIn(source.text, "(redacted)"))
     val options = Map(WriteRequest.SQL -> text, "write" -> UUID.randomUUID.toString)
     val request = new WriteRequest(
-      output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning, target.fileOptions)
+      output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning,
+      source.fileOptions(target.fileOptions))
     val write = new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request, () => target.beforeCommit()).withLayout(layout)
     baseline.fold(write)(write.replacing)
   }

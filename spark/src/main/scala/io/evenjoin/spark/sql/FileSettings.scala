@@ -50,7 +50,7 @@ private[spark] object FileSettings extends SQLConfHelper {
       int96 = timestamps == TimestampEncoding.INT96 && columns.exists(hasTimestamp)
       _ <- if (int96) oneOf(Int96Rebase: _*)("corrected") else Right(None)
       maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption.toRight("its maxRecordsPerFile is no number")
-    } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue)
+    } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue, /* limitsBytes = */ true)
   }
 
   /** How Spark's writer stores timestamps under these settings. */

@@ -75,7 +75,7 @@ final class FolderTarget private (
       case SaveMode.Append => Append
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
-      case _ => throw WritePolicy.refusal("its folder exists, and its mode is neither overwrite nor append")
+      case _ => throw WritePolicy.refusal(WritesNothing)
     }
   }
 
@@ -274,6 +274,9 @@ object FolderTarget extends SQLConfHelper {
    * @param isOfBatch whether an id is that of one of the caller's writes, each of which settles its own interrupted run
    */
   final case class Once(id: () => String, record: () => Unit, isOfBatch: String => Boolean)
+
+  /** The one reason to leave a write to Spark that loses no promise. */
+  private[sql] val WritesNothing = "its folder exists, and its mode is neither overwrite nor append"
 
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 

@@ -4,8 +4,9 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.statement.RunningStatement
 import org.apache.spark.internal.Logging
-import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, V2CreateTableAsSelectPlan, V2WriteCommand}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
@@ -35,6 +36,8 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     plan match {
+      case write: InsertIntoHadoopFsRelationCommand if refusal.contains(FolderTarget.WritesNothing) =>
+        note(plan, write.query, s"The write falls back to Spark, and changes nothing: ${FolderTarget.WritesNothing}.")
       case write: InsertIntoHadoopFsRelationCommand =>
         refusal.foreach(why => fallBack(plan, write.query, s"The write falls back to Spark, and is not atomic: $why."))
       case write: V2WriteCommand => ownWriter(write.query, write.table.name)
@@ -59,7 +62,7 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     tag(plan, FormatsReason, reason)
   }
 
-  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted) {
+  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted && !mayHaveDroppedItsTable) {
     throw new EvenJoinException(ErrorCode.UNSUPPORTED_WRITE, reason, s"Change the statement, or set ${Setting.ON_WRITE_FALLBACK.key} to warn.")
   }
 
@@ -71,6 +74,12 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     operator.getTagValue(SparkPlan.LOGICAL_PLAN_TAG).flatMap { write =>
       write.getTagValue(FormatsReason).orElse(write.getTagValue(Reason).filter(_ => operator.children.isEmpty || runsOurJoin(operator)))
     }
+
+  /** Before Spark 4.1, `saveAsTable` drops the old table before any rule sees the statement. A refusal would leave no table at all. */
+  private def mayHaveDroppedItsTable: Boolean = SparkSession.getActiveSession.flatMap(RunningStatement.outermost).exists { statement =>
+    // Hive's command is in a jar that may be missing.
+    statement.nodeName.endsWith("TableAsSelectCommand") && statement.productIterator.contains(SaveMode.Overwrite)
+  }
 
   /** Only a write's first plan counts. Adaptive execution plans it again, and cannot take it from us then. */
   private def fallBack(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = {

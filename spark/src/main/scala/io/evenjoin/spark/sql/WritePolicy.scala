@@ -5,6 +5,7 @@ import io.evenjoin.core.error.ErrorKind.USER
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
+import scala.jdk.CollectionConverters._
 
 /**
  * Decides whether a write uses our writer and commit. It falls back to Spark wherever our files or
@@ -16,13 +17,18 @@ object WritePolicy {
   def plan(command: LogicalPlan): Option[Either[String, DirectWrite]] = targetOf(command).map { found =>
     for {
       target <- found
-      direct <- LayoutOfFiles.writeOf(target).map(Right(_)).getOrElse(WriteSource.of(target.columns, target.query).map(DirectWrite(_, target)))
+      direct <- LayoutOfFiles.writeOf(target).map(Right(_)).getOrElse(sourceOf(target).map(DirectWrite(_, target)))
       _ <- unlessRefused(direct.check(SparkSession.active))
     } yield direct
   }
 
   /** For a target to throw, if it finds a reason to fall back only when it looks at its output. */
   def refusal(reason: String): EvenJoinException = new EvenJoinException(ErrorCode.BAD_OPTION, s"$reason.", "Run the statement again.")
+
+  private def sourceOf(folder: WriteTarget): Either[String, WriteSource] = WriteSource.of(folder.columns, folder.query).map {
+    case rows: WrittenRows => rows.inFolder(folder.partitioning.fields.asScala.map(_.ordinal).toSeq)
+    case join => join
+  }
 
   private def targetOf(command: LogicalPlan): Option[Either[String, WriteTarget]] = command match {
     case write: InsertIntoHadoopFsRelationCommand => Some(FolderTarget.of(write))

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.plan.WholeStatements
+import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.SparkPlan
@@ -17,6 +18,8 @@ trait WriteSource {
 
   /** Keeps what was decided of its joins, if the query is planned again. */
   def keep(): Unit
+
+  def fileOptions(asked: FileOptions): FileOptions = asked
 
   def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
 }

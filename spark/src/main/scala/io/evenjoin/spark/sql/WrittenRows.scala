@@ -4,18 +4,35 @@ import io.evenjoin.spark.aggregate.AggregateBeforeJoin
 import io.evenjoin.spark.asof.PartialFirstRows
 import io.evenjoin.spark.plan.{JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.rerun.RecordWrittenShuffles
+import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, NamedExpression}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Empty2Null, NamedExpression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.{PlanLater, SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.types.StringType
 
 /** A query with a large join somewhere in it, whose last operators are Spark's. Our writer takes their rows, in their tasks. */
-final class WrittenRows private (columns: Seq[NamedExpression], val query: LogicalPlan, val join: Join) extends WriteSource {
+final class WrittenRows private (columns: Seq[NamedExpression], val query: LogicalPlan, val join: Join, isOfFolder: Boolean = false)
+    extends WriteSource {
   override def operator(direct: DirectWrite): SparkPlan = EvenJoinWriteRowsExec(direct, PlanLater(rows))
 
   override def keep(): Unit = ()
+
+  override def fileOptions(asked: FileOptions): FileOptions = if (isOfFolder) asked.ofAnyBytes else asked
+
+  /**
+   * The same rows for a plain folder, where a task's rows of one partition share a file, as in Spark.
+   *
+   * @param partitionColumns their ordinals. An empty text has the folder of null.
+   */
+  private[sql] def inFolder(partitionColumns: Seq[Int]): WrittenRows = {
+    val withNulls = columns.zipWithIndex.map { case (column, ordinal) =>
+      if (partitionColumns.contains(ordinal) && column.dataType == StringType) Alias(Empty2Null(column), column.name)() else column
+    }
+    new WrittenRows(withNulls, query, join, isOfFolder = true)
+  }
 
   /** The written rows, ready to be planned. */
   private[sql] def rows: LogicalPlan = {

@@ -9,8 +9,13 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 private[spark] object RunningStatement {
 
   /** Its plan before the optimizer, which has neither the versions of files nor the current time. */
-  def analyzed(spark: SparkSession): Option[LogicalPlan] = for {
-    id <- Option(spark.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+  def analyzed(spark: SparkSession): Option[LogicalPlan] = planOf(spark, SQLExecution.EXECUTION_ID_KEY)
+
+  /** The same of the statement that has started it, as `CREATE TABLE ... AS` starts a write. */
+  def outermost(spark: SparkSession): Option[LogicalPlan] = planOf(spark, SQLExecution.EXECUTION_ROOT_ID_KEY)
+
+  private def planOf(spark: SparkSession, idKey: String): Option[LogicalPlan] = for {
+    id <- Option(spark.sparkContext.getLocalProperty(idKey))
     execution <- Option(SQLExecution.getQueryExecution(id.toLong))
   } yield execution.analyzed
 

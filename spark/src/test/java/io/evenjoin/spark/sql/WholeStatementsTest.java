@@ -5,6 +5,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.apache.spark.sql.functions.max;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -144,6 +145,76 @@ class WholeStatementsTest {
         // A reader finds the row groups of a split by their offsets.
         spark.conf().set("spark.sql.files.maxPartitionBytes", 8000);
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(query));
+    }
+
+    /** A shuffle keeps the order of each task's rows, so these values depend on who has run the join. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a, b, rand(42) x FROM (%s)",
+                "SELECT a, b FROM (%s) TABLESAMPLE (50 PERCENT) REPEATABLE (1)"
+            })
+    void aQueryRepeatsTheValuesThatAWriteDrawsAfterAShuffle(String draw) {
+        String query = draw.formatted("SELECT /*+ REPARTITION(2) */ a, b FROM l FULL JOIN r ON a = b");
+
+        spark.sql(query).write().parquet(out.toString());
+
+        assertThat(out.resolve("_manifest.json")).exists();
+        assertThat(sorted(spark.read().parquet(out.toString()))).isEqualTo(sorted(spark.sql(query)));
+    }
+
+    @Test
+    void allFilesOfATaskButItsLastHaveTheMostRowsAllowed() {
+        spark.sql("SELECT /*+ REPARTITION(1) */ a, b FROM l FULL JOIN r ON a = b")
+                .write()
+                .option("maxRecordsPerFile", 300)
+                .parquet(out.toString());
+
+        assertThat(out.resolve("_manifest.json")).exists();
+        assertThat(rowsByFile("a").values()).map(List::size).containsExactly(300, 300, 300, 300, 300, 300, 200);
+    }
+
+    @Test
+    void nullsAndEmptyTextsShareTheFileOfTheirFolder() {
+        spark.sql("SELECT a, if(a % 2 = 0, '', NULL) p" + FROM + " ORDER BY a")
+                .write()
+                .partitionBy("p")
+                .parquet(out.toString());
+
+        assertThat(out.resolve("_manifest.json")).exists();
+        assertThat(rowsByFile("a").keySet()).as("of one coalesced task").hasSize(1);
+    }
+
+    @Test
+    void aSubqueryOfSeveralRowsThrowsSparksError() {
+        assertThatThrownBy(() -> spark.sql("SELECT n, (SELECT b FROM r) b FROM (%s)".formatted(GROUPS))
+                        .write()
+                        .parquet(out.toString()))
+                .hasMessageContaining("SCALAR_SUBQUERY_TOO_MANY_ROWS")
+                .hasMessageNotContaining("JOB_FAILED");
+    }
+
+    @Test
+    void aRequiredCommitDoesNotChangeTheModesThatWriteNothing() {
+        spark.conf().set(Setting.ON_WRITE_FALLBACK.key(), "fail");
+        spark.range(3).write().parquet(out.toString());
+
+        spark.sql(GROUPS).write().mode("ignore").parquet(out.toString());
+        assertThatThrownBy(() -> spark.sql(GROUPS).write().parquet(out.toString()))
+                .hasMessageContaining("PATH_ALREADY_EXISTS");
+
+        assertThat(spark.read().parquet(out.toString()).count()).isEqualTo(3);
+    }
+
+    @Test
+    void aRequiredCommitLeavesTheOldTableOrTheNew() {
+        spark.conf().set(Setting.ON_WRITE_FALLBACK.key(), "fail");
+        String table = table("id bigint", "");
+
+        Throwable refusal = catchThrowable(
+                () -> spark.sql(GROUPS).write().mode("overwrite").format("json").saveAsTable(table));
+
+        assertThat(spark.table(table).columns()).hasSize(refusal == null ? 3 : 1);
     }
 
     @Test

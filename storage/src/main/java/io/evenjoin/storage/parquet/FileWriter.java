@@ -137,7 +137,7 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
         boolean hasRoomFor(EncodedRowGroup group) {
             return footer.getNum_rows() + group.rows()
                             <= Math.min(limits.fileRows(), layout.options().maxFileRows())
-                    && bytes < limits.fileBytes()
+                    && (bytes < limits.fileBytes() || !layout.options().limitsBytes())
                     && (long) footer.getRow_groupsSize() * columnPaths.size() < MAX_FILE_CHUNKS;
         }
 

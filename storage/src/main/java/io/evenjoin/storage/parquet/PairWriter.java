@@ -27,18 +27,26 @@ final class PairWriter {
 
     private final Both<DistinctRows> distinct = Both.of(side -> new DistinctRows());
     private final EqualColumns equalColumns;
+    private long writtenRows;
 
     PairWriter(RowGroups groups) {
         this.groups = groups;
         this.equalColumns = new EqualColumns(groups.layout(), groups.schema());
     }
 
+    /** Ends the row groups wherever a file has the most rows that the user allows, so that it is filled to that number. */
     void write(RowPairs pairs) {
+        long fileRows = groups.layout().options().maxFileRows();
         for (int from = 0, to; from < pairs.count(); from = to) {
             to = Math.min(
                     endOfKind(pairs.leftRows(), from, pairs.count()),
                     endOfKind(pairs.rightRows(), from, pairs.count()));
+            to = from + (int) Math.min(to - from, fileRows - writtenRows % fileRows);
             write(pairs, from, to);
+            writtenRows += to - from;
+            if (writtenRows % fileRows == 0) {
+                groups.encoders().forEach(RowGroupEncoder::flush);
+            }
         }
     }
 

@@ -85,6 +85,22 @@ class FileWriterTest {
     }
 
     @Test
+    void aFileMayBeAllowedAnyBytes() {
+        WriterLimits smallFiles = new WriterLimits(16 << 10, 16 << 10, 16 << 10, 64 << 10, ROWS, ROWS, 100);
+        sample.addPairs(IntStream.range(0, ROWS).toArray(), new int[ROWS]);
+
+        for (FileOptions options : List.of(FileOptions.DEFAULT, FileOptions.DEFAULT.ofAnyBytes())) {
+            FileSource files = () -> new NewFile("a", OutputStream.nullOutputStream());
+            try (ResultWriter writer = new ResultWriter(sample.layout().with(options), files, smallFiles)) {
+                writer.accept(sample.outputs.get(0));
+                writer.accept(sample.outputs.get(0));
+
+                assertThat(writer.finish()).hasSize(options.limitsBytes() ? 2 : 1);
+            }
+        }
+    }
+
+    @Test
     void nothingIsWrittenAfterAFailedWriteAndTheTaskGetsItsError() {
         RuntimeException failure = new IllegalStateException("too few replicas");
         Disk disk = new Disk(() -> {
