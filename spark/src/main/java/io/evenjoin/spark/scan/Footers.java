@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
@@ -36,7 +38,7 @@ public final class Footers {
     private static final int FILES_PER_JOB = 100_000;
 
     private static final int MIN_TASK_FILES = 32;
-    private static final int MAX_TASK_FILES = 2000;
+    private static final int MAX_TASK_FILES = 500;
     private static final int THREADS_PER_TASK = 8;
 
     public interface Reader<T> extends Serializable {
@@ -53,7 +55,8 @@ public final class Footers {
 
     /**
      * Returns a value for each file. If a worker fails on a file, the driver reads it. So a bad file gives the same error
-     * either way, and one worker's broken link to the file system fails no job.
+     * either way, and one worker's broken link to the file system fails no job. The driver also reads the rest if the
+     * workers are gone or held, since this runs before a job's monitor could end the wait.
      */
     public static <T> List<T> read(
             SparkContext spark, SQLConf conf, List<InputFile> files, Configuration hadoop, Reader<T> reader) {
@@ -70,8 +73,18 @@ public final class Footers {
                     new ListRdd<>(spark, List.of(), tasks),
                     (ofTask, context) -> List.of(inTask(ofTask, shared.value().value(), reader, context))
                             .iterator());
-            PlainStage.collect("footers", stage, conf).forEach(values::addAll);
+            Map<Integer, List<T>> read = PlainStage.collectUnlessStalled("footers", stage, conf);
+            for (int task = 0; task < tasks.size(); task++) {
+                values.addAll(read.getOrDefault(
+                        task, Collections.nCopies(tasks.get(task).size(), null)));
+            }
+            if (read.size() < tasks.size()) {
+                LoggerFactory.getLogger(Footers.class)
+                        .warn("No worker is reading footers, so the driver reads the rest");
+                break;
+            }
         }
+        values.addAll(Collections.nCopies(files.size() - values.size(), null));
         List<InputFile> unread = IntStream.range(0, files.size())
                 .filter(index -> values.get(index) == null)
                 .mapToObj(files::get)

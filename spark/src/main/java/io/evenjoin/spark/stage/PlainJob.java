@@ -4,12 +4,9 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
 import java.util.List;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
-import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.internal.SQLConf;
-import scala.concurrent.Await;
 import scala.concurrent.duration.Duration;
 
 /**
@@ -32,7 +29,7 @@ public final class PlainJob {
         tasks.context().setInterruptOnCancel(true);
         while (true) {
             try {
-                await(results.submitUnfinished());
+                PlainStage.await(results.submitUnfinished(), results, Duration.Inf());
                 return results.values();
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                 boolean resubmits = retries.shouldResubmit(failure, results.finished());
@@ -43,17 +40,6 @@ public final class PlainJob {
                     throw failure;
                 }
             }
-        }
-    }
-
-    private static void await(SimpleFutureAction<?> job) {
-        try {
-            Await.result(job, Duration.Inf());
-        } catch (InterruptedException interrupt) {
-            job.cancel();
-            throw JobFailures.interrupted(interrupt);
-        } catch (TimeoutException ofSpark) {
-            throw JobFailures.of(ofSpark);
         }
     }
 }

@@ -2,7 +2,10 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
+import io.evenjoin.spark.settings.Setting;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.rdd.RDD;
@@ -16,13 +19,30 @@ public final class PlainStage {
 
     /** Returns the one value of each partition. Finished tasks are kept while {@link RetryPolicy} submits the others again. */
     public static <T> List<T> collect(String name, RDD<T> tasks, SQLConf conf) {
+        return run(name, tasks, conf, Duration.Inf()).values();
+    }
+
+    /**
+     * Likewise, for work that the caller can do by itself. It gives the remaining tasks up once none has finished for the
+     * timeout, and returns the values so far by partition.
+     */
+    public static <T> Map<Integer, T> collectUnlessStalled(String name, RDD<T> tasks, SQLConf conf) {
+        return run(
+                        name,
+                        tasks,
+                        conf,
+                        Duration.fromNanos(TimeUnit.SECONDS.toNanos(Setting.TIMEOUT_SECONDS.number(conf))))
+                .byPartition();
+    }
+
+    private static <T> TaskResults<T> run(String name, RDD<T> tasks, SQLConf conf, Duration patience) {
         TaskResults<T> results = new TaskResults<>(tasks);
         RetryPolicy.ForStage retries =
                 new RetryPolicy.ForStage(name, RetryPolicy.inputTimeout(tasks.context(), conf), System.nanoTime());
         while (true) {
             try {
-                await(results.submitUnfinished());
-                return results.values();
+                await(results.submitUnfinished(), results, patience);
+                return results;
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                 if (!retries.shouldResubmit(failure, results.finished())) {
                     throw failure;
@@ -31,15 +51,30 @@ public final class PlainStage {
         }
     }
 
-    /** Waits for a job, and throws its failure. An interrupt cancels it. */
-    public static void await(SimpleFutureAction<?> job) {
+    /** Waits for a job, and throws its failure. An interrupt cancels it, and so does a wait in which no task finishes. */
+    static void await(SimpleFutureAction<?> job, TaskResults<?> results, Duration patience) {
         try {
+            for (int finished = results.finished(); !endsWithin(job, patience); finished = results.finished()) {
+                if (results.finished() == finished) {
+                    job.cancel();
+                    return;
+                }
+            }
             Await.result(job, Duration.Inf());
         } catch (InterruptedException interrupt) {
             job.cancel();
             throw JobFailures.interrupted(interrupt);
         } catch (TimeoutException ofSpark) {
             throw JobFailures.of(ofSpark);
+        }
+    }
+
+    private static boolean endsWithin(SimpleFutureAction<?> job, Duration time) throws InterruptedException {
+        try {
+            Await.ready(job, time);
+            return true;
+        } catch (TimeoutException stillRunning) {
+            return false;
         }
     }
 }

@@ -7,18 +7,23 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.scan.InputFile;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A file's length is its number. No file is opened. */
 class FootersTest {
     private static final List<InputFile> FILES = IntStream.range(0, 200)
             .mapToObj(file -> new InputFile(URI.create("file:/table/" + file), file))
             .toList();
+
+    private static final CompletableFuture<Void> THAWED = new CompletableFuture<>();
 
     private static SparkSession spark;
 
@@ -63,6 +68,28 @@ class FootersTest {
                 }))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessage("file:/table/150 is bad");
+    }
+
+    /** The tasks never finish, as if all workers were frozen or gone. */
+    @Test
+    @Timeout(60)
+    void theDriverReadsTheFilesIfNoTaskFinishes() {
+        SQLConf impatient = spark.sessionState().conf().clone();
+        impatient.setConfString(Setting.TIMEOUT_SECONDS.key(), "1");
+        try {
+            List<Long> read =
+                    Footers.read(spark.sparkContext(), impatient, FILES, new Configuration(false), (file, hadoop) -> {
+                        if (!onDriver()) {
+                            THAWED.join();
+                        }
+                        return file.lengthBytes();
+                    });
+
+            assertThat(read)
+                    .isEqualTo(FILES.stream().map(InputFile::lengthBytes).toList());
+        } finally {
+            THAWED.complete(null);
+        }
     }
 
     private static List<String> read(Footers.Reader<String> reader) {
