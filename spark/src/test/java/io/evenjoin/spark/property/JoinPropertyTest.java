@@ -18,11 +18,13 @@ import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.parquet.ParquetLayouts;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
@@ -122,6 +125,41 @@ class JoinPropertyTest {
 
         if (Dice.runsAllCases()) {
             assertThat(withChunks).hasValueGreaterThan(CASES / 8);
+        }
+    }
+
+    @Test
+    void aRegroupedResultHasTheTrueRowsInEachFolder() {
+        int cases = CASES / 2;
+        AtomicInteger regrouped = new AtomicInteger();
+
+        Dice.check(cases, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            JoinType type = dice.pick(JoinType.FULL, JoinType.LEFT, dice.pick(JoinType.values()));
+            Query query = new Query(type, Query.of(type, tables, dice).on(), "*");
+            Trial trial = Trial.of(spark, tables, query, Trial.tinySizes(dice))
+                    .with(Setting.HOST_SHUFFLE, dice.pick("off", "auto", "always"));
+            String ofLeft = dice.pick("l_v % 5", "get(array('', 'a/b', 'x=y %'), int(l_id % 4))");
+            String value = type.emitsPairs() ? dice.pick(ofLeft, "r_v % 3", "(l_v + r_v) % 4") : ofLeft;
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(2) ? "yes" : null);
+            int folders = trial.regrouped(value);
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+
+            if (Files.exists(trial.out().resolve(Manifest.FILE_NAME))) {
+                // A null and an empty text share a folder, and each gets a file in it.
+                assertThat(Manifest.read(
+                                        new Configuration(),
+                                        new org.apache.hadoop.fs.Path(
+                                                trial.out().toUri()))
+                                .files())
+                        .hasSizeBetween(folders, folders + 1);
+                regrouped.addAndGet(folders > 1 ? 1 : 0);
+            }
+        });
+
+        if (Dice.runsAllCases()) {
+            assertThat(regrouped).hasValueGreaterThan(cases / 2);
         }
     }
 
@@ -233,6 +271,24 @@ class JoinPropertyTest {
                 .filteredOn(stage -> stage.name().matches(routings))
                 .isNotEmpty()
                 .allMatch(stage -> stage.retries() > 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FULL", "ANTI"})
+    @Order(LAST)
+    void lostMapOutputAndCopiesAreMadeAgainInEveryRound(JoinType type) {
+        Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
+        Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
+        Map<Setting, Integer> sizes = Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2);
+        Trial trial = Trial.of(spark, tables, query, sizes).with(Setting.HOST_SHUFFLE, "auto");
+
+        JoinReport report =
+                trial.withProfile(truth -> Profile.EMPTY, FaultInjector.losingAllBefore("(join|pad) .*|route [^1]"));
+
+        assertThat(report.stages())
+                .filteredOn(stage -> stage.retries() > 0)
+                .extracting(StageSpan::name)
+                .contains("join 1", "route 2", "route 3", "pad " + report.rounds());
     }
 
     @Test

@@ -24,6 +24,7 @@ import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.NewFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -134,6 +135,32 @@ record Trial(SparkSession spark, Tables tables, Query query, Map<Setting, Intege
         assertThat(manifest.rows())
                 .isEqualTo(spark.read().parquet(copy.toString()).count());
         return manifest.report();
+    }
+
+    /** Partitioned by a further column with this value, with the small files regrouped. Returns how many folders it has. */
+    int regrouped(String value) {
+        with(Setting.REGROUP_SMALL_FILES, "always");
+        spark.sql(query.sql())
+                .selectExpr("*", value + " AS p")
+                .write()
+                .partitionBy("p")
+                .parquet(out.toString());
+
+        File[] folders = out.toFile().listFiles(File::isDirectory);
+        assertThat(out.toFile().list()).noneMatch(name -> name.endsWith(".parquet"));
+        if (folders.length == 0) {
+            assertThat(Reference.rows(tables, query)).as(query.sql()).isZero();
+            return 0;
+        }
+        check(() -> Reference.check(
+                tables, query, "FROM read_parquet('" + out + "/*/*.parquet', hive_partitioning = false)"));
+        assertThat(spark.read()
+                        .parquet(out.toString())
+                        .where("NOT string(p) <=> nullif(string(" + value + "), '')")
+                        .count())
+                .as("rows in a wrong folder")
+                .isZero();
+        return folders.length;
     }
 
     /** Only the files that the successful attempts name are read. */

@@ -75,7 +75,7 @@ final class FaultInjector {
         inFlight.clear();
     }
 
-    boolean triggered() {
+    synchronized boolean triggered() {
         return calls.size() > faultyCall;
     }
 
@@ -99,9 +99,9 @@ final class FaultInjector {
     }
 
     private Object call(Store store, Method method, Object[] arguments) throws Throwable {
-        boolean now = calls.size() == faultyCall;
-        calls.add(method.getName() + (arguments == null ? "" : List.of(arguments)));
-        listener.accept(calls.get(calls.size() - 1));
+        String call = method.getName() + (arguments == null ? "" : List.of(arguments));
+        boolean now = number(call) == faultyCall;
+        listener.accept(call);
         if (now) {
             meanwhile.run();
         }
@@ -123,6 +123,12 @@ final class FaultInjector {
             throw new IOException("Connection reset");
         }
         return result;
+    }
+
+    /** A commit of many files makes its calls from several threads. */
+    private synchronized int number(String call) {
+        calls.add(call);
+        return calls.size() - 1;
     }
 
     private Object invoke(Store store, Method method, Object[] arguments) throws Throwable {

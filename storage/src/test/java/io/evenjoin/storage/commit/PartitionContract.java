@@ -79,6 +79,47 @@ abstract class PartitionContract extends CommitFaultContract {
         PartitionFolders.changeAll(old, any -> Failable.get(() -> all.await(1, TimeUnit.MINUTES)));
     }
 
+    /** The files move into their staged folders, and then into the output's. The fault hits the middle of each. */
+    @Test
+    @Tag("exhaustive")
+    void anAppendThatFailsAmongParallelMovesAddsItsRowsOnce() throws IOException {
+        List<String> old =
+                IntStream.range(10, 30).mapToObj(i -> "day=" + i + " old").toList();
+        List<String> added =
+                old.stream().map(content -> content.replace("old", "new")).toList();
+        List<String> all = Stream.concat(old.stream(), added.stream()).sorted().toList();
+        CommitFixture counted = newFixture();
+        FaultInjector counter = FaultInjector.none();
+        appendCalmly(counted, old);
+        commit(inPlace(counted, counter, appending(added)), KEEP, added);
+        int[] moves = IntStream.range(0, counter.calls().size())
+                .filter(call -> counter.calls().get(call).matches("rename.*day=\\d+/[^/]*]"))
+                .toArray();
+        assertThat(moves).hasSize(40);
+
+        for (Fault fault : faults()) {
+            for (int call : List.of(moves[10], moves[30])) {
+                CommitFixture fixture = newFixture();
+                appendCalmly(fixture, old);
+                FaultInjector injector = FaultInjector.failing(call, fault);
+                Throwable failure =
+                        catchThrowable(() -> commit(inPlace(fixture, injector, appending(added)), KEEP, added));
+                injector.dropLeases();
+
+                assertThat(injector.triggered()).isTrue();
+                if (failure == null || !isUnknown(failure)) {
+                    assertThat(visible(fixture, "out")).as("%s", fault).isEqualTo(failure == null ? all : old);
+                }
+                if (failure != null) {
+                    appendCalmly(fixture, added);
+                }
+                injector.arrive();
+                assertThat(visible(fixture, "out")).as("%s", fault).isEqualTo(all);
+                assertThat(hidden(fixture)).isEmpty();
+            }
+        }
+    }
+
     @Test
     @Tag("exhaustive")
     void aPartitionedOverwriteIsAllOrNothing() throws IOException {
