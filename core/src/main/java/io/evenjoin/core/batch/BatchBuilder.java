@@ -1,6 +1,7 @@
 package io.evenjoin.core.batch;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,19 @@ public final class BatchBuilder {
     public void gather(Batch source, int[] positions, int from, int to) {
         for (int i = 0; i < columns.length; i++) {
             columns[i].gather(source.column(i), positions, from, to);
+        }
+    }
+
+    /** Likewise, with nulls in all columns but the kept ones. */
+    public void gather(Batch source, int[] positions, int from, int to, BitSet kept) {
+        for (int i = 0; i < columns.length; i++) {
+            if (kept.get(i)) {
+                columns[i].gather(source.column(i), positions, from, to);
+            } else {
+                for (int row = from; row < to; row++) {
+                    columns[i].appendNull();
+                }
+            }
         }
     }
 

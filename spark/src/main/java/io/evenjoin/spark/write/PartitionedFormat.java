@@ -58,8 +58,11 @@ record PartitionedFormat(ResultLayout layout, HivePartitionIndex.Spec folders, L
     }
 
     OutputSink<ArrayList<DataFile>> writer(FileSource files, long memoryBytes, ParkedRows parked) {
-        FolderBuffers buffers =
-                new FolderBuffers(columnTypes(), Math.min(memoryBytes, layout.writerMemoryBytes()), new ExecutorDisk());
+        FolderBuffers buffers = new FolderBuffers(
+                columnTypes(),
+                Both.of(layout::storedColumns),
+                Math.min(memoryBytes, layout.writerMemoryBytes()),
+                new ExecutorDisk());
         WriterPool pool = new WriterPool(layout, memoryBytes - buffers.replayBytes(), FolderWriters.MAX_WRITERS);
         FolderIndex index = new CachedFolderIndex(new HivePartitionIndex(folders), columns);
         int openFiles = files.isLocal() ? FolderWriters.MAX_WRITERS : FolderWriters.MAX_REMOTE_FILES;

@@ -1,22 +1,32 @@
 package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.input_file_name;
 import static org.apache.spark.sql.functions.regexp_extract;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import io.evenjoin.core.size.Refusal;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.Partitioning;
+import io.evenjoin.spark.write.SizeLimit;
+import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Dataset;
@@ -108,6 +118,30 @@ class PartitionedWriteTest {
                     .doesNotHaveDuplicates()
                     .doesNotContain(ours);
         }
+    }
+
+    /** Whoever may read the result's folder can read the staged files, and Spark's I/O encryption does not cover them. */
+    @Test
+    void parkedRowsHaveNoValueThatTheResultLacks() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.conf().set(Setting.REGROUP_SMALL_FILES.key(), "always");
+        Dataset<Row> masked = spark.sql("""
+                SELECT day, concat('shown', sha1(concat(email, b))) AS masked
+                FROM (SELECT k, day, concat('secret', text) AS email FROM l WHERE k > 0) JOIN r USING (k)""");
+        Partitioning byDay = new Partitioning(List.of(new Partitioning.Field(0, "day")), "UTC");
+        SizeLimit limit = new SizeLimit(Optional.empty(), Refusal.UNQUOTED);
+        StringBuilder staged = new StringBuilder();
+
+        CommittedJoin.run(
+                masked, new WriteRequest(ours.toString(), false, "l", "r", Map.of(), limit, byDay), (stage, done) -> {
+                    if (stage.equals("regroup")) {
+                        FileUtils.listFiles(ours.getParent().toFile(), null, true)
+                                .forEach(file -> staged.append(contentOf(file, ISO_8859_1)));
+                    }
+                });
+
+        assertThat(Stream.of("shown", "secret").filter(staged.toString()::contains))
+                .containsExactly("shown");
     }
 
     /** Each task has over 8 MB for the first folder, so it writes the rows that it had buffered into a file of its own. */

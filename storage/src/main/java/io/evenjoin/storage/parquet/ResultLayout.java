@@ -1,10 +1,12 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ResultColumn;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -176,6 +178,26 @@ public final class ResultLayout implements Serializable {
                         .getColumns().stream()
                                 .map(leaf -> leaf.getPrimitiveType().getPrimitiveTypeName())
                                 .toList());
+    }
+
+    /** The columns of a side's batches that the files are written from. */
+    public BitSet storedColumns(Side side) {
+        MessageType schema = schema();
+        BitSet stored = new BitSet();
+        for (int i = 0; i < fields.size(); i++) {
+            ResultColumn source = fields.get(i).source();
+            if (source.side() != side) {
+                continue;
+            }
+            stored.set(source.index());
+            if (fields.get(i) instanceof ResultField.Leaves nested) {
+                stored.set(
+                        source.index(),
+                        nested.column(storedField(schema, i).leaves().size()));
+                nested.presence().stream().filter(part -> part >= 0).forEach(part -> stored.set(nested.column(part)));
+            }
+        }
+        return stored;
     }
 
     /** The heap that one {@link ResultWriter} takes at most, apart from a few copies of the largest row. */

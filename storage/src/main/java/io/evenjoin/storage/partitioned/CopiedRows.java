@@ -13,6 +13,7 @@ import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile;
 import io.evenjoin.core.result.Tile.Chunk;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,14 +31,15 @@ final class CopiedRows {
         this.sides = types.map(ofSide -> new BatchBuilder(ofSide, 0));
     }
 
-    void addPairs(Chunk left, Chunk right) {
-        copy(Side.LEFT, left);
-        copy(Side.RIGHT, right);
+    /** @param kept the columns to copy; the others become null */
+    void addPairs(Chunk left, Chunk right, Both<BitSet> kept) {
+        copy(Side.LEFT, left, kept.left());
+        copy(Side.RIGHT, right, kept.right());
     }
 
-    void setProduct(Chunk left, Chunk right) {
+    void setProduct(Chunk left, Chunk right, Both<BitSet> kept) {
         clear(true);
-        addPairs(left, right);
+        addPairs(left, right, kept);
     }
 
     byte[] serialize() {
@@ -78,7 +80,7 @@ final class CopiedRows {
         sides.right().clear();
     }
 
-    private void copy(Side side, Chunk rows) {
+    private void copy(Side side, Chunk rows, BitSet kept) {
         BatchBuilder copies = sides.on(side);
         int[] positions = rows.positions();
         for (int from = rows.from(), to = from; from < rows.to(); from = to) {
@@ -89,7 +91,7 @@ final class CopiedRows {
             if (padding) {
                 copies.appendNulls(to - from);
             } else {
-                copies.gather(rows.batch(), positions, from, to);
+                copies.gather(rows.batch(), positions, from, to, kept);
             }
         }
     }

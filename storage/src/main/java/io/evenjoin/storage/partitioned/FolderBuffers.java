@@ -9,6 +9,7 @@ import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.Tile.Chunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class FolderBuffers implements AutoCloseable {
     private static final long MIN_HELD_BYTES = 16 << 10;
 
     private final Both<List<ColumnType>> types;
+    private final Both<BitSet> stored;
     private final long maxHeldBytes;
     private final SpillFile file;
     private final CopiedRows scratch;
@@ -51,8 +53,13 @@ public final class FolderBuffers implements AutoCloseable {
     private final Map<Integer, Long> weights = new HashMap<>();
     private long heldBytes;
 
-    public FolderBuffers(Both<List<ColumnType>> types, long memoryBytes, SpillFile.Disk disk) {
+    /**
+     * @param stored the columns that the result's files have. No other is copied, since {@link ParkedRows} lie beside the
+     *     result, and a batch also has the values that a query masks or only compares.
+     */
+    public FolderBuffers(Both<List<ColumnType>> types, Both<BitSet> stored, long memoryBytes, SpillFile.Disk disk) {
         this.types = types;
+        this.stored = stored;
         this.maxHeldBytes = Math.max(MIN_HELD_BYTES, memoryBytes / (3 * COPIES));
         this.file = new SpillFile(disk);
         this.scratch = new CopiedRows(types);
@@ -74,7 +81,7 @@ public final class FolderBuffers implements AutoCloseable {
         if (heldBytes + bytes > maxHeldBytes) {
             flush();
         }
-        heldPairs.computeIfAbsent(folder, first -> newHeldRows()).addPairs(left, right);
+        heldPairs.computeIfAbsent(folder, first -> newHeldRows()).addPairs(left, right, stored);
         heldBytes += bytes;
         weights.merge(folder, bytes, Long::sum);
     }
@@ -92,7 +99,7 @@ public final class FolderBuffers implements AutoCloseable {
             addProduct(folder, left, secondHalf(right));
         } else {
             weights.merge(folder, bytesOf(left) + bytesOf(right) + weightOfPairs(left, right), Long::sum);
-            scratch.setProduct(left, right);
+            scratch.setProduct(left, right, stored);
             write(folder, scratch);
         }
     }

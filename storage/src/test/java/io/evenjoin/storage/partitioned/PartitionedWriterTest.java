@@ -135,7 +135,11 @@ class PartitionedWriterTest {
                         new Folder(""),
                         maxOpenFiles,
                         disk),
-                new FolderBuffers(new Both<>(left.columnTypes(), List.of(ColumnType.LONG)), memoryBytes, disk),
+                new FolderBuffers(
+                        new Both<>(left.columnTypes(), List.of(ColumnType.LONG)),
+                        Both.of(LAYOUT::storedColumns),
+                        memoryBytes,
+                        disk),
                 () -> {})) {
             writer.accept(new Tile(new Tile.Chunk(left, all, 0, TILE_ROWS), new Tile.Chunk(right, all, 0, 800)));
             writer.accept(new RowPairs(left, all, right, all, ROWS));
