@@ -17,7 +17,7 @@ Only the last was built.
 | Shuffle the whole result by folder | It expands the products, and moves large folders for nothing. |
 | Concatenate the small files' row groups | The name node still creates every small file, and readers get tiny row groups. |
 | Keep the rows on the worker, and shuffle them | A task that writes the result cannot write a shuffle. If the worker is lost, its units must run again for only some of their folders. |
-| **Park them in the staging folder** | They are as durable as the task's other files, so nothing changes for a lost worker. The records of `FolderBuffers` keep products unexpanded. The commit deletes the file like a losing attempt's. |
+| **Park them in the staging folder** | They are as durable as the task's other files, so nothing changes for a lost worker. The records of `FolderBuffers` keep products unexpanded, and [have only the result's columns](check-large-jobs.md). The commit deletes the file like a losing attempt's. |
 
 A task cannot know which folders will stay small. So it buffers each folder until it has 8 MB, and only then opens a writer for it.
 

@@ -18,9 +18,10 @@ import org.apache.spark.api.plugin.SparkPlugin;
  * </pre>
  *
  * <p>With 4 of 80 workers cut from 20 others, a job took 51 s, and 93 s without the fetch proxies. The whole plugin was not
- * measured against none. The command line and Python's {@code evenjoin.configure} load it. With the jar alone it is off, because it acts on every job
- * of the application, takes a second port on each executor, and the join is correct without it. Turn it on where
- * machines freeze or links break. See journal/resilience-plugin.md.
+ * measured against none. The command line loads it on any cluster. In a user's application it is off, because it acts on
+ * every job: after a pause of some seconds, one whose shuffle Spark cannot repeat fails. It also takes a second port on
+ * each executor, and the join is correct without it. Turn it on where machines freeze or links break. See
+ * journal/resilience-plugin.md and journal/check-large-jobs.md.
  */
 public final class ResiliencePlugin implements SparkPlugin {
     @Override
