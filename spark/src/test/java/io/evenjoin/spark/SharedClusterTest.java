@@ -56,6 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins on real executors that they share with other jobs, where Spark gives a free core to any task at once. */
@@ -106,10 +107,10 @@ class SharedClusterTest {
 
     /** With fixed lists, they do so only if they are told to wait. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void fourWritesAtOnceEachKeepTheBound(boolean claims) throws Exception {
+    @CsvSource({"false, false", "true, false", "true, auto"})
+    void fourWritesAtOnceEachKeepTheBound(boolean claims, String acceptUnevenLoad) throws Exception {
         spark.conf().set(Setting.CLAIM_UNITS.key(), claims);
-        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), claims ? "auto" : "false");
+        spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), acceptUnevenLoad);
         ExecutorService threads = Executors.newCachedThreadPool();
         List<Callable<JoinReport>> joins = IntStream.range(0, WORKERS)
                 .<Callable<JoinReport>>mapToObj(job -> () -> {
