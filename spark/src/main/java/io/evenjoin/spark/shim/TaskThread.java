@@ -4,7 +4,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
+import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
+import scala.Option;
 
 /**
  * A second thread of a task. It has the task's context, which only Spark may set, and without which a lost shuffle block
@@ -12,9 +14,11 @@ import org.apache.spark.unsafe.Platform;
  */
 public final class TaskThread {
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final TaskContext task;
     private final Thread thread;
 
     public TaskThread(TaskContext task, String purpose, Runnable work) {
+        this.task = task;
         thread = new Thread(
                 () -> {
                     TaskContext$.MODULE$.setTaskContext(task);
@@ -43,7 +47,12 @@ public final class TaskThread {
 
     /** Ends the work, which must not outlast the task: Spark then frees the buffers that it reads. */
     public void stop() {
+        Option<FetchFailedException> real = task.fetchFailed();
         thread.interrupt();
         ended.exceptionally(failure -> null).join();
+        // Spark records an interrupted read as a lost block. If the task then failed for any reason, Spark would
+        // discard
+        // all the shuffle output of that block's executor.
+        task.setFetchFailed(real.isDefined() ? real.get() : null);
     }
 }
