@@ -13,6 +13,7 @@ Each run kept all 17 checks. `--conf` forced the paths, and Spark's event logs s
 | `faults sql`, no control | 81302 | nested | bits, zstd, regrouping, footers on workers | 5 (3) | not judged |
 | `faults sql`, no control | 81303 | nested | bits, zstd, regrouping, two passes | 7 (6) | 1.00 |
 | `faults run`, three workers, after the first fix below | 81305 | text | filter, two passes | 10 (7) | 1.52 |
+| `faults run`, three workers, after both fixes | 81306 | nested | filter, two passes, regrouping | 5 (3) | 1.10 |
 
 Seed 81666 was picked before the run, for a schedule with many faults in the join stage.
 
@@ -26,12 +27,13 @@ Of 50 writes, 43 were exact, and the 7 others were cancelled and left no folder.
 
 - **A dropped prefetch blamed a healthy executor.** One write had a fetch failure although no executor was lost. A prefetch is interrupted when its unit goes to another task, and Spark records an interrupted read in the task's context as a lost block.
   Any later failure of the task is then reported as that loss, which discards all the executor's shuffle output. `TaskThread` now restores the record. Waiting for the fetch to end would hold a core for as long as a frozen peer does.
+  The same seed then gave 26 exact writes and no fetch failure.
 - **Backups at their cap waited for ever** for a hung attempt, [in a simulation](../workers-claim-units.md#wrong-guesses).
 
 ## What is left
 
 - If an attempt and its backup both hang on executors that still answer, the stage never ends. With a largest minority hung, that was 4 of 1,000 simulated stages. Nor is an attempt copied before any unit of its stage has finished.
-- Spark's event log had more written rows than the result in 7 of the 43 writes, by 1 to 9%, since a backup that loses may still succeed.
+- Spark's event log had more written rows than the result in 6 of the 43 writes, by 1 to 9%, since a backup that loses may still succeed.
 - Under dynamic allocation, a write without faults may cancel its spare tasks. Spark then shows a failed job and logs a warning for each attempt, 29 in one run.
 - The harness counts a join as broadcast if its mappers write padded rows, and `GOES_ON` does not see a task that waits at the cap.
 
