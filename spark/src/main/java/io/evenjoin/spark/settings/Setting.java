@@ -153,13 +153,9 @@ public enum Setting {
             "The most bytes of bitmaps of matched rows that a stage returns to the driver; the rest go through a shuffle."
                     + " 0 is a 32nd of spark.driver.maxResultSize, and at most 32 MiB."),
     SAMPLE_STRIDE("sampleStride", "4", "The profile looks at one row in this many, or fewer in a large task."),
-    /**
-     * Auto gains up to half of the CPU time where most rows have no partner. It is off until it has been tried under
-     * faults. Turn it on for selective joins of wide tables. See journal/keys-first.md.
-     */
     KEYS_FIRST(
             "keysFirst",
-            "never",
+            "auto",
             "Whether a join reads the keys first, and shuffles only the rows that may have a partner: auto where that"
                     + " pays, or never. With filter or bits it always does, in that form."),
     MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
