@@ -87,13 +87,9 @@ public enum Setting {
             "allowVendorSpark",
             "false",
             "Whether the extension runs on a vendor's build of Spark, if that has all that we link against. Read when Spark starts."),
-    /**
-     * Gains over half of the CPU time of a join of nested logs. It is off until it has passed the fault runs. Turn it on
-     * for tables with structs, arrays or maps. See journal/nested-columns-as-leaves.md.
-     */
     NESTED_LEAVES(
             "nestedLeaves",
-            "false",
+            "true",
             "Whether evenjoin reads, shuffles and writes structs, arrays and maps as their leaf columns; false leaves"
                     + " them to Spark's reader."),
     BATCH_ROWS("batchRows", "4096", "The most rows in a scanned batch, a frame of the shuffle or a list of pairs."),
