@@ -32,8 +32,8 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 
 /**
  * A filter and computed columns under the join, applied to the batches of our own reader. Only the columns that an
- * expression reads are seen row by row. The others are gathered a column at a time, or not copied at all if every row
- * passes.
+ * expression reads are seen row by row. Those that the filter does not read are decoded only for the rows that
+ * pass.
  *
  * @param stored the columns of the batches that come in
  * @param values the columns of those that go out: each a stored one, or an expression
@@ -44,7 +44,7 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
         return new BatchSource() {
             @Override
             public Iterator<Batch> all() {
-                return new Batches(source.all());
+                return filters() ? select(new EveryRow()) : new Batches(source.all());
             }
 
             @Override
@@ -64,6 +64,21 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
 
     private boolean filters() {
         return !condition.equals(Literal.TrueLiteral());
+    }
+
+    private static final class EveryRow implements RowSelector {
+        @Override
+        public List<Integer> leadColumns() {
+            return List.of();
+        }
+
+        @Override
+        public int select(Batch lead, int[] kept) {
+            for (int row = 0; row < lead.rows(); row++) {
+                kept[row] = row;
+            }
+            return lead.rows();
+        }
     }
 
     /** Keeps the stored rows that pass the filter, and whose values a selector then keeps. */
