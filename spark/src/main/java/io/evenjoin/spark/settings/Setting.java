@@ -187,13 +187,9 @@ public enum Setting {
             "How long a join waits for the workers that minWorkers or acceptUnevenLoad=false asks for, and under"
                     + " minWorkers for input or name node;"
                     + " for input, once more for every 100 workers, and as long again as it has worked."),
-    /**
-     * Takes a quarter off the shuffle of rows with URLs. It is off until an independent check under faults has passed.
-     * Give auto on a cluster, or zstd if its network is slow. See journal/shuffle-compression.md.
-     */
     SHUFFLE_COMPRESSION(
             "shuffleCompression",
-            "none",
+            "auto",
             "How evenjoin compresses shuffled rows: none, lz4 for their text, or zstd for all of them, which pays on networks"
                     + " under about 0.25 Gbit/s a core. Auto is lz4, except in local mode and where `spark.shuffle.compress` is true."),
     SEED(
