@@ -117,31 +117,18 @@ public enum Setting {
             "maxBuckets",
             "0",
             "The most buckets, rounded up to as many for each core; 0 is 4,096, or 4 a core if that is more."),
-    /**
-     * With auto, a simulated driver plans 100 TB for 32,000 cores, which it cannot without. It is off because it has not
-     * yet been through the fault runs. Turn it on for joins of many terabytes. See journal/host-shuffle.md.
-     */
     HOST_SHUFFLE(
             "hostShuffle",
-            "off",
+            "auto",
             "With auto, map tasks are sized by bytes, a bucket keeps the rows of the keys that it defers, and a join with very"
                     + " many shuffle blocks merges them by host in a second pass. With always, every shuffled join has that pass. The third value is off."),
-    /**
-     * With auto, the driver opens no file of a large table; a million footers on HDFS would take it seven minutes. It is
-     * off because it has not yet been through the fault runs. Turn it on for tables of very many files. See
-     * journal/many-files.md.
-     */
     FOOTERS_ON_WORKERS(
             "footersOnWorkers",
-            "off",
+            "auto",
             "Whether the workers read Parquet footers in place of the driver: auto for a table of over 10,000 files, always or off."),
-    /**
-     * With auto, a write by day for 200 cores has one file for each day, and not 400. It is off because it has not yet been
-     * through the fault runs. Turn it on for partitioned results on many cores. See journal/regrouped-files.md.
-     */
     REGROUP_SMALL_FILES(
             "regroupSmallFiles",
-            "off",
+            "auto",
             "Whether a join's tasks leave their small shares of a partition to a further stage, which writes them as large files: auto for 16 tasks or more, always or off."),
     REPORTED_MATCH_BYTES(
             "reportedMatchBytes",

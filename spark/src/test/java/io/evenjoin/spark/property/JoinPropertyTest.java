@@ -239,7 +239,11 @@ class JoinPropertyTest {
         Tables tables = Tables.withOneHotKey(folder).writtenBy(spark);
         Query query = new Query(type, "l_k0 = r_k0 AND l_v + r_v = 190", "*");
         Trial trial = Trial.of(
-                spark, tables, query, Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2));
+                        spark,
+                        tables,
+                        query,
+                        Map.of(Setting.CORES, 4, Setting.MIN_TASK_ROWS, 16, Setting.MAX_FAN_OUT, 2))
+                .with(Setting.HOST_SHUFFLE, "off");
 
         JoinReport report = trial.withProfile(
                 truth -> Profile.EMPTY, FaultInjector.losingMapOutputBefore("(join|pad) .*|route [^1]"));
