@@ -81,9 +81,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.speculation.minTaskRuntime", "2s"),
             // Spark would rate a task by the records that it reads, which says little about a tile's work.
             entry("spark.speculation.efficiency.enabled", "false"),
-            entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY),
-            // The workers that should run a task may be busy with long tasks of the same batch, which will end.
-            entry(Setting.PLACEMENT_WAIT_SECONDS.key(), "3600"));
+            entry(Setting.MIN_WORKERS.key(), Quorum.MAJORITY));
 
     private static final Map<String, String> EMBEDDED = Map.of(
             "spark.driver.host", "127.0.0.1",

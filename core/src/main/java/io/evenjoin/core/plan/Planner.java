@@ -60,6 +60,11 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
      */
     private static final int CHEAP_BUCKETS = 1000;
 
+    private static final int BUCKETS_FOR_NEWCOMERS = 128;
+
+    /** A bucket has a few blocks from each core. With this many rows in them, their fixed costs hardly count. */
+    private static final int CHEAP_ROWS_PER_CORE = 8192;
+
     /** The fewest buckets for each core in a later round. Deferred rows may be few and still have many pairs. */
     private static final int MIN_LATER_BUCKETS = 4;
 
@@ -224,13 +229,25 @@ public record Planner(JoinSpec spec, Both<Double> rowBytes) {
                 ? bytes / REMOTE_BUCKET_BYTES
                 : Math.max(bytes / BUCKET_BYTES, 8 * cores);
         double forSpeed = Math.min(fastest, CHEAP_BUCKETS);
-        int forBalance = Math.max(2 * cores, Math.min(4 * cores, 2 * CHEAP_BUCKETS));
+        double forBalance = Math.max(Math.max(2 * cores, Math.min(4 * cores, 2 * CHEAP_BUCKETS)), forClaims(rows));
         double wanted = Math.min(
                 Math.max(Math.max(forSpeed, forBalance), forMemory),
                 spec.tuning().maxBuckets());
         long worthwhile = Math.max(
                 rows / spec.tuning().minTaskRows(), (long) Math.ceil(Math.max(forMemory, 2 * bytes / BUCKET_BYTES)));
         return (int) Math.max(1, Math.min((long) Math.ceil(wanted / cores) * cores, worthwhile));
+    }
+
+    /**
+     * Cores that claim their buckets finish within one bucket of each other, and more cores may come. So a cluster gets more
+     * buckets, as far as their blocks stay large.
+     */
+    private double forClaims(long rows) {
+        int cores = spec.tuning().cores();
+        int wanted = Math.min(Math.max(8 * cores, BUCKETS_FOR_NEWCOMERS), CHEAP_BUCKETS);
+        return spec.tuning().workers() > 1 && !spec.tuning().fixedOrder()
+                ? Math.min(wanted, (double) rows / cores / CHEAP_ROWS_PER_CORE)
+                : 0;
     }
 
     Comparator<KeyCount> heaviestFirst() {

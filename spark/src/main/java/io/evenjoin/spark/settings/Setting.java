@@ -105,12 +105,12 @@ public enum Setting {
             "About the most rows for one task, so that other users of the application get its core soon; 0 is no limit."
                     + " It makes more and smaller files."),
     /**
-     * True keeps the cores busy to a stage's end, uses new executors at once, and runs a slow worker's units again. It is off
-     * until fault runs have tried it. Turn it on for shared or elastic clusters. See journal/workers-claim-units.md.
+     * False spares the driver a call for each unit. Fixed lists leave more cores idle, and wait for a slow worker: a job of 84 s
+     * took 207 s. See journal/workers-claim-units.md.
      */
     CLAIM_UNITS(
             "claimUnits",
-            "false",
+            "true",
             "Whether the tasks of a write ask the driver for one unit of work after another. If not, each gets a fixed list."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
@@ -156,7 +156,7 @@ public enum Setting {
             "placementWaitSeconds",
             "auto",
             "How long a stage waits for executors that other jobs hold. With auto that is under 3 s, or 60 s if"
-                    + " acceptUnevenLoad is false. The command line's default is 3600, since all those jobs are its own."),
+                    + " acceptUnevenLoad is false."),
     /**
      * False gains the plain bound on the load even if most workers come late or are held for a while. It is off because the
      * others idle meanwhile: a job of 112 s took 271 s, and one beside a long query failed. Turn it on where no worker may
