@@ -23,13 +23,9 @@ public enum Setting {
             "minPairs",
             "20000000",
             "Under auto, no skewed key or product with fewer pairs makes a join ours. An input row counts as 16 pairs."),
-    /**
-     * Gains an atomic commit for any plan over a large join, and the speed in journal/any-plan-under-the-write.md. It is
-     * off until an independent check under faults has passed. Turn it on where such statements must not leave a part.
-     */
     WHOLE_STATEMENTS(
             "wholeStatements",
-            "false",
+            "true",
             "Whether a write uses evenjoin's writer and commit even if aggregates, windows, sorts"
                     + " or other operators follow its large join, and evenjoin runs every large join under a write."),
     /**

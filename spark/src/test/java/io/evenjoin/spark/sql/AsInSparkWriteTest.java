@@ -288,6 +288,7 @@ class AsInSparkWriteTest {
                     .set(
                             Setting.MODE.key(),
                             spark.conf().get(Setting.MODE.key()).replace("always", "auto"));
+            spark.conf().set(Setting.WHOLE_STATEMENTS.key(), false);
             spark.sql("CREATE TABLE " + name + " (k BIGINT) USING parquet");
             String plan = TestSessions.explain(
                     spark,

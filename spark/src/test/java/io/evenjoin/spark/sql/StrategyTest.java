@@ -102,15 +102,22 @@ class StrategyTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Right(it feeds evenjoin's write | SELECT * FROM l JOIN r ON a = b
-            Right(a sample shows            | SELECT * FROM l JOIN bucketed USING (k)
+            Right(it feeds evenjoin's write | SELECT * FROM l JOIN bucketed USING (k)
             Right(it feeds evenjoin's write | SELECT * FROM l LEFT JOIN range(3) ON k = id
             Left(its right side is small    | SELECT * FROM l JOIN r USING (k) LEFT JOIN range(3) ON day = id
             Left(its right side is small    | SELECT * FROM l JOIN range(3) ON k = id
             Left(its sides have under 500   | SELECT * FROM range(3) FULL JOIN range(5) USING (id)
-            Left(a side is already bucketed | SELECT * FROM l JOIN bucketed ON a = bucketed.k
+            Right(it feeds evenjoin's write | SELECT * FROM l JOIN bucketed ON a = bucketed.k
             """)
     void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {
         assertThat(underOurWrite(query)).startsWith(decision);
+    }
+
+    @Test
+    void aSmallJoinThatFeedsOurWriteIsOursIfItIsSkewed() {
+        spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 1 << 20);
+
+        assertThat(underOurWrite("SELECT * FROM l JOIN bucketed USING (k)")).startsWith("Right(a sample shows");
     }
 
     @Test

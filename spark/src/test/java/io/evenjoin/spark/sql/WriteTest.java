@@ -80,7 +80,6 @@ class WriteTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            not directly over the join | USING parquet SELECT * FROM l JOIN r USING (k) ORDER BY a
             its own compression        | USING parquet OPTIONS (compression 'gzip') SELECT * FROM l JOIN r USING (k)
             not plain Parquet          | USING json SELECT * FROM l JOIN r USING (k)
             """)
