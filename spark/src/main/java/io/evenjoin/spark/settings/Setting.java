@@ -28,13 +28,9 @@ public enum Setting {
             "true",
             "Whether a write uses evenjoin's writer and commit even if aggregates, windows, sorts"
                     + " or other operators follow its large join, and evenjoin runs every large join under a write."),
-    /**
-     * Gains the speed in journal/merging-files.md. It is off until an independent check under faults has passed. Turn it
-     * on where a write asks for few files, and the output's disks have room for the result twice.
-     */
     MERGE_FILES(
             "mergeFiles",
-            "false",
+            "true",
             "Whether a last coalesce, or a repartition or REBALANCE by the partition columns,"
                     + " concatenates the join's files in place of a shuffle of its rows."),
     /**
