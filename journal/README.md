@@ -32,6 +32,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.
 - [The customer's job, on 250 machines](full-size.md): the run at five eighths of the size, calm and under faults; its rehearsal, and what would have broken.
 - [Many hot keys on many workers](many-hot-keys.md): how shuffle bytes and shuffle blocks are bounded, and where they cannot be.
+- [Workers claim units](workers-claim-units.md): tasks ask the driver for each unit, which helps beside a slow executor and not under churn.
 
 ## Giant keys
 
@@ -64,6 +65,16 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [JVM start-up](start-up.md): a class-data archive, class preloading, warm-up joins and the choice of collector.
 - [JIT compiler directives](compiler.md): the optimising compiler takes only the packages that matter.
 - [Which mechanisms earn their place](mechanisms.md): each was switched off and measured, one was deleted, and two more were deleted by mistake.
+- [Keys first](keys-first.md): a filter or a shuffle of hashes keeps rows without a partner out of the shuffle.
+- [Decoding only kept rows](selective-read.md): lead columns first, pooled pages, and tasks of whole row groups.
+- [Wide rows](wide-rows.md): a row is packed once, and moves as a record and its text.
+- [Compressing the shuffle](shuffle-compression.md): LZ4 on text for clusters, and zstd for slow networks.
+- [Nested columns as leaves](nested-columns-as-leaves.md): each leaf is an ordinary column, so the shuffle and the join know nothing of nesting.
+- [The writer on logs](writer-on-logs.md): why a value cost more in a wide table.
+- [The host as the unit of a large shuffle](host-shuffle.md): a simulated driver plans 100 TB for 32,000 cores in half a gigabyte.
+- [Tables of very many files](many-files.md): one parallel listing, and footers on the workers.
+- [Small files in partitioned results](regrouped-files.md): tasks park their small shares, and a further stage writes them by folder.
+- [Verifying a result of very many files](verify-at-scale.md): linear in the files, and one range of keys at a time.
 
 ## The commit
 
@@ -87,6 +98,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [A broken link to a data node](data-node-links.md): a probe, and not a time-out, ends the wait of a read or a write.
 - [Quick recovery as a plugin](resilience-plugin.md): it excludes executors inside Spark's scheduler; a damaged block is a failed fetch.
 - [Failovers and restarts](late-bugs.md): a frozen name node, a false lack of space, a stray executor and a deposed master.
+- [Heartbeats of thousands of executors](heartbeats-at-scale.md): the failed executors are sent only when they change.
 
 ## Spark SQL and the command line
 
@@ -103,6 +115,9 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [SQL statements in a batch](statements-in-a-batch.md): their order from their names, and a checkpoint that an append writes inside its commit.
 - [Tables that other programs wrote](other-tables.md): partition folder names, hidden files and other inputs that were misread.
 - [One source tree for Spark 3.5 to 4.3](spark-versions.md): thin shims, headers for Scala 2.12, and a check at start of all that we link against.
+- [Any plan under evenjoin's write](any-plan-under-the-write.md): adaptive execution below the write, the order of rows, and which joins are large.
+- [Keeping finished tasks when a shuffle under Spark's rows is lost](one-content-of-a-shuffle.md): exact checksums of each map task.
+- [A number of files without a shuffle](merging-files.md): concatenating row groups, and why `ORDER BY` still joins twice.
 
 ## Where it runs
 

@@ -7,6 +7,7 @@ import io.evenjoin.cli.Workspace;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ class OtherWritersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"bare-lz4, text 99", "split-uint64, 18446744073709551516"})
+    @CsvSource({"bare-lz4, text 99", "split-uint64, 18446744073709551516", "split-uint64-list, [99]"})
     void ourReaderReadsThem(String name, String value) throws Exception {
         join(name).succeeded();
 
@@ -32,13 +33,13 @@ class OtherWritersTest {
     @ParameterizedTest
     @CsvSource({"bare-lz4-nanos, LZ4 of fastparquet", "split-uint64-list, an encoding that Spark does not support"})
     void aColumnThatIsLeftToSparkIsCalledUnsupported(String name, String mention) throws Exception {
-        join(name).failed(2, "UNREADABLE_COLUMN", mention);
+        join(name, "--conf=spark.evenjoin.nestedLeaves=false").failed(2, "UNREADABLE_COLUMN", mention);
     }
 
-    private Run join(String name) throws Exception {
+    private Run join(String name, String... options) throws Exception {
         try (InputStream file = getClass().getResourceAsStream(name + ".parquet")) {
             Files.copy(file, work.path("left"));
         }
-        return work.join("--on=k", "--select=v");
+        return work.join(ArrayUtils.addAll(options, "--on=k", "--select=v"));
     }
 }
