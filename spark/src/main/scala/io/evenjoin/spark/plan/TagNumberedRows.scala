@@ -1,6 +1,7 @@
 package io.evenjoin.spark.plan
 
-import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionWithRandomSeed, MonotonicallyIncreasingID, Nondeterministic}
+import io.evenjoin.spark.rows.RepeatableValues.isRepeatable
+import org.apache.spark.sql.catalyst.expressions.{Expression, Nondeterministic}
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, AttachDistributedSequence, LogicalPlan, Sample, Sort, Window}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
@@ -46,12 +47,6 @@ object TagNumberedRows extends Rule[LogicalPlan] {
     // One task reads all rows of such a window, and leaves ties in their order.
     case window: Window if window.partitionSpec.forall(_.foldable) => true
     case _ => node.expressions.exists(dependsOnPosition)
-  }
-
-  /** A DataFrame fixes the seeds. Other nondeterministic expressions include the counters of Delta's `MERGE`. */
-  def isRepeatable(expression: Expression): Boolean = !expression.deterministic && expression.exists {
-    case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID => true
-    case _ => false
   }
 
   /** It looks at descendants too, since a join rewritten from a subquery has no tag of its own. */

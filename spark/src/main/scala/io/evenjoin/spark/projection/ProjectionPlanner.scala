@@ -1,6 +1,5 @@
 package io.evenjoin.spark.projection
 
-import io.evenjoin.spark.plan.TagNumberedRows
 import scala.collection.compat._
 import scala.collection.mutable
 
@@ -8,7 +7,7 @@ import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.spark.nested.LeafColumns
 import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Keep, LookUp}
-import io.evenjoin.spark.rows.{Expressions, SideLayout, ValueEncoding}
+import io.evenjoin.spark.rows.{Expressions, RepeatableValues, SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution.SparkPlan
@@ -207,7 +206,7 @@ object ProjectionPlanner extends PredicateHelper {
         coalesced.getOrElseUpdate(new Both(left, right), Alias(key, left.name)().toAttribute)
     })
 
-    if (nodes.flatMap(_.expressions).exists(TagNumberedRows.isRepeatable)) planner.steps += new PairsInOrder
+    if (nodes.flatMap(_.expressions).exists(RepeatableValues.isRepeatable)) planner.steps += new PairsInOrder
     // These two steps look for padding, which later steps replace by rows of nulls.
     val extra = Option.when(indicator)(planner.addIndicator())
     planner.addCoalescedKeys(coalesced.toSeq)
