@@ -114,7 +114,7 @@ class LostExecutorsTest {
     void aJoinThatWasTakenOverAfterSparksShuffleSurvivesALoss() {
         String query = """
                 SELECT l.id a, r.id b %s
-                FROM (SELECT * FROM l WHERE id < 1500 UNION SELECT * FROM l WHERE id > 999) l FULL JOIN r ON l.k = r.k""";
+                FROM (SELECT explode(array(id)) id, k FROM l WHERE id < 1500 UNION SELECT explode(array(id)), k FROM l WHERE id > 999) l FULL JOIN r ON l.k = r.k""";
         Dataset<Row> joined = spark.sql(query.formatted(", dies_once(l.id + r.id) alive"));
         spark.conf().set(Setting.MODE.key(), "auto");
         spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
@@ -189,7 +189,7 @@ class LostExecutorsTest {
                 .isEqualTo(digestBySpark(query.formatted("", side.formatted(groups))));
     }
 
-    /** A union cannot be sampled, so only Spark's shuffle shows the skew. The rows of a group tie, and differ in their id. */
+    /** A generator cannot be sampled, so only Spark's shuffle shows the skew. The rows of a group tie, and differ in their id. */
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -201,7 +201,7 @@ class LostExecutorsTest {
             })
     void aSideWithTiesThatSparkHasAlreadyShuffledSurvivesALoss(String format, String side) {
         String groups =
-                "(SELECT id, id % 400 g, least(id % 400 % 3, 1) * (id % 400) k FROM (TABLE l UNION ALL SELECT * FROM l WHERE id < 99))";
+                "(SELECT id, id % 400 g, least(id % 400 % 3, 1) * (id % 400) k FROM (SELECT explode(array(id)) id FROM (TABLE l UNION ALL SELECT * FROM l WHERE id < 99)))";
         String query = "SELECT l.id %% 400 a, r.id b %s FROM (%s) l FULL JOIN r ON l.k = r.k";
         spark.conf().set(Setting.MODE.key(), "auto");
         spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
@@ -223,7 +223,7 @@ class LostExecutorsTest {
         spark.conf().set(Setting.MIN_PAIRS.key(), 1000);
         Dataset<Row> pairs = spark.sql("""
                 WITH picked AS (
-                  SELECT id % 400 g, first(least(id % 400 % 3, 1) * (id % 400)) k, first(id) id FROM (TABLE l UNION ALL TABLE l) GROUP BY g)
+                  SELECT id % 400 g, first(least(id % 400 % 3, 1) * (id % 400)) k, first(id) id FROM (SELECT explode(array(id)) id FROM (TABLE l UNION ALL TABLE l)) GROUP BY g)
                 SELECT a.g = b.g, a.id = b.id FROM picked a FULL JOIN picked b ON a.k = b.k""");
 
         assertThat(pairs.collectAsList())

@@ -51,6 +51,8 @@ class BoundedJoinTest {
                 .config("spark.ui.enabled", "false")
                 // Results are compared to the byte, and their size depends on which keys share a bucket.
                 .config("spark.evenjoin.seed", "1")
+                // It also depends on which units share a file.
+                .config("spark.evenjoin.claimUnits", "false")
                 .getOrCreate();
     }
 
