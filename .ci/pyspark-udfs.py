@@ -42,10 +42,10 @@ def write(query, hint, how="full"):
     return rows, os.path.exists(f"{path}/_manifest.json")
 
 
-def check(query, ours=True, how="full"):
+def check(query, how="full"):
     expected, _ = write(query, "no_evenjoin", how)
     calls.value = 0
-    assert write(query, "evenjoin", how) == (expected, ours)
+    assert write(query, "evenjoin", how) == (expected, True)
     return expected[0]
 
 
@@ -57,7 +57,7 @@ check(lambda j: j.select("a", "b", cut.alias("x"), seven().alias("y"), parts("b"
 check(lambda j: j.where(pickled("b") % 3 != 0).select("k", gap("a", "b").alias("x"), (col("a") > col("b")).alias("y")))
 rows = check(lambda j: j.select("b", pickled.asNondeterministic()("a").alias("x")), how="inner")
 assert calls.value == rows, calls.value
-check(lambda j: j.select("b", loaded("a").alias("x")), ours=False, how="inner")
+check(lambda j: j.select("b", loaded("a").alias("x")), how="inner")
 
 failing = udf(lambda a: 1 // (a - 7), "long")
 for query in lambda: left.withColumn("x", failing("a")).hint("evenjoin").join(right, "k", "left"), \

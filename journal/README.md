@@ -151,6 +151,11 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [How long the tests take](test-times.md): three sizes of test run, and what made the build cheaper.
 - [A name node on an overloaded machine](cold-name-node-on-a-busy-machine.md): why a test of old disks once gave up waiting.
 - [Benchmarking fairly](peers.md): how each peer was tuned, and how each answer is checked.
+- [An independent check of keys first](check-of-keys-first.md): a lazy join's second scan lost a table that it overwrote.
+- [A check of leaves, frames and the writer](check-of-leaves-frames-and-the-writer.md): no value changed, with or without killed executors.
+- [A check of the paths of large jobs, and of quick recovery](check-large-jobs.md): an endless wait, a leak into the staging folder, and why the plugin is not a default.
+- [A check of any plan under the write](check-of-whole-statements.md): eight fixes, and where steady losses still fail a write.
+- [A check of exact sums, ordered fetches, restated filters and upgrades](check-of-sums-filters-and-upgrades.md): two fixes, and what exact sums cost.
 
 ## Bugs
 
@@ -425,6 +430,8 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A truncated block of the user's cache on disk lost rows](bug-new-truncated-cache-of-the-user.md) **Open, wholly or in part.**
 - [Under the legacy parser, `evenjoin sql` printed a year without its era](bug-new-year-without-its-era.md)
 - [A stage that was submitted again forgot that it had lost work](bug-new-resubmission-forgot-a-loss.md)
+- [Spark's reader returned other bytes from sliced pages](bug-new-sparks-reader-and-sliced-pages.md)
+- [Delta's CREATE TABLE AS counted as a fallback](bug-new-delta-ctas-counted-as-a-fallback.md)
 
 ## The runs
 
@@ -441,3 +448,4 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [The seeds that had failed, and random batches with a metastore](runs/replays.md).
 - [The main job on other writers' tables](runs/other-writers.md): pyarrow, Polars and PyIceberg.
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.
+- [Claims and the other new paths under faults](runs/new-paths-under-faults.md)
