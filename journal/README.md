@@ -432,6 +432,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A stage that was submitted again forgot that it had lost work](bug-new-resubmission-forgot-a-loss.md)
 - [Spark's reader returned other bytes from sliced pages](bug-new-sparks-reader-and-sliced-pages.md)
 - [Delta's CREATE TABLE AS counted as a fallback](bug-new-delta-ctas-counted-as-a-fallback.md)
+- [Under a local master, a mixed cache was not discarded](bug-new-forgotten-local-blocks.md)
 
 ## The runs
 

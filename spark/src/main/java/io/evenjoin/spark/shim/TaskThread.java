@@ -51,8 +51,7 @@ public final class TaskThread {
         thread.interrupt();
         ended.exceptionally(failure -> null).join();
         // Spark records an interrupted read as a lost block. If the task then failed for any reason, Spark would
-        // discard
-        // all the shuffle output of that block's executor.
+        // discard all the shuffle output of that block's executor.
         task.setFetchFailed(real.isDefined() ? real.get() : null);
     }
 }
