@@ -121,7 +121,7 @@ class DeltaWriteTest extends WriteContract {
     @Test
     void constraintsHoldForTheRowsOfASort() {
         Lake.Table table =
-                lake.table("sorted").prepare(BY_DAY).prepare("ALTER TABLE $t ADD CONSTRAINT small CHECK (a < 990)");
+                lake.table("ordered").prepare(BY_DAY).prepare("ALTER TABLE $t ADD CONSTRAINT small CHECK (a < 990)");
         lake.ours.conf().set(Setting.WHOLE_STATEMENTS.key(), true);
         try {
             assertThatThrownBy(() -> lake.ours.sql(table.text("INSERT INTO $t " + ROWS + " WHERE a >= 0 ORDER BY b")))

@@ -278,10 +278,15 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
-    void aWriteThatIsNotOverTheJoinFallsBack() {
-        lake.table("sorted")
-                .prepare(CREATE)
-                .fallsBack("INSERT INTO $t " + ROWS + " ORDER BY a, b LIMIT 50", "not directly over the join");
+    void aWriteThatIsNotOverTheJoinFallsBackWithoutWholeStatements() {
+        lake.ours.conf().set(Setting.WHOLE_STATEMENTS.key(), false);
+        try {
+            lake.table("sorted")
+                    .prepare(CREATE)
+                    .fallsBack("INSERT INTO $t " + ROWS + " ORDER BY a, b LIMIT 50", "not directly over the join");
+        } finally {
+            lake.ours.conf().unset(Setting.WHOLE_STATEMENTS.key());
+        }
     }
 
     @Test
