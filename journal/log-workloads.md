@@ -56,7 +56,7 @@ Every run that finished had the right answer.
 | `labels` | 25,000,000 | 11.0, 10.9, 10.3 | 8.5, 7.5, 7.6 | 9.9, 8.4, 8.1 | 7.9, 7.0, 6.5 | 2.9; 2.8 |
 | `sparse` | 100,019,886 | 10.0, 8.6, 8.6 | 7.3, 5.9, 6.1 | 6.0, 4.8, 4.8 | 6.8, 6.0, 5.9 | 3.5; 3.4 |
 
-[The benchmarks](../docs/benchmarks.md#on-logs) have the ratios, bytes and CPU times. The cores waited for the host for 380 CPU seconds in the first round, 100 in the second and 3 in the third,
+[A later record](runs/keys-first-and-wide-rows.md#the-earlier-figures) has the ratios, bytes and CPU times. The cores waited for the host for 380 CPU seconds in the first round, 100 in the second and 3 in the third,
 which may be why most times fall. The bytes read of `bid-requests` are the kernel's count in one more run, with seed 4802, which took 27.5 s. `conversions` took 9.5 s beside it.
 
 ## Larger
