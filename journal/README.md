@@ -450,3 +450,4 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [The main job on other writers' tables](runs/other-writers.md): pyarrow, Polars and PyIceberg.
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.
 - [Claims and the other new paths under faults](runs/new-paths-under-faults.md)
+- [Keys first and wide rows, timed against 4dc6c761 and the peers](runs/keys-first-and-wide-rows.md)

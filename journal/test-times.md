@@ -69,3 +69,8 @@ a module's tests by their package, and then fails if any test class has left no 
 `benchmarks/run` runs JMH on hashing and grouping keys, enumerating pairs, serialising batches, and the Parquet writer and reader.
 Every build compiles them, so that they cannot rot, but generates none of JMH's code. They replace a hand-made timer of the writer,
 which read a generated workload; so their figures cannot be compared with those in [the tile writer's entry](tile-writer.md).
+
+## A fork that hangs after its last test
+
+Twice in one run, a fork waited for ever for its next test. We first suspected a time limit of Surefire's. Each fork had lost its parent shell, and each shell had matched the pattern
+by which we had chosen processes for `jstack`, whose signal ends a shell. So give `jstack` only the id of the JVM. The class that we had wanted to look at, `HdfsCommitTest`, takes about 25 minutes, mostly in waits.
