@@ -41,6 +41,7 @@ public final class LazyStages implements Stages {
     private final RowAccounting accounting;
     private final boolean triesCondition;
     private final List<List<WorkUnit>> collected = new ArrayList<>();
+    private final List<Volume> loads = new ArrayList<>();
     private ShuffleCounts counts;
 
     /**
@@ -58,6 +59,11 @@ public final class LazyStages implements Stages {
     /** Returns the units of each task of all rounds and stages. Together they emit the result. */
     public List<List<WorkUnit>> tasks() {
         return collected;
+    }
+
+    /** Returns what each of those tasks is expected to read and emit. */
+    public List<Volume> loads() {
+        return loads;
     }
 
     @Override
@@ -91,6 +97,7 @@ public final class LazyStages implements Stages {
                     .toList();
             if (!emitting.isEmpty()) {
                 collected.add(emitting);
+                loads.add(task.cost().volume());
             }
             finished.add(new Finished(
                     "",

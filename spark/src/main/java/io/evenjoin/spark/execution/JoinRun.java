@@ -181,15 +181,13 @@ public final class JoinRun implements AutoCloseable {
     }
 
     /**
-     * Routes the sides and plans the tasks, and ends this run. Each partition of the RDD has one element: the output of
-     * a task, which is joined as it is read.
+     * Routes the sides and plans the tasks, and ends this run.
      *
      * @param triesCondition see {@link LazyStages}
      * @param planned gets a report that has no output yet
      * @param complete gets the whole report if all the output is ever read, on the thread of Spark's scheduler
      */
-    public RDD<OutputBatches> lazily(
-            boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
+    public LazyTasks lazily(boolean triesCondition, Consumer<JoinReport> planned, Consumer<JoinReport> complete) {
         try (timeline) {
             Profile profile = profile();
             KeysFirst.Routed routed = shuffled(profile);
@@ -199,11 +197,12 @@ public final class JoinRun implements AutoCloseable {
             check.run();
             WorkerHistory history = workers.history();
             planned.accept(report(stages, history, 0));
-            return new LazyOutput(
+            RDD<OutputBatches> outputs = new LazyOutput(
                             accounting,
                             fetchedBytes ->
                                     complete.andThen(metrics::joinEnded).accept(report(stages, history, fetchedBytes)))
                     .of(stages.tables(), lazy.tasks());
+            return new LazyTasks(outputs, lazy.loads());
         }
     }
 

@@ -5,6 +5,7 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.UnionRDD;
@@ -20,24 +21,34 @@ public record Measurement<T>(RDD<T> tasks, List<TaskCost> costs, Consumer<List<T
     static final String STAGE = "measure";
 
     /** Runs them all as one stage, unless there are none. */
-    @SuppressWarnings("unchecked") // Each gets back only the results of its own tasks.
     static void run(StageRunner runner, String stage, List<Measurement<?>> measurements) {
+        together(measurements).ifPresent(all -> all.run(runner, stage));
+    }
+
+    /** Returns one measurement with the tasks of all these, unless there are none. */
+    @SuppressWarnings("unchecked") // Each gets back only the results of its own tasks.
+    public static Optional<Measurement<?>> together(List<Measurement<?>> measurements) {
         if (measurements.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         List<Measurement<Object>> all =
                 measurements.stream().map(each -> (Measurement<Object>) each).toList();
-        List<Object> results = runner.collect(
-                stage,
+        return Optional.of(new Measurement<Object>(
                 new UnionRDD<>(
                         all.get(0).tasks.context(),
                         Expressions.seq(all.stream().map(Measurement::tasks).toList()),
                         MappedRdd.anyTag()),
-                all.stream().flatMap(each -> each.costs.stream()).toList());
-        int first = 0;
-        for (Measurement<Object> each : all) {
-            each.reader.accept(results.subList(first, first + each.costs.size()));
-            first += each.costs.size();
-        }
+                all.stream().flatMap(each -> each.costs.stream()).toList(),
+                results -> {
+                    int first = 0;
+                    for (Measurement<Object> each : all) {
+                        each.reader.accept(results.subList(first, first + each.costs.size()));
+                        first += each.costs.size();
+                    }
+                }));
+    }
+
+    private void run(StageRunner runner, String stage) {
+        reader.accept(runner.collect(stage, tasks, costs));
     }
 }

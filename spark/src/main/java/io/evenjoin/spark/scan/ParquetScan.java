@@ -164,9 +164,9 @@ public final class ParquetScan {
         measured = true;
     }
 
-    /** Cuts again those tasks in which a filter has left far more rows than in the others. */
-    public void divide(Tuning tuning, List<Long> keptRows) {
-        splits(tuning).divide(tuning, keptRows);
+    /** Cuts each task into so many pieces. */
+    public void divide(Tuning tuning, List<Integer> pieces) {
+        splits(tuning).divide(tuning, pieces);
     }
 
     /**

@@ -76,11 +76,9 @@ final class ScanSplits {
                 .toList();
     }
 
-    /** Cuts again those splits in which a filter has left far more rows than in the others. */
-    synchronized void divide(Tuning tuning, List<Long> keptRows) {
+    /** Cuts each split into so many pieces. */
+    synchronized void divide(Tuning tuning, List<Integer> pieces) {
         List<List<RowRange>> splits = splits(tuning);
-        List<Integer> pieces = ScanTasks.pieces(
-                keptRows.stream().map(rows -> new Volume((double) rows, 0)).toList(), tuning);
         List<List<RowRange>> finer = new ArrayList<>();
         for (int split = 0; split < splits.size(); split++) {
             finer.addAll(Splits.divide(splits.get(split), pieces.get(split)));

@@ -5,6 +5,7 @@ import scala.jdk.CollectionConverters._
 import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
+import io.evenjoin.core.task.ScanTasks
 import io.evenjoin.spark.execution.{JoinInput, Measurement}
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ParquetScan
@@ -46,7 +47,10 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
 
   override def measure(tuning: Tuning): java.util.Optional[Measurement[_]] = reader.measure(tuning)
 
-  override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = if (isFiltered) reader.divide(tuning, rows)
+  override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit =
+    if (isFiltered) divide(tuning, FileInput.pieces(rows, tuning))
+
+  def divide(tuning: Tuning, pieces: java.util.List[Integer]): Unit = reader.divide(tuning, pieces)
 
   override def isFiltered: Boolean = !side.keepsRows
 
@@ -56,4 +60,11 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
 
   private def stored(columns: java.util.List[Attribute]): java.util.List[Attribute] =
     Expressions.list(columns.asScala.toSeq.map(side.origin))
+}
+
+private object FileInput {
+
+  /** A task is cut again if a filter has left it far more rows than the others. */
+  def pieces(keptRows: java.util.List[java.lang.Long], tuning: Tuning): java.util.List[Integer] =
+    ScanTasks.pieces(keptRows.asScala.map(rows => new Volume(rows.doubleValue, 0)).asJava, tuning)
 }

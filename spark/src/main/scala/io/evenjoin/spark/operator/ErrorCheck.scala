@@ -67,6 +67,6 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
     val run = new JoinRun(
       spark, join.conf, ClusterSize.now(spark), of, inputs, Packing.NONE,
       /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => ())
-    EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()), of, output)
+    EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()).outputs, of, output)
   }
 }

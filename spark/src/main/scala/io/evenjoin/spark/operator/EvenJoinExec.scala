@@ -10,9 +10,9 @@ import io.evenjoin.core.report.{JoinProgress, JoinReport}
 import io.evenjoin.core.result.{OutputBatches, ResultColumn}
 import io.evenjoin.core.spec.{JoinType, Packing}
 import io.evenjoin.spark.evidence.ShuffleSizes
-import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun}
+import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun, LazyTasks}
 import io.evenjoin.spark.failure.RetryPolicy
-import io.evenjoin.spark.input.{MapOutputsExec, PlanInput, SharedSideExec}
+import io.evenjoin.spark.input.{LowerJoin, MapOutputsExec, PlanInput, SharedSideExec}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.plan.{JoinPolicy, JoinTypes, OnClause, TagSharedSides}
 import io.evenjoin.spark.rerun.{FailedOperators, JoinOperator, SideReruns, SparksRun}
@@ -42,7 +42,7 @@ case class EvenJoinExec(
     right: SparkPlan,
     columnar: Boolean = false,
     narrowerJoins: Int = 0)
-    extends BinaryExecNode with JoinOperator {
+    extends BinaryExecNode with JoinOperator with LowerJoin {
 
   override def output: Seq[Attribute] = JoinTypes.output(joinType, left.output, right.output)
 
@@ -68,7 +68,7 @@ case class EvenJoinExec(
 
   def sides: Both[SparkPlan] = new Both(left, right)
 
-  def operands: Operands = errorCheck.operands
+  override def operands: Operands = errorCheck.operands
 
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
   def openInputs(): Both[PlanInput] = {
@@ -79,7 +79,7 @@ case class EvenJoinExec(
   }
 
   /** Makes the output that goes to Spark's operators. They have read none of it yet, so the run may start over. */
-  def runForSpark[T](packing: Packing)(output: JoinRun => RDD[T]): RDD[T] =
+  def runForSpark[T](packing: Packing)(output: JoinRun => T): T =
     RetryPolicy.runUnread(() => output(newRun(packing, JoinProgress.NONE, repeatable = true)))
 
   /** @param repeatable see [[JoinRun]] */
@@ -136,17 +136,19 @@ case class EvenJoinExec(
     }
 
   override protected def doExecute(): RDD[InternalRow] =
-    FailedOperators.addOnFailure(this)(tasks.value.fold(_.execute(), EvenJoinExec.rows(_, operands, output)))
+    FailedOperators.addOnFailure(this)(tasks.value.fold(_.execute(), ours => EvenJoinExec.rows(ours.outputs, operands, output)))
 
   override protected def doExecuteColumnar(): RDD[ColumnarBatch] = FailedOperators.addOnFailure(this) {
     val (layouts, columns) = (operands.layouts, Expressions.list(output))
     tasks.value.fold(
       sparks => SessionScope.run(session)(RowToColumnarExec(sparks).executeColumnar()),
-      _.flatMap(OutputVectors.of(_, layouts, columns).asScala))
+      _.outputs.flatMap(OutputVectors.of(_, layouts, columns).asScala))
   }
 
+  override def lazyTasks: Option[LazyTasks] = tasks.value.toOption
+
   /** Left: the plan of [[SparksRun]]. */
-  @transient private lazy val tasks = new Memoized[Either[SparkPlan, RDD[OutputBatches]]](
+  @transient private lazy val tasks = new Memoized[Either[SparkPlan, LazyTasks]](
     try Right(SessionScope.run(session)(lazily()))
     catch {
       case NonFatal(failure) =>
@@ -156,7 +158,7 @@ case class EvenJoinExec(
         Left(SparksRun.orAnewAfter(failure, session, query, join))
     })
 
-  private def lazily(): RDD[OutputBatches] = {
+  private def lazily(): LazyTasks = {
     val execution = JoinMetrics.execution(sparkContext)
     // An error among the rows that Spark is reading would come too late for SparksRun.
     val triesCondition = errorCheck.countsPairErrors || (getTagValue(EvenJoinExec.Limited).nonEmpty && errorCheck.mayFailOnPairs)
