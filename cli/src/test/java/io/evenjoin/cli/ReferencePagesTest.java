@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.spark.plan.FallbackCode;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,24 @@ class ReferencePagesTest {
                                 ErrorCode.values(),
                                 code -> "| `%s` | %d | %s |"
                                         .formatted(code, code.kind().exitCode(), code.meaning())));
+    }
+
+    @Test
+    void fallbacksAreCurrent() throws IOException {
+        assertCurrent(
+                "fallbacks.md",
+                """
+                # Why a join or a write stays with Spark
+
+                `EXPLAIN` ends with a line for each join and write that evenjoin leaves to Spark. The line gives the particulars, and
+                then one of these codes, which are stable. A write that falls back because its join does has the join's code.
+
+                | code | meaning | what you can do |
+                | --- | --- | --- |
+                """
+                        + rows(
+                                FallbackCode.values(),
+                                code -> "| `%s` | %s | %s |".formatted(code, code.meaning(), code.remedy())));
     }
 
     private static <T> String rows(T[] entries, Function<T, String> row) {

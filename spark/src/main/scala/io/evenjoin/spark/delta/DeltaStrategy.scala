@@ -1,5 +1,6 @@
 package io.evenjoin.spark.delta
 
+import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource}
 import io.evenjoin.spark.tableformat.StockPlan
@@ -67,7 +68,7 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
    * Why the write falls back, if that is known while planning. Only an insert has its table and an optimized query by
    * now; the other commands decide when they run.
    */
-  private def knownReason(plan: LogicalPlan): Option[String] = plan match {
+  private def knownReason(plan: LogicalPlan): Option[Fallback] = plan match {
     case write: V2WriteCommand =>
       val snapshot = tableOf(write).get.initialSnapshot
       WriteSource.of(write.query.output, write.query).left.toOption

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.iceberg
 
 import io.evenjoin.spark.iceberg.IcebergInternals.PlannedWrite
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.{COLUMNS, FILE_FORMAT, FILE_LAYOUT, FILE_OPTIONS, TABLE_FEATURE}
 import io.evenjoin.spark.tableformat.TableFiles
 import io.evenjoin.storage.tableformat.{DataFolder, FieldId, ForcedWrites, NewDataFiles}
 import java.util.OptionalInt
@@ -97,8 +99,8 @@ object IcebergFiles extends SQLConfHelper {
   private val PlainTypes = Set(BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY, STRUCT, LIST, MAP)
 
   /** The files of a write, or why ours would not be what Iceberg's writer makes. */
-  def of(write: Write, columns: StructType, options: Map[String, String]): Either[String, IcebergFiles] =
-    if (!IcebergInternals.isTestedVersion) Left(s"this jar was not built for Iceberg ${IcebergInternals.version}")
+  def of(write: Write, columns: StructType, options: Map[String, String]): Either[Fallback, IcebergFiles] =
+    if (!IcebergInternals.isTestedVersion) Left(TABLE_FEATURE.because(s"this jar was not built for Iceberg ${IcebergInternals.version}"))
     else {
       val planned = IcebergInternals.planned(write)
       unsupportedFiles(planned, CaseInsensitiveMap(options)).orElse(unsupportedColumns(planned, columns)).toLeft(new IcebergFiles(planned))
@@ -111,7 +113,7 @@ object IcebergFiles extends SQLConfHelper {
     Some(table.io).collect { case io: HadoopConfigurable => io.getConf }.flatMap(Option(_))
       .getOrElse(SparkSession.active.sessionState.newHadoopConf())
 
-  private def unsupportedFiles(write: PlannedWrite, options: Map[String, String]): Option[String] = {
+  private def unsupportedFiles(write: PlannedWrite, options: Map[String, String]): Option[Fallback] = {
     val properties = write.table.properties.asScala
     val distribution = options.get(SparkWriteOptions.DISTRIBUTION_MODE)
       .orElse(conf.getAllConfs.get(SparkSQLProperties.DISTRIBUTION_MODE))
@@ -120,27 +122,27 @@ object IcebergFiles extends SQLConfHelper {
       !write.table.encryption.isInstanceOf[PlaintextEncryptionManager] || hadoopOf(write.table).get("parquet.crypto.factory.class") != null
     def isZstd = "zstd".equalsIgnoreCase(write.settings.writeProperties.get(PARQUET_COMPRESSION))
     def shuffles = write.table.spec.isPartitioned && distribution.exists(!_.equalsIgnoreCase("none"))
-    if (write.settings.dataFileFormat != FileFormat.PARQUET) Some("it is not Parquet")
-    else if (mayBeEncrypted) Some("it may be encrypted")
-    else if (!isZstd) Some(s"its $PARQUET_COMPRESSION is not zstd")
-    else if (write.table.sortOrder.isSorted) Some("the table has a sort order")
-    else if (shuffles) Some(s"its $WRITE_DISTRIBUTION_MODE asks for a shuffle of the result")
+    if (write.settings.dataFileFormat != FileFormat.PARQUET) Some(FILE_FORMAT.because("it is not Parquet"))
+    else if (mayBeEncrypted) Some(FILE_OPTIONS.because("it may be encrypted"))
+    else if (!isZstd) Some(FILE_OPTIONS.because(s"its $PARQUET_COMPRESSION is not zstd"))
+    else if (write.table.sortOrder.isSorted) Some(FILE_LAYOUT.because("the table has a sort order"))
+    else if (shuffles) Some(FILE_LAYOUT.because(s"its $WRITE_DISTRIBUTION_MODE asks for a shuffle of the result"))
     else properties.collectFirst {
-      case (key @ WRITE_LOCATION_PROVIDER_IMPL, _) => s"it has its own $key"
+      case (key @ WRITE_LOCATION_PROVIDER_IMPL, _) => FILE_OPTIONS.because(s"it has its own $key")
       case (key, value) if key.startsWith(PARQUET_BLOOM_FILTER_COLUMN_ENABLED_PREFIX) && value.equalsIgnoreCase("true") =>
-        s"it has its own $key"
+        FILE_OPTIONS.because(s"it has its own $key")
     }
   }
 
   /**
    * A table that accepts any schema leaves it to the writer to convert the query's types, and to do without columns.
    */
-  private def unsupportedColumns(write: PlannedWrite, columns: StructType): Option[String] = {
+  private def unsupportedColumns(write: PlannedWrite, columns: StructType): Option[Fallback] = {
     val sources = write.table.specs.get(write.settings.outputSpecId).fields.asScala.filterNot(_.transform.isVoid).map(_.sourceId)
-    unusualType(write.schema).map(found => s"it has a column of the type $found").orElse {
+    unusualType(write.schema).map(found => COLUMNS.because(s"it has a column of the type $found")).orElse {
       val fits = DataType.equalsStructurally(SparkSchemaUtil.convert(write.schema), columns, ignoreNullability = true) &&
         sources.forall(write.schema.findType(_) != null)
-      Option.unless(fits)("its columns are not those of the table")
+      Option.unless(fits)(COLUMNS.because("its columns are not those of the table"))
     }
   }
 }

@@ -14,7 +14,7 @@ import io.evenjoin.spark.execution.{ClusterSize, JoinInput, JoinRun, LazyTasks}
 import io.evenjoin.spark.failure.RetryPolicy
 import io.evenjoin.spark.input.{LowerJoin, MapOutputsExec, PlanInput, SharedSideExec}
 import io.evenjoin.spark.metrics.JoinMetrics
-import io.evenjoin.spark.plan.{JoinPolicy, JoinTypes, OnClause, TagSharedSides}
+import io.evenjoin.spark.plan.{JoinPolicy, JoinTypes, OnClause, StockJoin, TagSharedSides}
 import io.evenjoin.spark.rerun.{FailedOperators, JoinOperator, SideReruns, SparksRun}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
 import io.evenjoin.spark.shim.SessionScope
@@ -228,7 +228,7 @@ object EvenJoinExec {
   def forSpark(join: Join, reason: String): SparkPlan = {
     val operator = of(join, reason)
     operator.setTagValue(Logical, join)
-    if (!JoinPolicy.mayFailBeyondLimit(join)) ColumnarOutput.allowFor(operator)
+    if (!StockJoin.mayFailBeyondLimit(join)) ColumnarOutput.allowFor(operator)
     else {
       // Filling a batch with Spark's rows would read beyond the limit.
       operator.setTagValue(Limited, ())

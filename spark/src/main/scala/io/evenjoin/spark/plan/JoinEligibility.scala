@@ -1,5 +1,6 @@
 package io.evenjoin.spark.plan
 
+import io.evenjoin.spark.plan.FallbackCode._
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
 import io.evenjoin.spark.shim.{CachedPlans, Determinism}
@@ -17,24 +18,28 @@ import scala.jdk.CollectionConverters._
 object JoinEligibility {
 
   /** Why our operator cannot run the join, if it cannot. */
-  def unsupported(join: Join): Option[String] = {
-    if (join.isStreaming) Some("it is a streaming join")
-    else if (kryoNeedsRegistration) Some("spark.kryo.registrationRequired is set, and evenjoin's classes are not registered")
-    else if (WithoutOurJoins.isBeingPlanned) Some("evenjoin has met a bad value that Spark may skip")
-    else if (JoinTypes.of(join.joinType).isEmpty) Some("evenjoin has no such type of join, as for a scalar subquery, or an IN or EXISTS under OR")
-    else if (!join.condition.forall(_.deterministic)) Some("its condition is not deterministic")
-    else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some("it has no equality between its sides")
+  def unsupported(join: Join): Option[Fallback] = {
+    if (join.isStreaming) Some(JOIN_TYPE.because("it is a streaming join"))
+    else if (kryoNeedsRegistration)
+      Some(KRYO_REGISTRATION.because("spark.kryo.registrationRequired is set, and evenjoin's classes are not registered"))
+    else if (WithoutOurJoins.isBeingPlanned) Some(BAD_VALUE.because("evenjoin has met a bad value that Spark may skip"))
+    else if (JoinTypes.of(join.joinType).isEmpty)
+      Some(JOIN_TYPE.because("evenjoin has no such type of join, as for a scalar subquery, or an IN or EXISTS under OR"))
+    else if (!join.condition.forall(_.deterministic)) Some(CONDITION.because("its condition is not deterministic"))
+    else if (!clauseOf(join).exists(clause => clause.hasKeys || clause.isAsOf)) Some(NO_EQUALITY.because("it has no equality between its sides"))
     else if (join.children.exists(TagSharedSides.isTagged) && !clauseOf(join).exists(_.hasKeys))
-      Some("the query uses a side twice, and it has no key by which to share that")
-    else if (callsUdfUntilFirstMatch(join)) Some("its condition calls a UDF, which may fail after a row's first match")
+      Some(SHARED_SIDE.because("the query uses a side twice, and it has no key by which to share that"))
+    else if (callsUdfUntilFirstMatch(join)) Some(CONDITION.because("its condition calls a UDF, which may fail after a row's first match"))
     else if (MatchesTogetherExec.isNeededBy(join) && MatchesTogetherExec.rowIdOf(join).isEmpty)
-      Some("a row's matches must stay in one task")
-    else if (join.exists(_.isInstanceOf[CollectMetrics])) Some("a side is observed, and evenjoin may have to compute it again")
-    else if (hasBarrier(join)) Some("a side runs as a barrier stage, whose tasks evenjoin could not place one by one")
-    else if (TagRandomSplits.isTagged(join)) Some("randomSplit needs the same partitions from each run")
-    else if (TagInputFileReads.isTagged(join)) Some("an operator above it asks for its rows' input file")
-    else if (TagMultipleWrites.isTagged(join)) Some("its statement has several writes")
-    else if (resourceProfiles(join).distinct.size > 1) Some("its sides ask for different resources, and evenjoin scans both in one stage")
+      Some(JOIN_TYPE.because("a row's matches must stay in one task"))
+    else if (join.exists(_.isInstanceOf[CollectMetrics]))
+      Some(SPECIAL_SIDE.because("a side is observed, and evenjoin may have to compute it again"))
+    else if (hasBarrier(join)) Some(SPECIAL_SIDE.because("a side runs as a barrier stage, whose tasks evenjoin could not place one by one"))
+    else if (TagRandomSplits.isTagged(join)) Some(RANDOM_SPLIT.because("randomSplit needs the same partitions from each run"))
+    else if (TagInputFileReads.isTagged(join)) Some(INPUT_FILE_NAME.because("an operator above it asks for its rows' input file"))
+    else if (TagMultipleWrites.isTagged(join)) Some(SEVERAL_WRITES.because("its statement has several writes"))
+    else if (resourceProfiles(join).distinct.size > 1)
+      Some(SPECIAL_SIDE.because("its sides ask for different resources, and evenjoin scans both in one stage"))
     else None
   }
 

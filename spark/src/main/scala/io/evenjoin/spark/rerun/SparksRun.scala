@@ -2,7 +2,7 @@ package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.ErrorCode
 import io.evenjoin.spark.failure.JobFailures
-import io.evenjoin.spark.plan.{JoinPolicy, TagSharedSides, WithoutOurJoins}
+import io.evenjoin.spark.plan.{StockJoin, TagSharedSides, WithoutOurJoins}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{FixedPointRules, MapOutputs, SessionScope}
 import org.apache.spark.internal.Logging
@@ -44,7 +44,7 @@ private[spark] object SparksRun extends Logging {
     val whole = ScannedFiles.withoutStages(query)
     // A semi or anti join is kept under its write, where Spark would first move it below an aggregate or a window.
     val moved = FixedPointRules("Move semi joins", spark.sessionState.conf.optimizerMaxIterations, MovesOfSemiJoins).execute(whole)
-    if (empty.isEmpty && moved.fastEquals(whole) && !JoinPolicy.sparkMaySkipRows(join, query)) throw failure
+    if (empty.isEmpty && moved.fastEquals(whole) && !StockJoin.sparkMaySkipRows(join, query)) throw failure
     logWarning(s"Spark runs the join again, with its own skew, as it may skip the value that failed: ${JobFailures.gist(failure)}")
     // Spark has shuffled a side by the time that it drops the join, so an overwrite finds it read.
     def shuffled = Repartition(spark.sessionState.conf.numShufflePartitions, shuffle = true, whole)

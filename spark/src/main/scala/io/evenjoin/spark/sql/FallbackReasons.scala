@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.shim.SinceSpark40.ExplainGenerator
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Expression, TaggingExpression}
@@ -21,7 +22,7 @@ final class FallbackReasons extends ExplainGenerator with AdaptiveSparkPlanHelpe
     case operator: BaseJoinExec =>
       operator.logicalLink.flatMap(_.collectFirst { case join: Join => join }).toSeq.flatMap { join =>
         val on = join.condition.fold("")(" on " + asWritten(_).sql)
-        join.getTagValue(FallbackReasons.Reason).map(why => s"${operator.nodeName}$on falls back to Spark: $why.")
+        join.getTagValue(FallbackReasons.Reason).map(_.after(s"${operator.nodeName}$on falls back to Spark"))
       }
     case finished: CommandResultExec => reasons(finished.commandPhysicalPlan)
     case operator => WriteFallbackReasons.of(operator).toSeq
@@ -34,10 +35,10 @@ final class FallbackReasons extends ExplainGenerator with AdaptiveSparkPlanHelpe
 }
 
 object FallbackReasons {
-  private val Reason = TreeNodeTag[String]("evenjoin.joinReason")
+  private val Reason = TreeNodeTag[Fallback]("evenjoin.joinReason")
 
   /** Keeps the reason with the join, since Spark describes a plan again after each of its stages. */
-  private[sql] def note(join: Join, why: String): Unit = join.setTagValue(Reason, why)
+  private[sql] def note(join: Join, why: Fallback): Unit = join.setTagValue(Reason, why)
 
   /**
    * Registers this class, to spare the user a second setting. Every plan shows our title from then

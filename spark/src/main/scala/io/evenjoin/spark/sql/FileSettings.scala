@@ -1,5 +1,7 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.{COLUMNS, FILE_OPTIONS}
 import io.evenjoin.spark.shim.{CatalystRules, SinceSpark40}
 import io.evenjoin.storage.parquet.{FileOptions, TimestampEncoding}
 import java.util.Locale
@@ -33,15 +35,15 @@ private[spark] object FileSettings extends SQLConfHelper {
    *
    * @param columns those of the files
    */
-  def of(options: Map[String, String], columns: Seq[DataType], timestamps: TimestampEncoding): Either[String, FileOptions] = {
+  def of(options: Map[String, String], columns: Seq[DataType], timestamps: TimestampEncoding): Either[Fallback, FileOptions] = {
     val set = CaseInsensitiveMap(options ++ conf.getAllConfs)
     def first(keys: String*) = keys.collectFirst { case key if set.contains(key) => key -> set(key).toLowerCase(Locale.ROOT) }
     def oneOf(keys: String*)(supported: String*) = first(keys: _*) match {
-      case Some((key, value)) if !supported.contains(value) => Left(s"it has its own $key")
+      case Some((key, value)) if !supported.contains(value) => Left(FILE_OPTIONS.because(s"it has its own $key"))
       case found => Right(found.map(_._2))
     }
     for {
-      _ <- Either.cond(!mayBeEncrypted, (), "it may be encrypted")
+      _ <- Either.cond(!mayBeEncrypted, (), FILE_OPTIONS.because("it may be encrypted"))
       _ <- oneOf("spark.sql.parquet.writeLegacyFormat")("false")
       _ <- if (columns.exists(hasLeaf(_, _.typeName == "variant"))) oneOf(AnnotatesVariants)("true") else Right(None)
       _ <- oneOf(DateRebase: _*)("corrected")
@@ -49,7 +51,8 @@ private[spark] object FileSettings extends SQLConfHelper {
       _ <- oneOf(Timestamps)("timestamp_micros", "int96")
       int96 = timestamps == TimestampEncoding.INT96 && columns.exists(hasTimestamp)
       _ <- if (int96) oneOf(Int96Rebase: _*)("corrected") else Right(None)
-      maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption.toRight("its maxRecordsPerFile is no number")
+      maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption
+        .toRight(FILE_OPTIONS.because("its maxRecordsPerFile is no number"))
     } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue, /* limitsBytes = */ true)
   }
 
@@ -68,10 +71,10 @@ private[spark] object FileSettings extends SQLConfHelper {
   }
 
   /** Why Spark must write these columns: it refuses them, or stores more of them than we do. */
-  def unsupported(schema: StructType): Option[String] =
-    if (Try(DataSourceUtils.verifySchema(new ParquetFileFormat, schema)).isFailure) Some("Parquet lacks one of its types")
-    else if (ParquetUtils.hasFieldIds(schema)) Some("its columns have field ids")
-    else if (hasCollatedKey(schema)) Some("a map's keys have a collation")
+  def unsupported(schema: StructType): Option[Fallback] =
+    if (Try(DataSourceUtils.verifySchema(new ParquetFileFormat, schema)).isFailure) Some(COLUMNS.because("Parquet lacks one of its types"))
+    else if (ParquetUtils.hasFieldIds(schema)) Some(COLUMNS.because("its columns have field ids"))
+    else if (hasCollatedKey(schema)) Some(COLUMNS.because("a map's keys have a collation"))
     else None
 
   private def hasCollatedKey(kind: DataType): Boolean = kind match {

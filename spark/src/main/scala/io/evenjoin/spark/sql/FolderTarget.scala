@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
 import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
+import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
@@ -281,7 +282,7 @@ object FolderTarget extends SQLConfHelper {
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 
   /** The write's target, or why our files would differ from Spark's. */
-  def of(write: InsertIntoHadoopFsRelationCommand, once: Option[Once] = None): Either[String, FolderTarget] = {
+  def of(write: InsertIntoHadoopFsRelationCommand, once: Option[Once] = None): Either[Fallback, FolderTarget] = {
     val command = new ParquetCommand(write)
     command.fileOptions.map(new FolderTarget(SparkSession.active, command, _, once))
   }

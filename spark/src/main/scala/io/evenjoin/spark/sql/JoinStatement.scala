@@ -69,7 +69,7 @@ object JoinStatement {
   /** Plans a write to a table or its folder. */
   def of(write: QueryExecution, once: Option[FolderTarget.Once]): Either[String, JoinStatement] = write.optimizedPlan match {
     case command: InsertIntoHadoopFsRelationCommand =>
-      FolderTarget.of(command, once).flatMap(of(write, _, _ => once.fold(UUID.randomUUID.toString)(_.id())))
+      FolderTarget.of(command, once).left.map(_.why).flatMap(of(write, _, _ => once.fold(UUID.randomUUID.toString)(_.id())))
     case _ => Left("Spark does not write its table as plain Parquet")
   }
 
@@ -87,7 +87,8 @@ object JoinStatement {
       Left("it does not say USING parquet, or has options")
     else if (names.exists(name => names.count(name.equalsIgnoreCase) > 1)) Left("its columns' names are not distinct")
     else if (LinkedFolders.isLink(write.outputPath)) Left("its folder is a symbolic link")
-    else FileSettings.unsupported(write.query.schema).toLeft(()).flatMap(_ => FileSettings.of(Map.empty, types, timestamps)).flatMap { files =>
+    else FileSettings.unsupported(write.query.schema).toLeft(()).flatMap(_ => FileSettings.of(Map.empty, types, timestamps))
+      .left.map(_.why).flatMap { files =>
       def id(query: LogicalPlan) = {
         val digest = StatementDigest.of(spark, query, None, names :+ files.toString :+ settings, ignored = _ => false)
         if (digest.reads == Reads.FILES) digest.text else UUID.randomUUID.toString
@@ -99,7 +100,7 @@ object JoinStatement {
   private def of(execution: QueryExecution, target: WriteTarget, id: LogicalPlan => String): Either[String, JoinStatement] = {
     val query = ScannedFiles.withVersions(listed(target.query))
     if (repeatsDifferingPart(target.query) && joinOf(query).isRight) Left(ComputedOnce)
-    else joinOf(query).flatMap(join => WritePolicy.unlessRefused(new JoinStatement(execution, target, query, join, id)))
+    else joinOf(query).flatMap(join => WritePolicy.unlessRefused(new JoinStatement(execution, target, query, join, id)).left.map(_.why))
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.{COLUMNS, FILE_FORMAT, FILE_LAYOUT, FILE_OPTIONS, TARGET}
 import io.evenjoin.spark.shim.WriteCommands
 import io.evenjoin.spark.write.{PartitionText, Partitioning}
 import io.evenjoin.storage.parquet.FileOptions
@@ -68,29 +70,30 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
       .find(!_.matches("org\\.apache\\.(spark|parquet)\\..*"))
 
   /** How our writer must make the files, or why they or their folders would differ from Spark's. */
-  def fileOptions: Either[String, FileOptions] = unsupportedFormat.orElse(unsupportedColumns).toLeft(()).flatMap { _ =>
+  def fileOptions: Either[Fallback, FileOptions] = unsupportedFormat.orElse(unsupportedColumns).toLeft(()).flatMap { _ =>
     val storedTypes = all.indices.diff(partitionOrdinals).map(all(_).dataType)
     FileSettings.of(write.options, storedTypes, FileSettings.timestampsIn(write.fileFormat).get)
   }
 
   private def varying: Seq[Int] = all.indices.diff(partitionOrdinals.take(constants.size))
 
-  private def unsupportedFormat: Option[String] = {
+  private def unsupportedFormat: Option[Fallback] = {
     val known = HarmlessOptions ++ FileSettings.Options ++
       Seq(FileSettings.Timestamps).filter(_ => write.fileFormat.isInstanceOf[ParquetWithTimestamps])
     val others = write.options.keys.filterNot(key => known.exists(_.equalsIgnoreCase(key)))
-    if (FileSettings.timestampsIn(write.fileFormat).isEmpty) Some("it is not plain Parquet")
-    else if (write.bucketSpec.nonEmpty) Some("it is bucketed")
-    else if (Try(overwritesDynamically).isFailure) Some(s"Spark does not know its ${DataSourceUtils.PARTITION_OVERWRITE_MODE}")
-    else others.headOption.map(key => s"it has its own $key")
+    if (FileSettings.timestampsIn(write.fileFormat).isEmpty) Some(FILE_FORMAT.because("it is not plain Parquet"))
+    else if (write.bucketSpec.nonEmpty) Some(FILE_LAYOUT.because("it is bucketed"))
+    else if (Try(overwritesDynamically).isFailure)
+      Some(FILE_OPTIONS.because(s"Spark does not know its ${DataSourceUtils.PARTITION_OVERWRITE_MODE}"))
+    else others.headOption.map(key => FILE_OPTIONS.because(s"it has its own $key"))
   }
 
   /** A schema that we cannot write falls back, so that any error for it is Spark's own. */
-  private def unsupportedColumns: Option[String] =
+  private def unsupportedColumns: Option[Fallback] =
     if (all.size == partitionOrdinals.size || all.distinctBy(_.name.toLowerCase(Locale.ROOT)).size < all.size)
-      Some("its columns' names are not distinct")
+      Some(COLUMNS.because("its columns' names are not distinct"))
     else if (constants.take(write.staticPartitions.size).toMap != write.staticPartitions)
-      Some("its PARTITION clause spells a value otherwise than its folder")
+      Some(TARGET.because("its PARTITION clause spells a value otherwise than its folder"))
     else FileSettings.unsupported(DataTypeUtils.fromAttributes(all))
 
   /**

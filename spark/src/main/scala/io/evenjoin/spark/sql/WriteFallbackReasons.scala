@@ -2,6 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.{DROPS_FIRST, NOTHING_TO_WRITE, OWN_WRITER}
 import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.statement.RunningStatement
@@ -22,6 +24,7 @@ import org.apache.spark.sql.execution.datasources.{
  * Spark describes a plan again while it runs, and the write has changed its folder by then.
  */
 private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with Logging {
+  private val FallsBack = "The write falls back to Spark"
   private val Reason = TreeNodeTag[String]("evenjoin.writeReason")
   private val FormatsReason = TreeNodeTag[String]("evenjoin.tableFormatReason")
 
@@ -30,16 +33,16 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
    *
    * @param refusal the reason of [[WritePolicy]], if it knows this kind of write
    */
-  def noteIfWrite(plan: LogicalPlan, refusal: Option[String]): Unit = {
+  def noteIfWrite(plan: LogicalPlan, refusal: Option[Fallback]): Unit = {
     def ownWriter(query: LogicalPlan, target: String) =
-      fallBack(plan, query, s"The write falls back to Spark: ${refusal.getOrElse(s"$target has its own writer and commit")}.")
+      fallBack(plan, query, refusal.getOrElse(OWN_WRITER.because(s"$target has its own writer and commit")).after(FallsBack))
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     plan match {
-      case write: InsertIntoHadoopFsRelationCommand if refusal.contains(FolderTarget.WritesNothing) =>
-        note(plan, write.query, s"The write falls back to Spark, and changes nothing: ${FolderTarget.WritesNothing}.")
+      case write: InsertIntoHadoopFsRelationCommand if refusal.exists(_.code == NOTHING_TO_WRITE) =>
+        note(plan, write.query, refusal.get.after(s"$FallsBack, and changes nothing"))
       case write: InsertIntoHadoopFsRelationCommand =>
-        refusal.foreach(why => fallBack(plan, write.query, s"The write falls back to Spark, and is not atomic: $why."))
+        refusal.foreach(why => fallBack(plan, write.query, why.after(s"$FallsBack, and is not atomic")))
       case write: V2WriteCommand => ownWriter(write.query, write.table.name)
       case write: V2CreateTableAsSelectPlan => ownWriter(write.query, s"the catalog of ${write.tableName}")
       case write: SaveIntoDataSourceCommand => ownWriter(write.query, write.dataSource.getClass.getSimpleName)
@@ -53,11 +56,11 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
 
   /** Records why `saveAsTable` does not keep the old table until the new rows are committed. */
   def noteDropsFirst(plan: LogicalPlan, why: String): Unit =
-    tag(plan, Reason, s"Spark drops the old table before the write, since a later drop might delete the new rows: $why.")
+    tag(plan, Reason, DROPS_FIRST.because(why).after("Spark drops the old table before the write, since a later drop might delete the new rows"))
 
   /** Records why a table format's own writer takes a query's rows. `plan` is the command, or else the query. */
-  def noteOwnWriter(plan: LogicalPlan, why: String): Unit = {
-    val reason = s"The write falls back to the table format's own writer: $why."
+  def noteOwnWriter(plan: LogicalPlan, why: Fallback): Unit = {
+    val reason = why.after("The write falls back to the table format's own writer")
     failIfRequired(reason)
     tag(plan, FormatsReason, reason)
   }

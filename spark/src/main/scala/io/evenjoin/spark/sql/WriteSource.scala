@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.sql.catalyst.expressions.NamedExpression
@@ -27,7 +28,7 @@ trait WriteSource {
 object WriteSource {
 
   /** The write of some columns of a query, or why it falls back to Spark. */
-  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[String, WriteSource] =
+  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[Fallback, WriteSource] =
     WrittenJoin.of(columns, query).left.flatMap { why =>
       (if (WholeStatements.areTaken) WrittenRows.of(columns, query) else None).getOrElse(Left(why))
     }

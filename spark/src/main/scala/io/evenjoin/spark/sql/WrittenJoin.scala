@@ -3,6 +3,8 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.asof.AsOfJoins
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.OPERATOR
 import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.projection.Pipeline
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
@@ -50,23 +52,23 @@ final class WrittenJoin private (
 object WrittenJoin {
 
   /** The write of some columns of a query, or why it falls back to Spark. */
-  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[String, WrittenJoin] =
+  def of(columns: Seq[NamedExpression], query: LogicalPlan): Either[Fallback, WrittenJoin] =
     of(UnbuiltScans.hiddenIn(if (columns == query.output) query else Project(columns, query)))
 
-  private def of(query: LogicalPlan): Either[String, WrittenJoin] = query match {
+  private def of(query: LogicalPlan): Either[Fallback, WrittenJoin] = query match {
     case AsOfJoins(marked) => of(marked).map(_.under(query)(identity))
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
     case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) =>
-      Left("a Python UDF after the join takes an iterator")
+      Left(OPERATOR.because("a Python UDF after the join takes an iterator"))
     case BatchEvalPython(udfs, results, child) => of(child).map(_.under(query)(BatchEvalPythonExec(udfs, results, _)))
     case ArrowEvalPython(udfs, results, child, evalType) =>
       of(child).map(_.under(query)(ArrowEvalPythonExec(udfs, results, _, evalType)))
     case join: Join =>
-      JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, Nil, identity)).left.flatMap { why =>
-        lookup(join).toRight(s"the join directly under it is not evenjoin's to write, as $why")
+      JoinPolicy.underOurWrite(join).map(new WrittenJoin(join, _, join, Nil, identity)).left.flatMap { fallback =>
+        lookup(join).toRight(fallback.code.because(s"the join directly under it is not evenjoin's to write, as ${fallback.why}"))
       }
-    case _ => Left("it is not directly over the join")
+    case _ => Left(OPERATOR.because("it is not directly over the join"))
   }
 
   private def lookup(join: Join): Option[WrittenJoin] = join match {

@@ -2,6 +2,8 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.aggregate.AggregateBeforeJoin
 import io.evenjoin.spark.asof.PartialFirstRows
+import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.FallbackCode.OPERATOR
 import io.evenjoin.spark.plan.{JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.rerun.RecordWrittenShuffles
 import io.evenjoin.storage.parquet.FileOptions
@@ -46,11 +48,12 @@ final class WrittenRows private (columns: Seq[NamedExpression], val query: Logic
 private[sql] object WrittenRows {
 
   /** None if the query has no join that earns our write. Adaptive execution cannot choose this write once it has begun. */
-  def of(columns: Seq[NamedExpression], query: LogicalPlan): Option[Either[String, WrittenRows]] = {
+  def of(columns: Seq[NamedExpression], query: LogicalPlan): Option[Either[Fallback, WrittenRows]] = {
     val plan = UnbuiltScans.hiddenIn(query)
     if (plan.exists(_.isInstanceOf[LogicalQueryStage])) None
     else largeJoinIn(plan).map { join =>
-      unknownOutside(join, plan).map(node => s"evenjoin does not write the rows of ${node.nodeName}").toLeft(new WrittenRows(columns, plan, join))
+      unknownOutside(join, plan).map(node => OPERATOR.because(s"evenjoin does not write the rows of ${node.nodeName}"))
+        .toLeft(new WrittenRows(columns, plan, join))
     }
   }
 

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.tableformat
 
+import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.sql.{DirectWrite, WriteSource, WriteTarget}
 import io.evenjoin.spark.write.{PartitionText, Partitioning}
 import io.evenjoin.storage.commit.{Manifest, Output}
@@ -44,7 +45,7 @@ abstract class TableFiles extends SQLConfHelper with AliasHelper {
   protected def files: Seq[(String, DataFile)] = written
 
   /** The write as ours, or why it must fall back to the format's own writer. */
-  def writeOf(query: LogicalPlan): Either[String, DirectWrite] = {
+  def writeOf(query: LogicalPlan): Either[Fallback, DirectWrite] = {
     val target = new Target(rows(query))
     WriteSource.of(target.columns, target.query).map(DirectWrite(_, target))
   }

@@ -16,7 +16,7 @@ object WriteDataFilesStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case WriteDataFiles(files, query) =>
       // Only adaptive execution can find that the write is no longer ours. At this error it keeps the plan that it has.
-      val direct = files.writeOf(query).fold(why => throw InvalidAQEPlanException(why, plan), identity)
+      val direct = files.writeOf(query).fold(fallback => throw InvalidAQEPlanException(fallback.why, plan), identity)
       Seq(direct.operator)
     case _ => Nil
   }

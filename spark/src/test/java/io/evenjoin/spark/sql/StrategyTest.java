@@ -5,6 +5,7 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.plan.Fallback;
 import io.evenjoin.spark.plan.JoinEligibility;
 import io.evenjoin.spark.plan.JoinPolicy;
 import io.evenjoin.spark.rows.Expressions;
@@ -167,7 +168,11 @@ class StrategyTest {
         Join merge = new Join(join.left(), join.right(), join.joinType(), join.condition(), ofMerge);
 
         assertThat(JoinEligibility.unsupported(join).isEmpty()).isTrue();
-        assertThat(JoinPolicy.underSparksOperators(merge).swap().toOption().get())
+        assertThat(JoinPolicy.underSparksOperators(merge)
+                        .swap()
+                        .toOption()
+                        .get()
+                        .why())
                 .contains("must stay in one task");
     }
 
@@ -271,7 +276,8 @@ class StrategyTest {
                 .optimizedPlan()
                 .find(Join.class::isInstance)
                 .get();
-        return spark.withActive(() -> JoinPolicy.underOurWrite(join).toString());
+        return spark.withActive(
+                () -> JoinPolicy.underOurWrite(join).left().map(Fallback::why).toString());
     }
 
     private Map<String, String> shownOnOurNode() throws TimeoutException {
