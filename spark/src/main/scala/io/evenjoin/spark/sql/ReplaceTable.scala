@@ -109,7 +109,7 @@ object ReplaceTableStrategy extends SparkStrategy {
   private def commandFor(plan: LogicalPlan): Option[ReplaceTable] =
     if (plan.nodeName != "SaveAsV1TableCommand") None
     else plan.productIterator.toList match {
-      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan) if LateJoins.mayJoin(query) =>
+      case List(table: CatalogTable, SaveMode.Overwrite, query: LogicalPlan) if LateJoins.mayJoin(query) || WriteFallbackReasons.mayRefuseLater(query) =>
         val spark = SparkSession.active
         val command = ReplaceTable(table.copy(identifier = spark.sessionState.catalog.qualifyIdentifier(table.identifier)), query)
         val ours = Some(command).filter(mayReplace(spark, _)).filter { _ =>

@@ -6,10 +6,9 @@ import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.FallbackCode.{DROPS_FIRST, NOTHING_TO_WRITE, OWN_WRITER}
 import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.statement.RunningStatement
 import org.apache.spark.internal.Logging
-import org.apache.spark.sql.{SaveMode, SparkSession}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, V2CreateTableAsSelectPlan, V2WriteCommand}
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, ReplaceTableAsSelect, V2CreateTableAsSelectPlan, V2WriteCommand}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.execution.SparkPlan
@@ -38,6 +37,7 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
       fallBack(plan, query, refusal.getOrElse(OWN_WRITER.because(s"$target has its own writer and commit")).after(FallsBack))
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
+    DroppedTable.noteIfRecreates(plan)
     plan match {
       case write: InsertIntoHadoopFsRelationCommand if refusal.exists(_.code == NOTHING_TO_WRITE) =>
         note(plan, write.query, refusal.get.after(s"$FallsBack, and changes nothing"))
@@ -65,9 +65,16 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     tag(plan, FormatsReason, reason)
   }
 
-  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted && !mayHaveDroppedItsTable) {
+  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted && !DroppedTable.isBeingRecreated) {
     throw new EvenJoinException(ErrorCode.UNSUPPORTED_WRITE, reason, s"Change the statement, or set ${Setting.ON_WRITE_FALLBACK.key} to warn.")
   }
+
+  /**
+   * Whether a command's inner write of this query might be refused, by when the command may have dropped the old table. Its query is
+   * not optimized yet, and the optimizer makes joins of subqueries, `INTERSECT` and more.
+   */
+  def mayRefuseLater(query: LogicalPlan): Boolean =
+    WholeStatements.mustBeCommitted && mayJoin(SparkSession.active.sessionState.executePlan(query).optimizedPlan)
 
   /**
    * The reason, if the operator is a write to a table format, over one of our joins, or one whose joins are not planned
@@ -78,15 +85,10 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
       write.getTagValue(FormatsReason).orElse(write.getTagValue(Reason).filter(_ => operator.children.isEmpty || runsOurJoin(operator)))
     }
 
-  /** Before Spark 4.1, `saveAsTable` drops the old table before any rule sees the statement. A refusal would leave no table at all. */
-  private def mayHaveDroppedItsTable: Boolean = SparkSession.getActiveSession.flatMap(RunningStatement.outermost).exists { statement =>
-    // Hive's command is in a jar that may be missing.
-    statement.nodeName.endsWith("TableAsSelectCommand") && statement.productIterator.contains(SaveMode.Overwrite)
-  }
-
   /** Only a write's first plan counts. Adaptive execution plans it again, and cannot take it from us then. */
   private def fallBack(write: LogicalPlan, query: LogicalPlan, reason: String): Unit = {
-    if (mayJoin(query) && !DirectWrite.wasOurs(write) && write.getTagValue(Reason).orElse(write.getTagValue(FormatsReason)).isEmpty) {
+    def joins = mayJoin(query) || (write.isInstanceOf[ReplaceTableAsSelect] && mayRefuseLater(query))
+    if (joins && !DirectWrite.wasOurs(write) && write.getTagValue(Reason).orElse(write.getTagValue(FormatsReason)).isEmpty) {
       failIfRequired(reason)
       if (write.isInstanceOf[DataWritingCommand] && WrittenRows.largeJoinIn(query).nonEmpty) logWarning(s"evenjoin: $reason")
     }

@@ -9,15 +9,13 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 private[spark] object RunningStatement {
 
   /** Its plan before the optimizer, which has neither the versions of files nor the current time. */
-  def analyzed(spark: SparkSession): Option[LogicalPlan] = planOf(spark, SQLExecution.EXECUTION_ID_KEY)
+  def analyzed(spark: SparkSession): Option[LogicalPlan] = id(spark).flatMap(execution).map(_.analyzed)
 
-  /** The same of the statement that has started it, as `CREATE TABLE ... AS` starts a write. */
-  def outermost(spark: SparkSession): Option[LogicalPlan] = planOf(spark, SQLExecution.EXECUTION_ROOT_ID_KEY)
+  def id(spark: SparkSession): Option[Long] = Option(spark.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)).map(_.toLong)
 
-  private def planOf(spark: SparkSession, idKey: String): Option[LogicalPlan] = for {
-    id <- Option(spark.sparkContext.getLocalProperty(idKey))
-    execution <- Option(SQLExecution.getQueryExecution(id.toLong))
-  } yield execution.analyzed
+  def isRunning(id: Long): Boolean = execution(id).nonEmpty
+
+  private def execution(id: Long) = Option(SQLExecution.getQueryExecution(id))
 
   /** The query in that plan, if the statement writes files. */
   def query(spark: SparkSession): Option[LogicalPlan] =

@@ -10,4 +10,7 @@ object SinceSpark41 {
   def ansiSum(value: Expression): Sum = Sum(value, NumericEvalContext(EvalMode.ANSI))
 
   def evalMode(sum: Sum): EvalMode.Value = sum.evalContext.evalMode
+
+  /** Whether `saveAsTable` is a command, which is planned before the old table is dropped. */
+  def plansSaveAsTable: Boolean = true
 }

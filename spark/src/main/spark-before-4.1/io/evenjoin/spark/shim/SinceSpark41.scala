@@ -10,4 +10,6 @@ object SinceSpark41 {
   def ansiSum(value: Expression): Sum = Sum(value, EvalMode.ANSI)
 
   def evalMode(sum: Sum): EvalMode.Value = sum.evalMode
+
+  def plansSaveAsTable: Boolean = false
 }
