@@ -46,6 +46,10 @@ public enum FallbackCode {
     SHARED_SIDE(
             "The query uses a side twice that may come out differently, and Spark would broadcast it or the join has no key.",
             "Write that side as Parquet first."),
+    PICKED_TWICE(
+            "The query has two uses of a `first`, `row_number`, `LIMIT` or the like over the join, which read different columns"
+                    + " or rows. They must pick the same of the rows that tie.",
+            "Write that part as Parquet first, or cache it."),
     SPECIAL_SIDE(
             "A side is under `observe` or runs as a barrier stage, or the sides ask for different resource profiles.",
             "Write that side as Parquet first."),

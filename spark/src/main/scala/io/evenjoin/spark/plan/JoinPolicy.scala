@@ -37,6 +37,8 @@ object JoinPolicy extends SQLConfHelper {
     case refused @ Some(Left(_)) => refused
     case _ if TagSharedSides.sharesBroadcast(join) =>
       Some(Left(SHARED_SIDE.because("the query uses its small side twice, and Spark broadcasts that once")))
+    case _ if TagPickedRows.isTagged(join) =>
+      Some(Left(PICKED_TWICE.because("an operator above it picks among rows that tie, and its other use must pick the same")))
     case None if TagNumberedRows.isTagged(join) =>
       broadcast(join).map(small => Left(ROW_POSITIONS.because(s"${small.why}, and a value above it depends on the positions of its rows")))
     case forced => forced
@@ -76,6 +78,7 @@ object JoinPolicy extends SQLConfHelper {
    */
   def reasonToAggregateFirst(join: Join): Option[String] =
     decidedByUser(join).fold(Benefit.largeProduct(join))(_.toOption)
+      .filterNot(_ => TagPickedRows.isTagged(join))
       .filterNot(_ => TagSharedSides.hasSharedSide(join) || DeferredColumns.leavesFallible(join) || fallibleJoinsMergedBy(join).nonEmpty)
 
   /** A hash that is the same in every evaluation of a join, whatever its columns' ids and whichever stages have run. */

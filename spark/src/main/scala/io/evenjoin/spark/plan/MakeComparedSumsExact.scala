@@ -5,7 +5,6 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, UNION, WINDOW}
-import scala.collection.mutable
 
 /**
  * Finds a sum of doubles that a query with a join compares with another use of itself, and makes each use an
@@ -28,10 +27,8 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
   }
 
   private final class Query(plan: LogicalPlan) {
-    private val nodes = plan.collectWithSubqueries { case node => node }
-    private val commonTables = nodes.collect { case table: CTERelationDef => table.id -> table }.toMap
-    private lazy val tableColumns = AttributeSet(nodes.filter(_.children.isEmpty).flatMap(_.output))
-    private lazy val definitions = nodes.flatMap(definitionsIn).groupBy(_._1.exprId)
+    private val lineage = new ColumnLineage(plan)
+    import lineage._
 
     /** Those that are compared, and the sums that they are computed from. */
     def comparedSums: Set[ExprId] = {
@@ -57,33 +54,5 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     private lazy val groupsOverUnions = sumsBehind(nodes.filter(_.containsPattern(UNION)).flatMap(groupsOf))
 
     private def sumsBehind(values: Seq[Expression]): Set[ExprId] = behind(values).collect { case sum: AggregateExpression => sum.resultId }.toSet
-
-    private def columnsBehind(values: Seq[Expression]): Set[String] =
-      behind(values).collect { case column: Attribute if tableColumns.contains(column) => column.name }.toSet
-
-    /** All the expressions from which these are computed. */
-    private def behind(values: Seq[Expression]): Seq[Expression] = {
-      val seen = mutable.Set.empty[ExprId]
-      def from(value: Expression): Seq[Expression] = value +: (value match {
-        case column: Attribute => if (seen.add(column.exprId)) definitions.getOrElse(column.exprId, Nil).map(_._2) else Nil
-        case subquery: SubqueryExpression => subquery.plan.output
-        case _ => value.children
-      }).flatMap(from)
-      values.flatMap(from)
-    }
-
-    private def definitionsIn(node: LogicalPlan): Seq[(Attribute, Expression)] = node match {
-      case _: Union => node.children.flatMap(child => node.output.zip(child.output))
-      case expand: Expand => expand.projections.flatMap(row => expand.output.zip(row))
-      case generate: Generate => generate.generatorOutput.map(_ -> generate.generator)
-      case use: CTERelationRef => commonTables.get(use.cteId).toSeq.flatMap(table => use.output.zip(table.output))
-      case _ => node.expressions.collect { case alias: Alias => alias.toAttribute -> alias.child }
-    }
-
-    private def groupsOf(node: LogicalPlan): Seq[Expression] = node match {
-      case aggregate: Aggregate => aggregate.groupingExpressions
-      case window: Window => window.partitionSpec
-      case _ => Nil
-    }
   }
 }

@@ -14,6 +14,7 @@ private[spark] object PlanRules {
     extensions.injectPreCBORule(_ => UnlessOff(TagMultipleWrites))
     extensions.injectPreCBORule(_ => UnlessOff(TagNumberedRows))
     extensions.injectPreCBORule(_ => UnlessOff(TagSharedSides))
+    extensions.injectPreCBORule(_ => UnlessOff(TagPickedRows))
     extensions.injectPreCBORule(_ => UnlessOff(TagReusedPartitioning))
   }
 }

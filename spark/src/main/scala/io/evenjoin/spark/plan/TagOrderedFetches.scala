@@ -21,14 +21,17 @@ object TagOrderedFetches extends Rule[LogicalPlan] {
     val all = plan.collectWithSubqueries { case node => node }
     val sensitive = all.filter(TagSharedSides.dependsOnOrder)
     if (sensitive.size > 1 && all.exists(TagSharedSides.mayBecomeOurs))
-      for {
-        alike <- sensitive.groupBy(node => (node.nodeName, node.collectLeaves().map(tableOf).toSet)).values
-        lowest = alike.filter(countIn(_, alike) == 1)
-        // One that is above all of those has no second use.
-        use <- alike if countIn(use, lowest) < lowest.size
-      } use.foreach(_.setTagValue(Ordered, ()))
+      usesAmong(sensitive).flatten.foreach(_.foreach(_.setTagValue(Ordered, ())))
     plan
   }
+
+  /** For each operator that may be among these more than once, its uses. */
+  private[plan] def usesAmong(nodes: Seq[LogicalPlan]): Iterable[Seq[LogicalPlan]] =
+    nodes.groupBy(node => (node.nodeName, node.collectLeaves().map(tableOf).toSet)).values.map { alike =>
+      val lowest = alike.filter(countIn(_, alike) == 1)
+      // One that is above all of those has no second use.
+      alike.filter(countIn(_, lowest) < lowest.size)
+    }
 
   /** None for an operator that Spark has added for the one above it, such as a sort. */
   def isTagged(operator: SparkPlan): Option[Boolean] = operator.logicalLink.map(hasTag)

@@ -60,6 +60,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
       if (query.containsAnyPattern(LEFT_SEMI_OR_ANTI_JOIN, SCALAR_SUBQUERY)) UnlessOff(this)(query): Unit
       UnlessOff(CountUses)(query): Unit
       UnlessOff(TagOrderedFetches)(query): Unit
+      UnlessOff(TagPickedRows)(query): Unit
     }
 
   /** The count is on the operators themselves, since several rules make a join anew. A subquery is also planned by itself. */
@@ -143,7 +144,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
   }
 
   /** The cheap tests come first, since most nodes of a query fail them. */
-  private def isSame(one: LogicalPlan, other: LogicalPlan): Boolean =
+  private[plan] def isSame(one: LogicalPlan, other: LogicalPlan): Boolean =
     one.getClass == other.getClass && one.output.size == other.output.size && comparable(one).sameResult(comparable(other))
 
   /** Spark 3.5 leaves the ids of a table's columns in the canonical form of its scan. */
@@ -181,7 +182,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
     case _ => false
   }
 
-  private def ignoresOrder(function: AggregateFunction): Boolean = function match {
+  private[plan] def ignoresOrder(function: AggregateFunction): Boolean = function match {
     case _: Count => true
     case _: Min | _: Max => SinceSpark40.isBinaryStable(function.dataType)
     case _: Sum => function.dataType != DoubleType && function.dataType != FloatType

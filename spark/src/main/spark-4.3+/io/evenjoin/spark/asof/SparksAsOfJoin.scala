@@ -2,7 +2,7 @@ package io.evenjoin.spark.asof
 
 import io.evenjoin.core.batch.Side
 import io.evenjoin.spark.band.{AsOf, Ordered, Sides}
-import io.evenjoin.spark.plan.JoinPolicy
+import io.evenjoin.spark.plan.{JoinPolicy, TagPickedRows}
 import io.evenjoin.spark.rows.Infallible
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.expressions._
@@ -29,7 +29,8 @@ object SparksAsOfJoin extends PredicateHelper {
 
   /** The same join with an [[AsOf]] in its condition, if the plan is an as-of join that our operator can run. */
   private[asof] def of(plan: LogicalPlan): Option[Join] = plan match {
-    case node: AsOfJoin => marked(node, bySorting = node.getTagValue(Kept).isEmpty).filter(JoinPolicy.mayTake)
+    case node: AsOfJoin =>
+      marked(node, bySorting = node.getTagValue(Kept).isEmpty).filter(JoinPolicy.mayTake).filterNot(TagPickedRows.isTagged)
     case _ => None
   }
 
@@ -90,6 +91,7 @@ object SparksAsOfJoin extends PredicateHelper {
           splitConjunctivePredicates(condition).partition(each => each.references.subsetOf(node.left.outputSet) && Infallible(each))
         pushed.reduceOption(And).fold[LogicalPlan](filter) { early =>
           val join = node.withNewChildren(Seq(Filter(early, node.left), node.right))
+          TagPickedRows.noteFilteredLeft(join)
           rest.reduceOption(And).fold(join)(Filter(_, join))
         }
     }
