@@ -13,7 +13,7 @@ A result must appear whole or not at all, hold only the winning task attempts' f
 Spark's own committers give none of the three. They move files into the output one at a time, delete the old result before writing
 the new one, and force nothing to disk. Every second that we spend on this is added to the job's time.
 
-The package `storage/commit` has diagrams of the protocol, and [the docs](../docs/commit.md) say what users see.
+The package `storage/commit` has diagrams of the protocol, and [the docs](../docs/guarantees.md) say what users see.
 
 ## Shutting out zombie tasks
 

@@ -8,7 +8,7 @@ that clients and readers see. A separate checker then judges that history agains
 ## The problem
 
 The promises are about what clients and readers see while machines fail. Tests that are written beside the engine share its
-authors' blind spots, so the harness was written without reading the engine. [The promises](../docs/promises.md) have the latest
+authors' blind spots, so the harness was written without reading the engine. [The promises](../docs/guarantees.md) have the latest
 results, and [the audits of 0.1](runs/audits-0.1.md) every run and bug. This entry has the design choices, and the runs that led up to 0.1.
 
 ## Design

@@ -1,6 +1,6 @@
 # The fault audits of 0.1: every run
 
-This is the full record behind [the promises](../../docs/promises.md), as it stood at the release of 0.1. [The harness](../../harness/README.md)
+This is the full record behind [the promises](../../docs/guarantees.md), as it stood at the release of 0.1. [The harness](../../harness/README.md)
 explains the checks. *Backups* were 0.1's own speculative attempts, *relays* are fetch proxies, and *parcels* are shuffle blocks.
 Outside tests later broke 0.1 in ways that these runs never tried; [the audits of 0.2](audits-0.2.md) have those.
 

@@ -1,6 +1,6 @@
 # The fault audits of 0.2: every run
 
-This is the full record behind [the promises](../../docs/promises.md) for the code after 0.1. [The harness](../../harness/README.md)
+This is the full record behind [the promises](../../docs/guarantees.md) for the code after 0.1. [The harness](../../harness/README.md)
 explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier runs.
 
 ## Differential queries and hostile files
@@ -99,7 +99,7 @@ A reader polled the results that promise all or nothing, and every result was re
 Every failure was an error: the loser of a race, a catalog or a name node that was down, or `COMMIT_UNKNOWN` on S3. No lost executor, worker or master failed a statement. On S3, 22 appends ended with that code, and were run again unless all their rows were there.
 All but one then ended exact; the script gave that one up, after an error in its own read.
 
-**Two checks failed,** both in seed 200108: a plain folder on S3 held the rows of a finished overwrite, and of one or two that had ended with `COMMIT_UNKNOWN` and were not run again. [The docs](../../docs/spark.md#what-a-reader-sees) allow that. The later run had no such overwrites.
+**Two checks failed,** both in seed 200108: a plain folder on S3 held the rows of a finished overwrite, and of one or two that had ended with `COMMIT_UNKNOWN` and were not run again. [The docs](../../docs/guarantees.md#what-a-reader-sees) allow that. The later run had no such overwrites.
 
 **The load bound** was missed five times in seed 200101, by up to 3.0, each time with its warning: five clients kept all three cores busy, so the cap was lifted. With `placementWaitSeconds=60`, seed 200104 had no warning, but its slowest statement took 141 s.
 In seeds 200106, 200109, 200401 and 200501, the highest ratio of 107 results was 1.64.

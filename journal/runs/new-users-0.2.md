@@ -62,5 +62,5 @@ broadcasts were off. Each table had stock Spark's count and sum of hashes. The f
 | a static partition | ours | ours | ours | ours |
 | `REPLACE WHERE` | | | ours | |
 
-Those of Spark's are [stated limits](../../docs/spark.md#which-writes-carry-which-promises). dbt-spark has no strategy for the last two rows, so they used a materialization of
+Those of Spark's are [stated limits](../../docs/writes.md). dbt-spark has no strategy for the last two rows, so they used a materialization of
 our own that runs the model's statement. `insertInto` and `saveAsTable` are no SQL, and have not run from dbt. The newest dbt-core could not be installed.

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows one of the README's known issues. The test runs, and counts as skipped if an assertion
+ * Marks a test that shows a bug of docs/known-issues.md. The test runs, and counts as skipped if an assertion
  * fails. It fails if it passes, and also if it throws anything else, since it then no longer shows the bug.
  */
 @Target(ElementType.METHOD)

@@ -26,7 +26,7 @@ class ReferencePagesTest {
                 # Settings
 
                 Give one with `--conf KEY=VALUE` on the command line, or with `SET KEY=VALUE` in Spark SQL. None changes which
-                rows a join has. Hadoop's `evenjoin.commit.copies` and `evenjoin.commit.spread` are described with [the commit](commit.md).
+                rows a join has. Hadoop's `evenjoin.commit.copies` and `evenjoin.commit.spread` are described with [the guarantees](guarantees.md#what-durable-means).
 
                 | setting | default | meaning |
                 | --- | --- | --- |

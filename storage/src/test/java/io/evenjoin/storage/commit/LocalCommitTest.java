@@ -91,7 +91,7 @@ class LocalCommitTest extends CommitContract {
         assertThat(fixture.files().exists(listed.get(0))).isFalse();
     }
 
-    /** The exception to "whole or missing" that the plan and docs/commit.md state. */
+    /** The exception to "whole or missing" that the plan and docs/guarantees.md state. */
     @Test
     void aListingAcrossARolledBackOverwriteMayBePartial() throws IOException {
         fixture.run("old", KEEP);
