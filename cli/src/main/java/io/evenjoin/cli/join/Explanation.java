@@ -4,6 +4,7 @@ import static io.evenjoin.core.report.Units.count;
 
 import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -31,6 +32,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 Plan     %s keys hot in both and %s hot in one; the cold ones go to %s buckets on %s%s
                 Result   %s
                 Size     about %s, estimated by writing a sample%s
+                Shuffle  %s
                 Columns  %s
                 %s""".formatted(
                 definition.how(),
@@ -48,6 +50,7 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 size(),
                 Units.bytes(prediction.estimatedBytes()),
                 pairsNotice() + limitNotice(),
+                shuffle(),
                 String.join(", ", schema.names()),
                 HotKeyTable.of(forecast().hotKeys()));
     }
@@ -64,7 +67,11 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 .with("least_bytes", BigDecimal.valueOf(prediction.leastBytes()).toBigInteger())
                 .with("pairs_of_equal_keys", forecast().pairs())
                 .with("tests_every_pair", prediction.testsEveryPair())
-                .with("would_be_refused", breach().isPresent())
+                .with("shuffle_bytes", (long) prediction.disks().shuffleBytes())
+                .with("waves", prediction.disks().waves())
+                .with(
+                        "would_be_refused",
+                        breach().or(prediction.disks()::refusal).isPresent())
                 .with("likely_too_large", isLikelyTooLarge())
                 .with("keys_first", JoinSummary.json(prediction.keysFirst()))
                 .with(
@@ -86,6 +93,20 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
                 ? "\n         %s keeps about %s left and %s right rows without a partner out of the shuffle"
                         .formatted(estimate.means(), count(estimate.leftRows()), count(estimate.rightRows()))
                 : "";
+    }
+
+    private String shuffle() {
+        DiskForecast disks = prediction.disks();
+        return "about " + Units.bytes(disks.shuffleBytes())
+                + (Double.isFinite(disks.freeBytes())
+                        ? " on local disks, which have " + Units.bytes(disks.freeBytes()) + " free"
+                        : "")
+                + disks.refusal()
+                        .map(reason -> "\nRefused  " + reason)
+                        .orElse(
+                                disks.waves() > 1
+                                        ? "; in " + disks.waves() + " waves, each of which scans the tables"
+                                        : "");
     }
 
     private Optional<String> breach() {

@@ -37,6 +37,7 @@ public enum ErrorCode {
 
     RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),
 
+    SHUFFLE_TOO_LARGE(REFUSED, "The shuffle would not fit on the workers' local disks, even in waves."),
     DISK_FULL(RETRYABLE, "A disk filled up."),
     TOO_FEW_MACHINES(RETRYABLE, "Too few workers, or no copy of some input, could be reached for too long."),
     WORKERS_BUSY(RETRYABLE, "Other jobs held so many workers for so long that the rest could not keep the load even."),

@@ -24,6 +24,15 @@ public record UnroutedRows(Side side, Split split, long rows, long keptRows, Pad
     /** What the scan task has emitted itself. */
     public record Padded(String worker, Volume output) implements Serializable {
         public static final Padded NONE = new Padded("", Volume.NONE);
+
+        /** Rows that are in the files of an earlier run, and so are no worker's load. */
+        public static Padded byEarlierRun(long rows) {
+            return new Padded("", new Volume((double) rows, 0));
+        }
+
+        public boolean isFromEarlierRun() {
+            return worker.isEmpty();
+        }
     }
 
     /** Their bytes are not known, since they were not decoded. */

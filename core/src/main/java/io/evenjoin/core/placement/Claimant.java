@@ -24,6 +24,8 @@ final class Claimant {
     Optional<Integer> joining = Optional.empty();
     Optional<Integer> ahead = Optional.empty();
 
+    /** The step that all its units are from, or null before the first. */
+    UnclaimedUnits step;
     /** The planned load of its units, and how much of a full task they make. */
     double load;
 

@@ -16,7 +16,7 @@ final class Claimants {
     private static final Duration RESULT_WAIT = Duration.ofSeconds(10);
 
     private final UnitLedger ledger;
-    private final UnclaimedUnits unclaimed;
+    private final UnclaimedSteps unclaimed;
     private final Map<Integer, Claimant> byTask = new LinkedHashMap<>();
     private final Set<Integer> failedOnce = new HashSet<>();
 
@@ -28,7 +28,7 @@ final class Claimants {
 
     private int joining;
 
-    Claimants(UnitLedger ledger, UnclaimedUnits unclaimed) {
+    Claimants(UnitLedger ledger, UnclaimedSteps unclaimed) {
         this.ledger = ledger;
         this.unclaimed = unclaimed;
     }

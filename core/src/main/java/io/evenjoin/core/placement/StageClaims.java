@@ -48,7 +48,7 @@ public final class StageClaims extends CappedStage {
     private final List<TaskCost> costs;
     private final double leastTaskLoad;
     private final LongSupplier nanoClock;
-    private final UnclaimedUnits unclaimed;
+    private final UnclaimedSteps unclaimed;
     private final ClaimedLoads loads;
     private final UnitLedger ledger;
     private final Stragglers stragglers;
@@ -81,7 +81,7 @@ public final class StageClaims extends CappedStage {
         this.nanoClock = nanoClock;
         costs = units.costs();
         leastTaskLoad = units.mostTasks() < cores.count() ? TaskCost.sum(costs).load() / units.mostTasks() : 0;
-        unclaimed = new UnclaimedUnits(units, cores.up().size() > 1);
+        unclaimed = new UnclaimedSteps(units, cores.up().size() > 1);
         loads = new ClaimedLoads(pool);
         ledger = new UnitLedger(units.count(), new UnitLedger.Listener() {
             @Override
@@ -259,6 +259,7 @@ public final class StageClaims extends CappedStage {
     private boolean mustEnd(Claimant claimant, long now) {
         if (claimant.hasTwin
                 || claimant.account.hasBackups()
+                || (claimant.ahead.filter(unclaimed::isSetAside).isEmpty() && unclaimed.hasMovedOn(claimant.step))
                 || claimant.size >= (fillsMoreFiles() ? 1 : 2)
                 || (!cores.up().contains(claimant.executor) && claimant.runningNanos > claimant.startNanos)) {
             return true;
@@ -274,10 +275,13 @@ public final class StageClaims extends CappedStage {
     }
 
     private Optional<Reply> next(Claimant claimant, long now) {
+        ClaimedLoads.Load load = loads.ofExecutor(claimant.executor);
         List<Integer> candidates = claimant.ahead
                 .filter(unclaimed::isSetAside)
                 .map(List::of)
-                .orElseGet(() -> unclaimed.candidates(claimant.executor, loads.ofExecutor(claimant.executor)));
+                .orElseGet(() -> claimant.account.isEmpty()
+                        ? unclaimed.candidates(claimant.executor, load)
+                        : claimant.step.candidates(claimant.executor, load));
         Worker worker = loads.workerOf(claimant.executor);
         // A stage that is worth only a few tasks is not spread any further.
         boolean isTooSmall = !claimant.account.isEmpty() && claimant.load < leastTaskLoad;
@@ -315,7 +319,7 @@ public final class StageClaims extends CappedStage {
                 && cores.up().size() > 1
                 && claimant.size < 1
                 && unclaimed.count() - unclaimed.fetchedAhead() > cores.count() - claimants.joining()) {
-            claimant.ahead = unclaimed.setAside(claimant.executor, loads.ofExecutor(claimant.executor));
+            claimant.ahead = claimant.step.setAside(claimant.executor, loads.ofExecutor(claimant.executor));
         }
         return new Claim.Join(unit, claimant.ahead.stream().toList());
     }
@@ -342,6 +346,7 @@ public final class StageClaims extends CappedStage {
         lastResortLoads.remove(loads.workerOf(claimant.executor));
         claimants.setJoining(claimant, Optional.of(unit));
         claimant.sinceNanos = now;
+        claimant.step = unclaimed.stepOf(unit);
         claimant.load += costs.get(unit).load();
         claimant.size += units.sizes().get(unit);
     }

@@ -11,12 +11,12 @@ import java.util.Set;
 /** The attempts that were overdue at the last look, whose units run on other workers too once no others are left. */
 final class Stragglers {
     private final UnitLedger ledger;
-    private final UnclaimedUnits unclaimed;
+    private final UnclaimedSteps unclaimed;
     private final Queue<Account> overdue = new ArrayDeque<>();
     private final Set<Worker> slowExecutors = new HashSet<>();
     private boolean areFew;
 
-    Stragglers(UnitLedger ledger, UnclaimedUnits unclaimed) {
+    Stragglers(UnitLedger ledger, UnclaimedSteps unclaimed) {
         this.unclaimed = unclaimed;
         this.ledger = ledger;
     }

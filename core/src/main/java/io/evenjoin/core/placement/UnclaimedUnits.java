@@ -7,7 +7,6 @@ import io.evenjoin.core.task.TaskCost;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,12 +21,12 @@ final class UnclaimedUnits {
     private final UnitQueue others;
     private double fullTasks;
 
-    UnclaimedUnits(ClaimableUnits units, boolean heedsLocations) {
+    /** @param own the indexes of the units of one step */
+    UnclaimedUnits(ClaimableUnits units, List<Integer> own, boolean heedsLocations) {
         costs = units.costs();
         sizes = units.sizes();
-        Map<Boolean, List<Integer>> byKind = IntStream.range(0, units.count())
-                .boxed()
-                .collect(partitioningBy(unit -> costs.get(unit).isProduct()));
+        Map<Boolean, List<Integer>> byKind =
+                own.stream().collect(partitioningBy(unit -> costs.get(unit).isProduct()));
         products = new UnitQueue(byKind.get(true), costs, heedsLocations);
         others = new UnitQueue(byKind.get(false), costs, heedsLocations);
         fullTasks = sizes.stream().mapToDouble(Double::doubleValue).sum();
@@ -39,6 +38,10 @@ final class UnclaimedUnits {
 
     int fetchedAhead() {
         return products.fetchedAhead() + others.fetchedAhead();
+    }
+
+    boolean hasFreeUnits() {
+        return count() > fetchedAhead();
     }
 
     /** How many tasks they would fill. */

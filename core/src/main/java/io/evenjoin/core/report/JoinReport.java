@@ -127,8 +127,12 @@ public record JoinReport(
 
     /** Returns this report for a result that a projection has made longer, or shorter, than the join. */
     public JoinReport withProjected(long addedRows) {
+        return withCounts(counts.withProjected(addedRows));
+    }
+
+    public JoinReport withCounts(RowCounts others) {
         return new JoinReport(
-                counts.withProjected(addedRows),
+                others,
                 workers,
                 hotKeys,
                 stages,

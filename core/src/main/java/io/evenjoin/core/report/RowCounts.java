@@ -18,10 +18,32 @@ public record RowCounts(
         long padding,
         PackedRowCounts packed,
         long projected) {
+    public static final RowCounts NONE = ofJoin(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE);
+
     /** The counts of the join itself. */
     public static RowCounts ofJoin(
             long left, long right, long hotInBoth, long hotInOne, long cold, long padding, PackedRowCounts packed) {
         return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, 0);
+    }
+
+    public static RowCounts ofPadding(long rows) {
+        return ofJoin(0, 0, 0, 0, 0, rows, PackedRowCounts.NONE);
+    }
+
+    public RowCounts plus(RowCounts other) {
+        return new RowCounts(
+                left + other.left,
+                right + other.right,
+                Math.addExact(hotInBoth, other.hotInBoth),
+                Math.addExact(hotInOne, other.hotInOne),
+                Math.addExact(cold, other.cold),
+                padding + other.padding,
+                packed.plus(other.packed),
+                projected + other.projected);
+    }
+
+    public RowCounts withInput(long leftRows, long rightRows) {
+        return new RowCounts(leftRows, rightRows, hotInBoth, hotInOne, cold, padding, packed, projected);
     }
 
     public RowCounts withProjected(long addedRows) {

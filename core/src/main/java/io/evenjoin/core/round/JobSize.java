@@ -52,11 +52,15 @@ final class JobSize {
      */
     TaskLimits limits(Volume expected) {
 
-        long rows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);
+        long allRows = input.rowsRead(Side.LEFT) + input.rowsRead(Side.RIGHT);
+        long rows = allRows - input.rowsOfOtherKeys(Side.LEFT) - input.rowsOfOtherKeys(Side.RIGHT);
+        int buckets =
+                (int) Math.ceil(input.routes().buckets() * input.routes().keys().share());
         Volume read = new Volume(
                 (double) rows,
-                input.mapperInputs().stream().mapToDouble(MapperInput::bytes).sum());
-        return TaskLimits.of(spec, input.routes().buckets(), rows, pairs())
+                input.mapperInputs().stream().mapToDouble(MapperInput::bytes).sum()
+                        * ((double) rows / Math.max(1, allRows)));
+        return TaskLimits.of(spec, buckets, rows, pairs())
                 .measured(spec, read, read.times(2).plus(emitted).plus(expected));
     }
 }

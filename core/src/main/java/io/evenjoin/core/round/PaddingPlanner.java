@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -66,6 +68,13 @@ final class PaddingPlanner {
         if (spec.type().tracksMatches(side)) {
             blocks.on(side).addAll(more);
         }
+    }
+
+    /** The partitions of the blocks that have been added, with repeats. */
+    IntStream partitions() {
+        return Stream.of(Side.values())
+                .flatMap(side -> blocks.on(side).stream())
+                .mapToInt(block -> block.id().partition());
     }
 
     void addMatches(WorkUnit unit, TileOutcome outcome) {

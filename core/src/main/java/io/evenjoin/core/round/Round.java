@@ -251,15 +251,27 @@ final class Round {
         UnitListener listener =
                 (worker, unit, outcome) -> listeners.forEach(each -> each.finished(worker, unit, outcome));
         if (stages.takesClaims() && !placed.isEmpty()) {
-            runByClaims(stages, name, TaskPacker.forClaims(placed, limits, planner.spec()), listener);
+            ClaimableUnits claimable = TaskPacker.forClaims(placed, limits, planner.spec());
+            // Later stages only finish what this one has begun, and a split that a unit scans has all keys.
+            int steps = name.equals("join 1") && unshuffled.isEmpty() ? stages.recordedSteps() : 0;
+            takeClaimed(
+                    steps == 0 ? stages.joinByClaims(name, claimable) : joinInSteps(stages, name, claimable, steps),
+                    claimable,
+                    listener);
         } else {
             runAll(stages, placed, tasks -> stages.join(name, tasks), listener);
         }
     }
 
+    private List<Stages.Claimed> joinInSteps(Stages stages, String name, ClaimableUnits units, int steps) {
+        KeyTracker tracker = new KeyTracker(counts, units, paddingAfterTiles.partitions());
+        int files = steps * planner.spec().tuning().cores();
+        return stages.joinByClaims(
+                name, steps == 1 ? units : tracker.inSteps(steps).inAtLeast(files), tracker);
+    }
+
     /** Checks by the tasks' own reports that each unit is in exactly one of the files that count. */
-    private static void runByClaims(Stages stages, String name, ClaimableUnits units, UnitListener listener) {
-        List<Stages.Claimed> winners = stages.joinByClaims(name, units);
+    private static void takeClaimed(List<Stages.Claimed> winners, ClaimableUnits units, UnitListener listener) {
         int[] times = new int[units.count()];
         winners.forEach(winner -> winner.units().forEach(unit -> times[unit]++));
         CountCheck.require(

@@ -3,6 +3,7 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.filter.UnroutedRows;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.Routes;
@@ -54,7 +55,19 @@ public final class Rounds {
             Stages stages,
             RowAccounting accounting,
             Supplier<List<UnroutedRows>> unrouted) {
-        ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, stages, accounting);
+        run(fromEstimates, profile, KeyRanges.ALL, stages, accounting, unrouted);
+    }
+
+    /** Runs one wave, which scans both tables and joins only these keys. All waves of a join share its accounting. */
+    public static void run(
+            Planner fromEstimates,
+            Profile profile,
+            KeyRanges keys,
+            Stages stages,
+            RowAccounting accounting,
+            Supplier<List<UnroutedRows>> unrouted) {
+        accounting.beginWave();
+        ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, keys, stages, accounting);
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
         while (counts.routes().round() <= MAX_ROUNDS) {

@@ -2,6 +2,7 @@ package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.shuffle.Routes;
@@ -33,15 +34,17 @@ record RoutingPasses(int ranges, Routes routes) {
     /** Two passes must divide the number of blocks by at least this. */
     private static final int MIN_GAIN = 2;
 
-    static RoutingPasses of(Planner planner, Profile profile) {
+    private static final int MAX_REFINEMENT = 8;
+
+    static RoutingPasses of(Planner planner, Profile profile, KeyRanges keys) {
         Tuning tuning = planner.spec().tuning();
         Both<Volume> sides = Both.of(side -> new Volume(1, planner.rowBytes().on(side))
                 .times((double) profile.rows().on(side)));
         Volume input = sides.left().plus(sides.right());
-        RoutingPasses one = new RoutingPasses(0, planner.firstRound(profile));
+        RoutingPasses one = new RoutingPasses(0, routes(planner, profile, keys));
         return switch (tuning.hostShuffle().mode()) {
             case OFF -> one.orByExecutor(input, tuning);
-            case ALWAYS -> byHost(planner, profile, input);
+            case ALWAYS -> byHost(planner, profile, keys, input);
             case AUTO -> {
                 double mappers =
                         (double) ScanTasks.count(sides.left(), 1, tuning) + ScanTasks.count(sides.right(), 1, tuning);
@@ -49,10 +52,20 @@ record RoutingPasses(int ranges, Routes routes) {
                         || !one.hasTooManyBlocks(mappers, input, tuning)) {
                     yield one;
                 }
-                RoutingPasses two = byHost(planner, profile, input);
+                RoutingPasses two = byHost(planner, profile, keys, input);
                 yield MIN_GAIN * two.blocks(mappers, tuning) <= one.blocks(mappers, tuning) ? two : one;
             }
         };
+    }
+
+    /** Plans a part of the keys as if the whole join had that many times more cores, so that each core gets enough units. */
+    private static Routes routes(Planner planner, Profile profile, KeyRanges keys) {
+        Tuning tuning = planner.spec().tuning();
+        long times = Math.min(MAX_REFINEMENT, Math.round(1 / keys.share()));
+        int cores = tuning.cores() * (int) Math.max(1, Math.min(times, tuning.maxBuckets() / tuning.cores()));
+        return new Planner(planner.spec().with(tuning.withCores(cores)), planner.rowBytes())
+                .firstRound(profile)
+                .only(keys);
     }
 
     /** Returns how many groups of mappers the second pass is planned for. */
@@ -62,11 +75,11 @@ record RoutingPasses(int ranges, Routes routes) {
     }
 
     /** Gives each core of a host equally many ranges, and enough that a mapper's output fits in its memory. */
-    private static RoutingPasses byHost(Planner planner, Profile profile, Volume input) {
+    private static RoutingPasses byHost(Planner planner, Profile profile, KeyRanges keys, Volume input) {
         Tuning tuning = planner.spec().tuning().forSecondPass();
         double perCore = Math.max(
                 MIN_MAPPERS_PER_CORE, Math.ceil(input.bytes() / tuning.cores() / ScanTasks.maxMapperBytes(tuning)));
-        Routes routes = new Planner(planner.spec().with(tuning), planner.rowBytes()).firstRound(profile);
+        Routes routes = routes(new Planner(planner.spec().with(tuning), planner.rowBytes()), profile, keys);
         double ranges = perCore * Math.ceil((double) tuning.cores() / groups(tuning));
         return new RoutingPasses((int) Math.min(ranges, routes.partitions()), routes);
     }

@@ -15,9 +15,8 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -40,8 +39,9 @@ public final class RowAccounting {
     private final JoinSpec spec;
     private final WorkerLoads loads = new WorkerLoads();
     private final List<HotKey> hotKeys = new ArrayList<>();
-    private final Map<KeyPath, Long> pairs = new EnumMap<>(KeyPath.class);
+    /** Those of the present wave. */
     private final List<ShuffleCounts> rounds = new ArrayList<>();
+
     private final long[] undecidedRows = new long[2];
     private final long[] rowsDeferred = new long[2];
     private final long[] unroutedRows = new long[2];
@@ -49,8 +49,17 @@ public final class RowAccounting {
     private long expectedBucketRows;
     private long expectedScannedRows;
     private long expectedPackedRows;
-    private PackedRowCounts packed = PackedRowCounts.NONE;
-    private long unpairedRows;
+    /** The output that no unit reports. */
+    private RowCounts output = RowCounts.NONE;
+    /** The rows that all waves have routed, and what their units have emitted. */
+    private RowCounts ofRoutedRows = RowCounts.NONE;
+    /** The first routing of the present wave, and of the first wave. Each is null until it has run. */
+    private ShuffleCounts scan;
+
+    private ShuffleCounts firstScan;
+    private int waves;
+    private int mostRounds;
+    private long routedBytes;
     private long spilledBytes;
     private long sentBytes;
     private long scannedBytes;
@@ -61,9 +70,22 @@ public final class RowAccounting {
         this.spec = spec;
     }
 
+    void beginWave() {
+        waves++;
+        rounds.clear();
+        scan = null;
+    }
+
     void beginRound(ShuffleCounts counts) {
+        if (rounds.isEmpty()) {
+            scan = Objects.requireNonNullElse(scan, counts);
+            firstScan = Objects.requireNonNullElse(firstScan, scan);
+            routedBytes += counts.bytesRouted();
+            ofRoutedRows = ofRoutedRows.plus(
+                    RowCounts.NONE.withInput(counts.rowsRouted(Side.LEFT), counts.rowsRouted(Side.RIGHT)));
+        }
         for (Side side : Side.values()) {
-            long routed = counts.rowsRead(side) - counts.rowsDropped(side);
+            long routed = counts.rowsRouted(side);
             boolean mayBeReduced = side == Side.RIGHT && spec.band().asOf();
             if (!rounds.isEmpty() && !spec.dropsRepeats(side) && !mayBeReduced) {
                 require(rowsDeferred[side.ordinal()] - routed, side + " deferred rows were not routed again");
@@ -72,14 +94,18 @@ public final class RowAccounting {
             rowsDeferred[side.ordinal()] = 0;
         }
         rounds.add(counts);
+        mostRounds = Math.max(mostRounds, rounds.size());
         loads.addRouting(counts);
     }
 
     /** Counts the first of two passes as load, and checks that the second read every row. */
     void routedTwice(ShuffleCounts first, ShuffleCounts second) {
         for (Side side : Side.values()) {
-            require(first.rowsRead(side) - second.rowsRead(side), side + " rows were not routed a second time");
+            require(
+                    first.rowsRead(side) - first.rowsOfOtherKeys(side) - second.rowsRead(side),
+                    side + " rows were not routed a second time");
         }
+        scan = first;
         loads.addRouting(first);
     }
 
@@ -100,14 +126,15 @@ public final class RowAccounting {
 
     /** Counts the rows that were read but not routed, and expects units to scan those that are yet to be padded. */
     void unrouted(List<UnroutedRows> bySplit) {
-        for (UnroutedRows rows : bySplit) {
+        // Every wave leaves out the same rows.
+        for (UnroutedRows rows : waves > 1 ? List.<UnroutedRows>of() : bySplit) {
             unroutedRows[rows.side().ordinal()] += rows.rows();
             long padded = (long) rows.padded().output().rows();
             require(
                     (UnroutedRows.arePaddedByMappers(spec, rows.side()) ? rows.rows() : 0) - padded,
                     "rows were not padded by their mapper");
-            if (padded > 0) {
-                unpairedRows += padded;
+            output = output.plus(RowCounts.ofPadding(padded));
+            if (padded > 0 && !rows.padded().isFromEarlierRun()) {
                 loads.addOutput(rows.padded().worker(), rows.padded().output());
             }
             if (rows.areScannedAgain(spec)) {
@@ -120,7 +147,7 @@ public final class RowAccounting {
         bySplit.stream()
                 .collect(Collectors.groupingBy(UnroutedRows::side, Collectors.summingLong(UnroutedRows::keptRows)))
                 .forEach((side, kept) ->
-                        require(kept - rounds.get(0).rowsRead(side), side + " rows with a partner were not routed"));
+                        require(kept - scan.rowsRead(side), side + " rows with a partner were not routed"));
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {
@@ -131,7 +158,7 @@ public final class RowAccounting {
     void packed(HotKey key) {
         hotKeys.add(key);
         expectedPackedRows += key.leftRows() + key.rightRows();
-        packed = packed.plus(new PackedRowCounts(0, key.pairs()));
+        output = output.plus(RowCounts.ofJoin(0, 0, 0, 0, 0, 0, new PackedRowCounts(0, key.pairs())));
     }
 
     /** Counts rows whose padding is decided: they were emitted unpaired, or need not be. */
@@ -186,15 +213,23 @@ public final class RowAccounting {
      * rounds.
      */
     public void emitted(String worker, WorkUnit unit, TileOutcome outcome) {
-        unpairedRows +=
-                outcome.rows().left().unpaired() + outcome.rows().right().unpaired();
-        packed = packed.plus(outcome.packed());
-        pairs.merge(
-                unit instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD, outcome.pairs(), Math::addExact);
+        ofRoutedRows = ofRoutedRows.plus(outputOf(unit, outcome));
         scannedBytes += outcome.bytesScanned();
         spilledBytes += outcome.spilledBytes();
         sentBytes += rounds.get(unit.fetch().round() - 1).bytesSent(unit.fetch(), worker);
         loads.addUnit(worker, unit, outcome);
+    }
+
+    static RowCounts outputOf(WorkUnit unit, TileOutcome outcome) {
+        KeyPath path = unit instanceof WorkUnit.Chunks chunks ? chunks.path() : KeyPath.COLD;
+        return RowCounts.ofJoin(
+                0,
+                0,
+                path == KeyPath.HOT_IN_BOTH ? outcome.pairs() : 0,
+                path == KeyPath.HOT_IN_ONE ? outcome.pairs() : 0,
+                path == KeyPath.COLD ? outcome.pairs() : 0,
+                outcome.rows().left().unpaired() + outcome.rows().right().unpaired(),
+                outcome.packed());
     }
 
     void endRound() {
@@ -214,14 +249,17 @@ public final class RowAccounting {
     }
 
     public RowCounts counts() {
-        return RowCounts.ofJoin(
-                rowsRead(Side.LEFT),
-                rowsRead(Side.RIGHT),
-                pairs.getOrDefault(KeyPath.HOT_IN_BOTH, 0L),
-                pairs.getOrDefault(KeyPath.HOT_IN_ONE, 0L),
-                pairs.getOrDefault(KeyPath.COLD, 0L),
-                unpairedRows,
-                packed);
+        return output.plus(ofRoutedRows).withInput(rowsRead(Side.LEFT), rowsRead(Side.RIGHT));
+    }
+
+    /** Returns how many rows the waves so far have routed, and what their units have emitted. */
+    public RowCounts ofRoutedRows() {
+        return ofRoutedRows;
+    }
+
+    /** Returns how many rows the present wave would have routed if it had all keys. */
+    public long routableRows(Side side) {
+        return rounds.get(0).rowsRouted(side) + scan.rowsOfOtherKeys(side);
     }
 
     /** Returns the rows of each side that were read but not routed. */
@@ -230,7 +268,7 @@ public final class RowAccounting {
     }
 
     private long rowsRead(Side side) {
-        return rounds.get(0).rowsRead(side) + unroutedRows[side.ordinal()];
+        return firstScan.rowsRead(side) + unroutedRows[side.ordinal()];
     }
 
     /** Returns the hot keys of all rounds, heaviest first. */
@@ -239,7 +277,7 @@ public final class RowAccounting {
     }
 
     public int rounds() {
-        return rounds.size();
+        return mostRounds;
     }
 
     public long spilledBytes() {
@@ -252,7 +290,7 @@ public final class RowAccounting {
      * @param refetchedBytes the bytes that the mappers of later rounds fetched from other workers
      */
     public double sentRatio(long refetchedBytes) {
-        long plain = rounds.get(0).bytesRouted() + scannedBytes + unroutedBytes;
+        long plain = routedBytes + scannedBytes + unroutedBytes;
         return plain == 0 ? 1 : (double) (sentBytes + refetchedBytes) / (double) plain;
     }
 }

@@ -88,6 +88,19 @@ public interface Stages {
         throw new UnsupportedOperationException("These stages give each task a list of units");
     }
 
+    /**
+     * In about how many parts the stage "join 1" should finish its keys, or zero if nobody keeps a record of them. It is
+     * asked just before that stage.
+     */
+    default int recordedSteps() {
+        return 0;
+    }
+
+    /** Like {@link #joinByClaims}, and gives the tracker each attempt as soon as its files count. */
+    default List<Claimed> joinByClaims(String stage, ClaimableUnits units, KeyTracker tracker) {
+        throw new UnsupportedOperationException("These stages keep no record of finished keys");
+    }
+
     /** Like {@link #join}, for tasks of {@link WorkUnit.DryRun dry runs}, which are no part of the output. */
     default List<Finished> estimate(List<Task> tasks) {
         return join("estimate", tasks);

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
@@ -38,7 +39,7 @@ import java.util.stream.IntStream;
  *                 mapper  [ a | b ]
  * </pre>
  *
- * Round 0 drops no row and knows no hot key, so round 1 is as it would be without it. No row crosses the network twice,
+ * Round 0 drops only the rows of other waves, and knows no hot key, so round 1 is as it would be without it. No row crosses the network twice,
  * but each is written to a local disk twice. {@link RoutingPasses} decides whether that pays.
  *
  * <p>The plan of a join with a fixed order must not depend on where its mappers ran. So it groups them by their numbers,
@@ -52,16 +53,27 @@ public final class TwoPassRouting {
 
     /** Routes both tables for the first round, in two passes if that pays. */
     public static ShuffleCounts routeInput(Planner planner, Profile profile, Stages stages, RowAccounting accounting) {
-        RoutingPasses passes = RoutingPasses.of(planner, profile);
+        return routeInput(planner, profile, KeyRanges.ALL, stages, accounting);
+    }
+
+    static ShuffleCounts routeInput(
+            Planner planner, Profile profile, KeyRanges keys, Stages stages, RowAccounting accounting) {
+        RoutingPasses passes = RoutingPasses.of(planner, profile, keys);
         if (passes.ranges() == 0) {
             return stages.routeInput(passes.routes());
         }
-        ShuffleCounts ranges = stages.routeInput(Routes.ofRanges(passes.ranges()));
+        ShuffleCounts ranges =
+                stages.routeInput(Routes.ofRanges(passes.ranges()).only(keys));
         List<Source> sources = sources(ranges, planner.spec().tuning());
         ranges.buckets().keepOnlyTotals();
         ShuffleCounts counts = stages.routeAgain(passes.routes(), sources);
         accounting.routedTwice(ranges, counts);
         return counts;
+    }
+
+    /** How many times the first routing writes each row to a local disk. */
+    public static int passes(Planner planner, Profile profile) {
+        return RoutingPasses.of(planner, profile, KeyRanges.ALL).ranges() == 0 ? 1 : 2;
     }
 
     /** Returns the costs of round 0's mappers in a join with a fixed order, where each group prefers one of these hosts. */

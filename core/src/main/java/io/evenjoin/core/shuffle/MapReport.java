@@ -15,17 +15,33 @@ import java.util.Map;
 public record MapReport(
         int mapper, long bytesRead, Both<Sent> sent, Map<Long, HotKeyValue> hotKeyValues, Map<Long, Long> dominantKeys)
         implements Serializable {
-    /** The counts of one side. They are in arrays and not objects, because a large job reports millions of them. */
+    /**
+     * The counts of one side. They are in arrays and not objects, because a large job reports millions of them.
+     *
+     * @param rowsOfOtherKeys those of the dropped rows that are outside the {@link Routes#keys}
+     */
     public record Sent(
             long rowsRead,
             long rowsDropped,
             long maxRowBytes,
             int[] partitions,
             long[] stats,
-            Map<Integer, BandStats> bandStats)
+            Map<Integer, BandStats> bandStats,
+            long rowsOfOtherKeys)
             implements Serializable {
         static final int STATS_WORDS = 3;
         static final Sent NOTHING = new Sent(0, 0, 0, new int[0], new long[0], Map.of());
+
+        /** For routes of all keys. */
+        public Sent(
+                long rowsRead,
+                long rowsDropped,
+                long maxRowBytes,
+                int[] partitions,
+                long[] stats,
+                Map<Integer, BandStats> bandStats) {
+            this(rowsRead, rowsDropped, maxRowBytes, partitions, stats, bandStats, 0);
+        }
 
         /** Returns the statistics of {@code partitions[index]}. */
         public RowStats stats(int index) {

@@ -139,6 +139,7 @@ public final class Mapper implements Iterator<Frame> {
             stats[at++] = sent[partition].bytes();
             stats[at++] = sent[partition].checksum();
         }
-        return new Sent(rowsRead, rowsDropped, maxRowBytes, partitions, stats, router.bandStats());
+        return new Sent(
+                rowsRead, rowsDropped, maxRowBytes, partitions, stats, router.bandStats(), router.rowsOfOtherKeys());
     }
 }

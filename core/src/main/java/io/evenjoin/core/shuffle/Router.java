@@ -32,6 +32,7 @@ final class Router {
     private final Map<Integer, BandStats.Builder> bandStats = new HashMap<>();
     private final DominantKeys dominantKeys;
     private final StayingRows staying;
+    private final OtherKeys otherKeys;
     private long[][] bandValues;
     private long[] hashes = new long[0];
     private int[] partitions = new int[0];
@@ -47,6 +48,7 @@ final class Router {
         hotRowsSeen = new long[routes.hotRoutes().size()];
         hotKeyValues = new HotKeyValue[routes.hotRoutes().size()];
         staying = new StayingRows(spec, routes, side);
+        otherKeys = new OtherKeys(spec, routes, side);
         dominantKeys = new DominantKeys(routes.round() <= 1 ? 0 : routes.buckets());
     }
 
@@ -61,6 +63,7 @@ final class Router {
                 .map(bound -> bound.values(side, batch))
                 .toArray(long[][]::new);
         assignPartitions(batch, staying.find(batch));
+        otherKeys.drop(batch, hashes, partitions);
         if (spec.dropsRepeats(side)) {
             dropRepeatsOfHotKeys(batch);
         }
@@ -74,6 +77,10 @@ final class Router {
      */
     Map<Long, Long> dominantKeys() {
         return dominantKeys.heaviest();
+    }
+
+    long rowsOfOtherKeys() {
+        return otherKeys.rows();
     }
 
     /** Returns the hot keys that were seen, by hash. */

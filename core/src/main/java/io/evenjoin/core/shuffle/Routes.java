@@ -3,6 +3,7 @@ package io.evenjoin.core.shuffle;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.SortedLongs;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.key.KeyRanges;
 import java.io.Serializable;
 import java.util.List;
 
@@ -19,11 +20,29 @@ import java.util.List;
  * @param buckets their number; zero in a broadcast join, and in a later round unless a bucket has deferred more than
  *     single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
+ * @param keys the only keys that are routed
  */
 public record Routes(
-        int round, int buckets, Both<ByPosition> nullKeys, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow)
+        int round,
+        int buckets,
+        Both<ByPosition> nullKeys,
+        List<HotRoute> hotRoutes,
+        int partitions,
+        long[] joinedBelow,
+        KeyRanges keys)
         implements Serializable {
     public static final int BROADCAST_PARTITION = firstHotPartition(0);
+
+    /** Routes of all keys. */
+    public Routes(
+            int round,
+            int buckets,
+            Both<ByPosition> nullKeys,
+            List<HotRoute> hotRoutes,
+            int partitions,
+            long[] joinedBelow) {
+        this(round, buckets, nullKeys, hotRoutes, partitions, joinedBelow, KeyRanges.ALL);
+    }
 
     /** Routes with one partition for each side's null keys. */
     public Routes(int round, int buckets, List<HotRoute> hotRoutes, int partitions, long[] joinedBelow) {
@@ -109,6 +128,10 @@ public record Routes(
      */
     public static Routes ofRanges(int ranges) {
         return new Routes(0, ranges, List.of(), firstHotPartition(ranges), new long[0]);
+    }
+
+    public Routes only(KeyRanges routed) {
+        return new Routes(round, buckets, nullKeys, hotRoutes, partitions, joinedBelow, routed);
     }
 
     /** Returns the first partition after the buckets, and one for each side's null keys. */

@@ -44,6 +44,7 @@ public final class ShuffleCounts {
     private final long[] checksumByMapper;
     private final long[] rowsRead = new long[2];
     private final long[] rowsDropped = new long[2];
+    private final long[] rowsOfOtherKeys = new long[2];
     private final long[] bytesRouted = new long[2];
     private List<Volume> splits = List.of();
     private final long[] maxRowBytes = new long[2];
@@ -82,6 +83,7 @@ public final class ShuffleCounts {
     private void add(Side side, int mapper, MapReport.Sent sent) {
         rowsRead[side.ordinal()] += sent.rowsRead();
         rowsDropped[side.ordinal()] += sent.rowsDropped();
+        rowsOfOtherKeys[side.ordinal()] += sent.rowsOfOtherKeys();
         maxRowBytes[side.ordinal()] = Math.max(maxRowBytes[side.ordinal()], sent.maxRowBytes());
         bytesRouted[side.ordinal()] += sent.bytes();
         int firstHot = sent.partitionsBelow(routes.buckets());
@@ -153,12 +155,21 @@ public final class ShuffleCounts {
         return rowsDropped[side.ordinal()];
     }
 
+    /** Those of the dropped rows that are outside the {@link Routes#keys}. */
+    public long rowsOfOtherKeys(Side side) {
+        return rowsOfOtherKeys[side.ordinal()];
+    }
+
+    public long rowsRouted(Side side) {
+        return rowsRead(side) - rowsDropped(side);
+    }
+
     public long bytesRouted() {
         return Arrays.stream(bytesRouted).sum();
     }
 
     public double meanRowBytes(Side side) {
-        return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRead(side) - rowsDropped(side));
+        return (double) bytesRouted[side.ordinal()] / (double) Math.max(1, rowsRouted(side));
     }
 
     /** Returns an upper bound on the size of a left and a right row together. */

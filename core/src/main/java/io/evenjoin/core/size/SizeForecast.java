@@ -1,5 +1,6 @@
 package io.evenjoin.core.size;
 
+import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.report.KeysFirstReport;
 import java.math.BigInteger;
@@ -19,7 +20,8 @@ public record SizeForecast(
         BigInteger estimatedRows,
         double leastBytes,
         double estimatedBytes,
-        KeysFirstReport keysFirst) {
+        KeysFirstReport keysFirst,
+        DiskForecast disks) {
     public SizeForecast(
             Forecast forecast,
             boolean testsEveryPair,
@@ -27,11 +29,24 @@ public record SizeForecast(
             BigInteger estimatedRows,
             double leastBytes,
             double estimatedBytes) {
-        this(forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, KeysFirstReport.NONE);
+        this(
+                forecast,
+                testsEveryPair,
+                leastRows,
+                estimatedRows,
+                leastBytes,
+                estimatedBytes,
+                KeysFirstReport.NONE,
+                DiskForecast.NONE);
     }
 
     public SizeForecast with(KeysFirstReport estimate) {
         return new SizeForecast(
-                forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, estimate);
+                forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, estimate, disks);
+    }
+
+    public SizeForecast with(DiskForecast estimate) {
+        return new SizeForecast(
+                forecast, testsEveryPair, leastRows, estimatedRows, leastBytes, estimatedBytes, keysFirst, estimate);
     }
 }

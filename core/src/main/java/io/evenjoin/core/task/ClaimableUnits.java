@@ -1,5 +1,6 @@
 package io.evenjoin.core.task;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,8 +10,18 @@ import java.util.stream.IntStream;
  * @param units each as a task of its own, with the buckets in the order of their hashes
  * @param sizes how much of a full task each unit makes
  * @param mostTasks how many tasks at once the stage is worth
+ * @param steps a number for each unit. Lower numbers go first, and no attempt takes units with different ones.
  */
-public record ClaimableUnits(List<Task> units, List<Double> sizes, int mostTasks) {
+public record ClaimableUnits(List<Task> units, List<Double> sizes, int mostTasks, List<Integer> steps) {
+    /** All in one step. */
+    public ClaimableUnits(List<Task> units, List<Double> sizes, int mostTasks) {
+        this(units, sizes, mostTasks, Collections.nCopies(units.size(), 0));
+    }
+
+    public ClaimableUnits inSteps(List<Integer> byUnit) {
+        return new ClaimableUnits(units, sizes, mostTasks, byUnit);
+    }
+
     public int count() {
         return units.size();
     }
@@ -28,7 +39,8 @@ public record ClaimableUnits(List<Task> units, List<Double> sizes, int mostTasks
                         .mapToObj(unit ->
                                 Math.max(sizes.get(unit), units.get(unit).cost().load() / taskLoad))
                         .toList(),
-                mostTasks);
+                mostTasks,
+                steps);
     }
 
     public List<TaskCost> costs() {

@@ -50,8 +50,10 @@ public final class BucketTasks {
         this.spec = spec;
         this.limits = limits;
         round = counts.routes().round();
+        boolean hasAllKeys = counts.routes().keys().isAll();
         all = IntStream.range(0, counts.routes().buckets())
                 .mapToObj(counts.buckets()::whole)
+                .filter(bucket -> hasAllKeys || bucket.rows() > 0)
                 .toList();
         mean = all.stream().map(Fetch::volume).reduce(Volume.NONE, Volume::plus).times(1.0 / Math.max(1, all.size()));
     }

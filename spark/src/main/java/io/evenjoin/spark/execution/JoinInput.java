@@ -49,6 +49,11 @@ public interface JoinInput {
     /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
     Optional<List<Volume>> sizesByPartition(Tuning tuning);
 
+    /** For each partition, a digest of the files and row numbers that it reads. It is empty if those are not known. */
+    default List<Long> splitIds(Tuning tuning) {
+        return List.of();
+    }
+
     /** Whether a filter leaves fewer rows than {@link #sizesByPartition} says. */
     default boolean isFiltered() {
         return false;

@@ -6,9 +6,12 @@ import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.progress.FinishedSplits;
+import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
@@ -69,6 +72,10 @@ public final class JoinRun implements AutoCloseable {
     private final long reportedMatchBytes;
     private final ProfiledInputs inputs;
     private final String keysFirstMode;
+    private final Resumption.Mode resumeMode;
+    private final WaveProgress progress;
+    private final WavePlanner waves;
+    private final long startNanos = System.nanoTime();
     private Optional<KeysFirstPlan> keysFirstPlan = Optional.empty();
     private DoubleConsumer pairsListener = pairs -> {};
 
@@ -77,6 +84,7 @@ public final class JoinRun implements AutoCloseable {
      * @param repeatable whether each evaluation must give a row the same task and position: if Spark's operators read
      *     the output, or if our projection has a function such as {@code rand}
      * @param check runs after the last round, and may fail the join before its result is released
+     * @param earlierSeed that of the run which this one resumes, or zero
      */
     public JoinRun(
             SparkContext spark,
@@ -88,14 +96,15 @@ public final class JoinRun implements AutoCloseable {
             int narrowerJoins,
             boolean repeatable,
             JoinProgress progress,
-            Runnable check) {
+            Runnable check,
+            long earlierSeed) {
         this.check = check;
         this.spark = spark;
         this.operands = operands;
         workers = new LiveWorkers(spark, conf);
         plannedWorkers = cluster.workers();
         metrics = ApplicationMetrics.of(spark);
-        long seed = Setting.SEED.number(conf);
+        long seed = earlierSeed != 0 ? earlierSeed : Setting.SEED.number(conf);
         KeyHash drawn = repeatable ? APPLICATION_HASH : KeyHash.random();
         Tuning tuning = TuningSettings.of(spark, conf, cluster, repeatable && !packing.aggregated());
         spec = operands.spec(tuning, packing, seed == 0 ? drawn : KeyHash.of(seed))
@@ -103,9 +112,12 @@ public final class JoinRun implements AutoCloseable {
         keysFirstMode = Setting.KEYS_FIRST.choice(conf, "auto", "never", "filter", "bits");
         reportedMatchBytes = MatchShuffle.reportedBytes(spark, conf);
         accounting = new RowAccounting(spec);
-        timeline = new Timeline(spark, spec, progress);
+        resumeMode = Resumption.Mode.of(conf);
+        this.progress = new WaveProgress(progress);
+        timeline = new Timeline(spark, spec, this.progress);
         runner = new StageRunner(spark, conf, workers, plannedWorkers, accounting.loads(), timeline);
         this.inputs = new ProfiledInputs(spark, runner, spec, operands, inputs);
+        waves = new WavePlanner(spark, conf, runner, workers, plannedWorkers, this.inputs);
     }
 
     /** Samples the keys of both sides. A side that Spark computes is not computed again after this. */
@@ -122,6 +134,13 @@ public final class JoinRun implements AutoCloseable {
                         .orElse(KeysFirstReport.NONE));
     }
 
+    /** Runs stages that ask the workers for their free space and sample some rows, to predict the size of the shuffle. */
+    public DiskForecast predictDisks(Profile profile) {
+        Optional<Profile> kept = inputs.keysFirst(keysFirstMode, profile)
+                .map(chosen -> chosen.plan().kept(profile, Both.of(side -> null), spec.tuning()));
+        return waves.forecast(planner(profile), kept.orElse(profile), kept.isPresent());
+    }
+
     /**
      * The listener is told after each routing how many pairs the tiles of the hot keys will visit in all. It may throw.
      */
@@ -129,13 +148,18 @@ public final class JoinRun implements AutoCloseable {
         pairsListener = listener;
     }
 
-    /** Runs the join through a projection into sinks, one for each attempt of a task. */
+    /** Runs the join through a projection into sinks, one for each attempt of a task. It leaves out what the record has. */
     public <R extends Serializable> JoinOutcome<R> join(
-            Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
+            Profile profile, ProjectionPlan projection, SinkFactory<R> sinks, Optional<WorkRecord<R>> record) {
+        Resumption<R> resumption = new Resumption<>(record, resumeMode, spec, profile, startNanos);
         JoinSpec withIds = inputs.withDictionaries();
         SparkScans scans = inputs.scans(withIds);
-        Optional<KeysFirst> keysFirst = inputs.keysFirst(keysFirstMode, profile);
+        Optional<KeysFirst> keysFirst = resumption
+                .earlier()
+                .map(earlier -> earlier.keysFirst().map(inputs::keysFirst))
+                .orElseGet(() -> inputs.keysFirst(keysFirstMode, profile));
         Optional<BroadcastPlan> broadcast = spec.isLazy()
+                        || resumption.hasEarlierWork()
                         || keysFirst
                                 .filter(chosen -> !keysFirstMode.equals("auto")
                                         || chosen.plan().beatsBroadcast(profile))
@@ -148,7 +172,8 @@ public final class JoinRun implements AutoCloseable {
                         Math.max(plannedWorkers, workers.now().size()));
         SinkFactory<Projected<R>> unnumbered =
                 ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
-        MapperOutput<Projected<R>> ofMappers = new MapperOutput<>(spark, unnumbered, runner.clock());
+        MapperOutput<Projected<R>> ofMappers =
+                new MapperOutput<>(spark, unnumbered, runner.clock(), resumption.earlierSplits());
         KeysFirst.Routed routed = broadcast
                 .map(plan -> new KeysFirst.Routed(scans.smallSide(plan.small()), profile))
                 .orElseGet(() -> shuffled(keysFirst, profile, ofMappers));
@@ -156,25 +181,35 @@ public final class JoinRun implements AutoCloseable {
         SparkStages<Projected<R>> stages =
                 stages(routed.tables(), output, spec.narrowerJoins() == 0 ? DiscardSink.FACTORY : unnumbered);
         accounting.countOutputAtOnce();
+        resumption.follow(keysFirstPlan);
         try {
             broadcast.ifPresentOrElse(
                     plan -> Rounds.run(spec, plan, stages, accounting),
-                    () -> Rounds.run(planner(profile), routed.profile(), stages, accounting, () -> {
-                        ofMappers
-                                .winners()
-                                .values()
-                                .forEach(task -> output.count(task.padded().worker(), task.result()));
-                        return routed.tables().withoutPartner();
-                    }));
+                    () -> new WaveRun<>(accounting, resumption, ofMappers, progress)
+                            .run(
+                                    waves.plan(
+                                            planner(profile),
+                                            routed.profile(),
+                                            keysFirst.isPresent(),
+                                            KeyRanges.ALL.without(
+                                                    resumption.earlierKeys().ranges())),
+                                    planner(profile),
+                                    routed.profile(),
+                                    stages,
+                                    () -> ofMappers
+                                            .winners()
+                                            .values()
+                                            .forEach(task ->
+                                                    output.count(task.padded().worker(), task.result()))));
             check.run();
             List<Projected<R>> results = new ArrayList<>(stages.taskResults());
             ofMappers.winners().values().forEach(task -> results.add(task.result()));
-            return new JoinOutcome<>(
+            return resumption.withEarlierWork(new JoinOutcome<>(
                     results.stream().map(Projected::result).toList(),
                     report(stages)
                             .withProjected(results.stream()
                                     .mapToLong(Projected::addedRows)
-                                    .sum()));
+                                    .sum())));
         } finally {
             stages.tables().close();
         }
@@ -245,7 +280,9 @@ public final class JoinRun implements AutoCloseable {
             throw new IllegalStateException("Only the mappers of a write can pad rows");
         };
         return shuffled(
-                inputs.keysFirst(keysFirstMode, profile), profile, new MapperOutput<>(spark, none, runner.clock()));
+                inputs.keysFirst(keysFirstMode, profile),
+                profile,
+                new MapperOutput<>(spark, none, runner.clock(), FinishedSplits.NONE));
     }
 
     /** Returns the tables of a join that shuffles both sides, after any stages that read their keys. */

@@ -62,7 +62,7 @@ record KeysFirst(
                 || inputs.right().sizesByPartition(tuning).isEmpty()) {
             return Optional.empty();
         }
-        int splits = Math.max(tuning.cores(), tuning.workers() == 1 ? 1 : MIN_SPLITS_PER_WORKER * tuning.workers());
+        int splits = splitsToPad(tuning);
         // The splits of a filtered side have been evened out for the present tuning only.
         boolean hasSplits = splits == tuning.cores()
                 || (!inputs.left().isFiltered() && !inputs.right().isFiltered());
@@ -79,13 +79,22 @@ record KeysFirst(
                 TaskResults.limitBytes(spark));
         Optional<KeysFirstPlan> chosen =
                 mode.equals("auto") ? planner.best() : planner.forced(Form.valueOf(mode.toUpperCase(Locale.ROOT)));
-        return chosen.map(plan -> new KeysFirst(
-                spark,
-                runner,
-                plan.pads(spec.type()) ? spec.with(tuning.withCores(splits)) : spec,
-                operands,
-                inputs,
-                plan));
+        return chosen.map(plan -> of(spark, runner, spec, operands, inputs, plan));
+    }
+
+    static KeysFirst of(
+            SparkContext spark,
+            StageRunner runner,
+            JoinSpec spec,
+            Operands operands,
+            Both<JoinInput> inputs,
+            KeysFirstPlan plan) {
+        Tuning finer = spec.tuning().withCores(splitsToPad(spec.tuning()));
+        return new KeysFirst(spark, runner, plan.pads(spec.type()) ? spec.with(finer) : spec, operands, inputs, plan);
+    }
+
+    private static int splitsToPad(Tuning tuning) {
+        return Math.max(tuning.cores(), tuning.workers() == 1 ? 1 : MIN_SPLITS_PER_WORKER * tuning.workers());
     }
 
     /** Runs the stages that read the keys. */

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.join.PaddedBatches;
+import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
@@ -12,7 +13,10 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.stage.TaskClock;
 import java.io.Serializable;
+import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
@@ -21,7 +25,8 @@ import org.apache.spark.util.CollectionAccumulator;
 /**
  * The sinks of the map tasks that pad their rows without a partner themselves. A map task has no result, so an
  * accumulator carries that of its sink. The first successful attempt of each task counts. One that runs again for its
- * shuffle blocks writes nothing, and whatever any other has written is never committed.
+ * shuffle blocks writes nothing, and whatever any other has written is never committed. Nor does a task write
+ * whose split an earlier run has finished.
  */
 final class MapperOutput<R> implements Serializable {
     private static final long serialVersionUID = 1;
@@ -31,12 +36,16 @@ final class MapperOutput<R> implements Serializable {
     private final CollectionAccumulator<Written<R>> attempts;
     private final transient Map<Integer, Written<R>> winners = new TreeMap<>();
 
+    private final transient FinishedSplits earlier;
+    private final BitSet writtenEarlier = new BitSet();
+    private transient Map<Integer, Long> splitIds = Map.of();
     /** Spark serialises a stage anew whenever it submits it again. */
     private volatile boolean isSettled;
 
-    record Written<R>(int task, Padded padded, R result) implements Serializable {}
+    record Written<R>(int task, Side side, Padded padded, R result) implements Serializable {}
 
-    MapperOutput(SparkContext spark, SinkFactory<R> sinks, TaskClock clock) {
+    MapperOutput(SparkContext spark, SinkFactory<R> sinks, TaskClock clock, FinishedSplits earlier) {
+        this.earlier = earlier;
         this.sinks = sinks;
         this.clock = clock;
         attempts = spark.collectionAccumulator();
@@ -44,11 +53,42 @@ final class MapperOutput<R> implements Serializable {
 
     /** Returns the attempts that count, by task. Call it only once all tasks have run, since that settles them. */
     Map<Integer, Written<R>> winners() {
+        finished();
+        isSettled = true;
+        return winners;
+    }
+
+    /** Returns those of the {@link #winners} that have finished so far. */
+    Map<Integer, Written<R>> finished() {
         if (!isSettled) {
             attempts.value().forEach(attempt -> winners.putIfAbsent(attempt.task(), attempt));
-            isSettled = true;
         }
         return winners;
+    }
+
+    /**
+     * Says which splits the tasks read, before they run.
+     *
+     * @param ids by task, for those that have one
+     */
+    void identify(int tasks, Map<Integer, Long> ids) {
+        Set<Long> distinct = Set.copyOf(ids.values());
+        splitIds = distinct.size() == ids.size() ? ids : Map.of();
+        WrittenSplits.requireSame(distinct.containsAll(earlier.ids()), "splits");
+        writtenEarlier.set(0, earlier.areAll() ? tasks : 0);
+        splitIds.forEach((task, id) -> writtenEarlier.set(task, earlier.contains(id)));
+    }
+
+    Optional<Long> splitId(int task) {
+        return Optional.ofNullable(splitIds.get(task));
+    }
+
+    /** What has become of the rows that a task has not routed. */
+    Padded padded(int task, long rows) {
+        if (writtenEarlier.get(task)) {
+            return Padded.byEarlierRun(rows);
+        }
+        return winners().containsKey(task) ? winners().get(task).padded() : Padded.NONE;
     }
 
     Attempt open(JoinSpec spec, Side side, TaskContext context) {
@@ -58,6 +98,7 @@ final class MapperOutput<R> implements Serializable {
     /** One attempt's sink, which is opened only if it gets a row. */
     final class Attempt {
         private final JoinSpec spec;
+        private final Side side;
         private final PaddedBatches padding;
         private final TaskContext context;
         private OutputSink<R> sink;
@@ -65,12 +106,13 @@ final class MapperOutput<R> implements Serializable {
 
         Attempt(JoinSpec spec, Side side, TaskContext context) {
             this.spec = spec;
+            this.side = side;
             this.context = context;
             padding = new PaddedBatches(spec, side);
         }
 
         void pad(Batch batch, int[] positions, int count) {
-            if (isSettled || count == 0) {
+            if (isSettled || count == 0 || writtenEarlier.get(context.partitionId())) {
                 return;
             }
             long startNanos = System.nanoTime();
@@ -96,7 +138,10 @@ final class MapperOutput<R> implements Serializable {
                 close();
                 clock.wroteSince(startNanos);
                 attempts.add(new Written<>(
-                        context.partitionId(), new Padded(ExecutorState.self().name(), written), result));
+                        context.partitionId(),
+                        side,
+                        new Padded(ExecutorState.self().name(), written),
+                        result));
             }
         }
 

@@ -2,6 +2,7 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeySampler;
@@ -120,6 +121,11 @@ final class ProfiledInputs implements AutoCloseable {
         return InputScan.of(spark, inputs, layouts, spec, Coverage.ALL);
     }
 
+    /** The scan whose rows are routed. */
+    InputScan scanWithIds() {
+        return InputScan.of(spark, inputs, operands.layouts(), withDictionaries(), Coverage.ALL);
+    }
+
     List<TaskCost> costs(InputScan scan) {
         return scan.costs(rowsByScanTask);
     }
@@ -149,7 +155,7 @@ final class ProfiledInputs implements AutoCloseable {
     }
 
     RoutedTables bothSides(JoinSpec withIds) {
-        InputScan scan = InputScan.of(spark, inputs, operands.layouts(), withIds, Coverage.ALL);
+        InputScan scan = scanWithIds();
         return new RoutedTables(spark, runner, withIds, operands, scan, costs(scan), null);
     }
 
@@ -161,6 +167,10 @@ final class ProfiledInputs implements AutoCloseable {
     Optional<KeysFirst> keysFirst(String mode, Profile profile) {
 
         return KeysFirst.plan(spark, runner, mode, withDictionaries(), profile, operands, inputs);
+    }
+
+    KeysFirst keysFirst(KeysFirstPlan plan) {
+        return KeysFirst.of(spark, runner, withDictionaries(), operands, inputs, plan);
     }
 
     Planner planner(Profile profile) {

@@ -42,8 +42,9 @@ final class RoutedTables implements AutoCloseable {
     private final RDD<Rows> unrouted;
     private final Optional<TestedScan> tested;
     private final Exchange exchange;
-    private final BucketCache bucketCache;
-    private final MatchStore matchStore;
+    private BucketCache bucketCache;
+    private MatchStore matchStore;
+    private long refetchedByEarlierWaves;
 
     /** @param unrouted the large side of a broadcast join, and otherwise null */
     RoutedTables(
@@ -161,7 +162,7 @@ final class RoutedTables implements AutoCloseable {
 
     /** The bytes that later rounds fetched a second time. */
     long refetchedBytes() {
-        return bucketCache.refetchedBytes();
+        return refetchedByEarlierWaves + bucketCache.refetchedBytes();
     }
 
     TaskWork work() {
@@ -175,6 +176,16 @@ final class RoutedTables implements AutoCloseable {
                 runner.clock(),
                 runner.settings(),
                 unrouted);
+    }
+
+    /** Frees the disks for the next wave. Nothing that it stores has the name of something that is being removed. */
+    void clear() {
+        refetchedByEarlierWaves = refetchedBytes();
+        bucketCache.removeAll();
+        removeKeptMatches();
+        exchange.clear();
+        bucketCache = BucketCache.of(spark, spec);
+        matchStore = MatchStore.of(spark);
     }
 
     @Override

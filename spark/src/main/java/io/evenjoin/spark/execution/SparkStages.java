@@ -2,6 +2,7 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
+import io.evenjoin.core.round.KeyTracker;
 import io.evenjoin.core.round.Stages;
 import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
@@ -36,6 +37,7 @@ final class SparkStages<R extends Serializable> implements Stages {
     private final Setup<R> setup;
     private final List<R> taskResults = new ArrayList<>();
     private long shuffledBytes;
+    private Optional<KeyListener<R>> keyListener = Optional.empty();
 
     /**
      * Whether the last stage finished any unit. If not, the next one skips no task, so that Spark's limit on failures
@@ -53,6 +55,14 @@ final class SparkStages<R extends Serializable> implements Stages {
             Supplier<List<HotKey>> hotKeys,
             long reportedMatchBytes,
             SinkFactory<?> rerunSinks) {}
+
+    /** Follows the stage "join 1" while it runs. */
+    interface KeyListener<R> {
+        /** See {@link Stages#recordedSteps}. */
+        int steps();
+
+        void won(KeyTracker tracker, Claimed attempt, R result);
+    }
 
     SparkStages(StageRunner runner, RoutedTables tables, Setup<R> setup) {
         this.runner = runner;
@@ -97,6 +107,33 @@ final class SparkStages<R extends Serializable> implements Stages {
 
     @Override
     public List<Claimed> joinByClaims(String stage, ClaimableUnits units) {
+        return runClaims(stage, units, winner -> {});
+    }
+
+    void tell(KeyListener<R> listener) {
+        keyListener = Optional.of(listener);
+    }
+
+    @Override
+    public int recordedSteps() {
+        return keyListener.map(KeyListener::steps).orElse(0);
+    }
+
+    @Override
+    public List<Claimed> joinByClaims(String stage, ClaimableUnits units, KeyTracker tracker) {
+        return runClaims(
+                stage,
+                units,
+                winner -> keyListener
+                        .orElseThrow()
+                        .won(tracker, claimed(winner), winner.value().result()));
+    }
+
+    private Claimed claimed(ClaimingTask.Result<Attempt<R>> winner) {
+        return new Claimed(winner.units(), winner.value().finished());
+    }
+
+    private List<Claimed> runClaims(String stage, ClaimableUnits units, Consumer<ClaimingTask.Result<Attempt<R>>> won) {
         if (stage.startsWith("join")) {
             logTiles(units.units());
         }
@@ -112,11 +149,9 @@ final class SparkStages<R extends Serializable> implements Stages {
                 stage,
                 units,
                 new ClaimingStage.Tasks<>(
-                        tables::tasks, task, tables.spec().tuning().cores()));
+                        tables::tasks, task, tables.spec().tuning().cores(), won));
         winners.forEach(winner -> count(winner.value(), setup.taskOutput(), taskResults::add));
-        return winners.stream()
-                .map(winner -> new Claimed(winner.units(), winner.value().finished()))
-                .toList();
+        return winners.stream().map(this::claimed).toList();
     }
 
     @Override

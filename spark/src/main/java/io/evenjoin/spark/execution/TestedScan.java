@@ -21,6 +21,7 @@ import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,7 @@ final class TestedScan {
         tallies = spark.collectionAccumulator();
         keptChecksums = new long[whole.partitions().getNumPartitions()];
         int leftTasks = whole.leftTasks();
+        output.identify(keptChecksums.length, splitIds(inputs, spec));
         tested = new DependentRdd<>(InputScan.union(spark, sides), source.shuffles(), (task, rows, context) -> {
             Side side = task < leftTasks ? Side.LEFT : Side.RIGHT;
             return new TestedRows(spec, plan, side, layouts.on(side), rows, source.testFor(side, task, context));
@@ -130,13 +132,24 @@ final class TestedScan {
             keptChecksums[task] = tally.keptChecksum();
             Split split = new SparkScans.ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
-            UnroutedRows.Padded padded = output.winners().containsKey(task)
-                    ? output.winners().get(task).padded()
-                    : UnroutedRows.Padded.NONE;
+            UnroutedRows.Padded padded =
+                    mappersPad.on(sideOf(task)) ? output.padded(task, tally.rejected()) : UnroutedRows.Padded.NONE;
             unrouted.add(
                     new UnroutedRows(sideOf(task), split, tally.rejected(), tally.rows() - tally.rejected(), padded));
         });
         return unrouted;
+    }
+
+    /** Both sides may read the same files, so the ids of the right one are inverted. */
+    private Map<Integer, Long> splitIds(Both<JoinInput> inputs, JoinSpec spec) {
+        Map<Integer, Long> byTask = new HashMap<>();
+        for (Side side : Side.values()) {
+            List<Long> ids = mappersPad.on(side) ? inputs.on(side).splitIds(spec.tuning()) : List.of();
+            for (int split = 0; split < ids.size(); split++) {
+                byTask.put(side.of(0, whole.leftTasks()) + split, side.of(ids.get(split), ~ids.get(split)));
+            }
+        }
+        return byTask;
     }
 
     private Side sideOf(int task) {

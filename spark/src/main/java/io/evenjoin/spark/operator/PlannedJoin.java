@@ -1,7 +1,9 @@
 package io.evenjoin.spark.operator;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.size.SizeForecast;
@@ -21,13 +23,18 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.SessionScope;
 import io.evenjoin.storage.parquet.ParquetSizeEstimator;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.execution.FilterExec;
+import org.apache.spark.sql.execution.ProjectExec;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import scala.Option;
@@ -154,7 +161,8 @@ public final class PlannedJoin implements BatchProducer {
     public SizeForecast predict(JoinProgress progress) {
         return inSession(() -> {
             try (JoinRun run = newRun(progress)) {
-                return run.predict(run.profile(), sizeEstimator());
+                Profile profile = run.profile();
+                return run.predict(profile, sizeEstimator()).with(run.predictDisks(profile));
             }
         });
     }
@@ -179,13 +187,36 @@ public final class PlannedJoin implements BatchProducer {
     }
 
     public JoinRun newRun(JoinProgress progress) {
-        return join.operator().newRun(packing, progress, join.dependsOnPositions(), inLeaves);
+        return newRun(progress, Optional.empty());
+    }
+
+    public JoinRun newRun(JoinProgress progress, Optional<FinishedWork> earlier) {
+        long seed = earlier.map(FinishedWork::seed).orElse(0L);
+        return join.operator().newRun(packing, progress, join.dependsOnPositions(), inLeaves, seed);
+    }
+
+    /**
+     * All that two runs must have in common, besides their sides, if one is to finish the other's work. It is empty if
+     * none can: the ids of packed products, for example, are unique only within an application.
+     */
+    @Override
+    public Optional<List<Object>> resumableParts() {
+        if (isPacked() || join.dependsOnPositions() || join.operator().countsPairErrors()) {
+            return Optional.empty();
+        }
+        List<Object> parts =
+                new ArrayList<>(List.of(schema, hasIndicator, join.plan().output(), expressionsIn(join.plan())));
+        for (Side side : Side.values()) {
+            parts.add(Expressions.seq(layouts().on(side).columns()));
+            parts.add(layouts().on(side).key().toString());
+        }
+        return Optional.of(parts);
     }
 
     @Override
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
-            return run.join(run.profile(), projection, sinks);
+            return run.join(run.profile(), projection, sinks, Optional.empty());
         }
     }
 
@@ -195,7 +226,7 @@ public final class PlannedJoin implements BatchProducer {
      */
     public <R extends Serializable> JoinOutcome<R> run(Profile profile, SinkFactory<R> sinks, JoinProgress progress) {
         try (JoinRun run = newRun(progress)) {
-            return run.join(profile, projection, sinks);
+            return run.join(profile, projection, sinks, Optional.empty());
         }
     }
 
@@ -203,5 +234,18 @@ public final class PlannedJoin implements BatchProducer {
         try (JoinRun run = newRun(JoinProgress.NONE)) {
             return run.profile();
         }
+    }
+
+    /** The logical plan has the rest, but that of the command line lacks what stands over its join. */
+    private Object expressionsIn(SparkPlan node) {
+        if (node.equals(join.operator())) {
+            return join.operator().condition();
+        }
+        List<Object> parts = new ArrayList<>();
+        if (node instanceof ProjectExec || node instanceof FilterExec) {
+            parts.addAll(List.of(node.nodeName(), node.expressions()));
+        }
+        Expressions.list(node.children()).forEach(child -> parts.add(expressionsIn(child)));
+        return Expressions.seq(parts);
     }
 }

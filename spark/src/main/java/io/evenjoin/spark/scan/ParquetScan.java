@@ -234,6 +234,11 @@ public final class ParquetScan {
         return splits(tuning).sizes(tuning);
     }
 
+    /** A digest of what each task reads. */
+    public List<Long> splitIds(Tuning tuning) {
+        return splits(tuning).ids(tuning);
+    }
+
     /** How many rows it reads. */
     public long rows() {
         return splits.rows();

@@ -11,12 +11,14 @@ import io.evenjoin.storage.scan.PrunedFile;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Decides which rows each task of a {@link ParquetScan} reads. That depends only on the files and the tuning, and never on
@@ -90,6 +92,16 @@ final class ScanSplits {
     /** The rows that each task reads, by their numbers in the files. */
     List<List<RowRange>> inFiles(Tuning tuning) {
         return layout(tuning).inFiles();
+    }
+
+    List<Long> ids(Tuning tuning) {
+        return inFiles(tuning).stream()
+                .map(split -> split.stream()
+                        .map(range -> range.file().path() + " " + range.file().occurrence() + " " + range.fromRow()
+                                + " " + range.toRow())
+                        .collect(Collectors.joining("\n")))
+                .map(text -> ByteBuffer.wrap(DigestUtils.sha256(text)).getLong())
+                .toList();
     }
 
     List<Volume> sizes(Tuning tuning) {

@@ -12,6 +12,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.JoinRun;
 import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.WorkRecord;
 import io.evenjoin.spark.operator.PlannedJoin;
 import java.io.Serializable;
 import java.util.List;
@@ -37,21 +38,35 @@ public record BoundedJoin(
         ResultLimit limit,
         FreeSpaceCheck freeSpace,
         Refusal refusal) {
+    public <R extends Serializable> JoinOutcome<R> run(
+            SinkFactory<R> sinks, Optional<WorkRecord<R>> record, JoinProgress progress) {
+        return run(sinks, record, progress, (spec, profile) -> {});
+    }
+
     public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
-        return run(sinks, progress, (spec, profile) -> {});
+        return run(sinks, Optional.empty(), progress);
     }
 
     /** @param check sees the profile before any row moves, and may throw */
     public <R extends Serializable> JoinOutcome<R> run(
             SinkFactory<R> sinks, JoinProgress progress, BiConsumer<JoinSpec, Profile> check) {
+        return run(sinks, Optional.empty(), progress, check);
+    }
+
+    private <R extends Serializable> JoinOutcome<R> run(
+            SinkFactory<R> sinks,
+            Optional<WorkRecord<R>> record,
+            JoinProgress progress,
+            BiConsumer<JoinSpec, Profile> check) {
         try (RowLimitCheck rowLimit = new RowLimitCheck(spark, limit.maxRows());
-                JoinRun run = join.newRun(freeSpace.measuring(rowLimit.checking(progress)))) {
+                JoinRun run = join.newRun(
+                        freeSpace.measuring(rowLimit.checking(progress)), record.flatMap(WorkRecord::earlier))) {
             Profile profile = run.profile();
             check.accept(run.spec(), profile);
             refuseInAdvance(run, profile);
             try {
-                JoinOutcome<R> outcome =
-                        run.join(profile, join.projection(), limit.limitsRows() ? rowLimit.counting(sinks) : sinks);
+                JoinOutcome<R> outcome = run.join(
+                        profile, join.projection(), limit.limitsRows() ? rowLimit.counting(sinks) : sinks, record);
                 rowLimit.requireWithin(outcome.report().counts().stored());
                 return outcome;
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.

@@ -28,6 +28,7 @@ final class ClaimingJobs<T> implements AutoCloseable {
     private final BlockingQueue<Runnable> news = new LinkedBlockingQueue<>();
     private int firstJobId = Integer.MAX_VALUE;
     private int toleratedFailures;
+    private int knownWinners;
 
     /** The value of each task. */
     record Report<T>(long attempt, ClaimingTask.Result<T> result) implements Serializable {}
@@ -70,6 +71,14 @@ final class ClaimingJobs<T> implements AutoCloseable {
 
     List<ClaimingTask.Result<T>> winners() {
         return claims.winners().stream().map(resultByAttempt::get).toList();
+    }
+
+    /** Returns the {@link #winners} that this has not returned before. */
+    List<ClaimingTask.Result<T>> newWinners() {
+        List<Long> all = claims.winners();
+        List<Long> fresh = all.subList(knownWinners, all.size());
+        knownWinners = all.size();
+        return fresh.stream().map(resultByAttempt::get).toList();
     }
 
     /** Cancels the jobs that are still running. New ones may follow. */

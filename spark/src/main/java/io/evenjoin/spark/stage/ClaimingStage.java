@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -50,9 +51,13 @@ public final class ClaimingStage<T> {
     /**
      * @param partitions returns an RDD with a partition for each list, which depends on the shuffles that the units read
      * @param plannedCores dynamic allocation is asked for so many, by tasks that wait for a core
+     * @param won gets each result soon after it is certain to count
      */
     public record Tasks<T>(
-            Function<List<List<Integer>>, RDD<Integer>> partitions, ClaimingTask<T> body, int plannedCores) {}
+            Function<List<List<Integer>>, RDD<Integer>> partitions,
+            ClaimingTask<T> body,
+            int plannedCores,
+            Consumer<ClaimingTask.Result<T>> won) {}
 
     ClaimingStage(
             String name,
@@ -83,6 +88,7 @@ public final class ClaimingStage<T> {
                 submit(claims.newTasks(), jobs, events);
                 long nextLook = System.nanoTime() + StallTimer.POLL.toNanos();
                 while (!claims.isComplete() && jobs.await(nextLook)) {}
+                jobs.newWinners().forEach(tasks.won());
                 if (!claims.isComplete()) {
                     timeline.advance();
                     placement.update();

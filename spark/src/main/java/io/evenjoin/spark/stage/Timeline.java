@@ -26,6 +26,7 @@ public final class Timeline implements AutoCloseable {
 
     private static final double JOINED = 0.94;
     private static final double COMMITTING = 0.97;
+    private static final double ROUNDING = 1e-9;
 
     /** How many pairs take about as long as one row that is read: under a condition, and in tiles. */
     private static final double TESTED_PAIRS_PER_ROW = 8;
@@ -87,6 +88,9 @@ public final class Timeline implements AutoCloseable {
         // from the progress that was shown, and not from that stage's planned end.
         boolean again = !spans.isEmpty() && spans.get(spans.size() - 1).name().equals(stage);
         doneAfter = spread || again ? shown : doneAfter;
+        // Each wave begins anew.
+        boolean routesInput = stage.equals("route 0") || stage.equals("route 1");
+        doneAfter = routesInput && doneAfter > ROUTED + ROUNDING ? 0 : doneAfter;
         doneBefore = doneAfter;
         shown = doneBefore;
         pairsBegun += costs.stream().mapToDouble(TaskCost::pairs).sum();

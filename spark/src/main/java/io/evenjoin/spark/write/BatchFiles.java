@@ -3,10 +3,14 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.execution.BatchProducer;
 import io.evenjoin.spark.execution.JoinOutcome;
+import io.evenjoin.spark.execution.Resumption;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.rerun.RddLeaves;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.scan.ScannedFiles;
+import io.evenjoin.spark.statement.RepeatableRows;
 import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.commit.StagingFolder;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
 import java.util.Optional;
@@ -43,12 +47,22 @@ final class BatchFiles implements FileProducer {
         awaitWorkers.run();
         Optional<RegroupedFiles> regrouped =
                 RegroupedFiles.of(sinks, spark.sessionState().conf()).filter(any -> producer.mayBeRegrouped());
+        Optional<RecordedFiles> recorded = blamingChangedInputs(() -> resume(commit, producer, regrouped.isPresent()));
         JoinOutcome<? extends List<DataFile>> outcome = withUnchangedInputs(() -> regrouped.isEmpty()
-                ? producer.run(sinks, progress)
-                : regrouped.get().complete(spark, producer.run(regrouped.get(), progress), progress));
+                ? recorded.map(files -> files.run(producer, sinks, progress))
+                        .orElseGet(() -> producer.run(sinks, progress))
+                : regrouped
+                        .get()
+                        .complete(
+                                spark,
+                                recorded.map(files -> files.run(producer, regrouped.get(), progress))
+                                        .orElseGet(() -> producer.run(regrouped.get(), progress)),
+                                progress));
         // The commit may replace the files that they are computed from.
         RddLeaves.completeCheckpoints(query);
-        return complete(sinks, outcome);
+        Written written = complete(sinks, outcome);
+        return recorded.map(files -> new Written(files.complete(written.files()), written.report()))
+                .orElse(written);
     }
 
     /** Takes files that are already written. */
@@ -59,6 +73,25 @@ final class BatchFiles implements FileProducer {
     @Override
     public void checkBeforeReuse() {
         scans.forEach(ScannedFiles::requireUnchanged);
+    }
+
+    /** Takes over the work of a dead run, and is empty if this write can neither do that nor record its own. */
+    private Optional<RecordedFiles> resume(PendingCommit commit, BatchProducer producer, boolean parksRows) {
+        if (Resumption.Mode.of(spark.sessionState().conf()) == Resumption.Mode.OFF
+                || !(commit.staging() instanceof StagingFolder)) {
+            return Optional.empty();
+        }
+        return producer.resumableParts()
+                .flatMap(parts -> RepeatableRows.idOf(
+                        spark,
+                        query,
+                        List.of(
+                                Expressions.seq(parts),
+                                request.partitioning().toString(),
+                                request.files().toString(),
+                                parksRows)))
+                .flatMap(commit::resume)
+                .map(log -> new RecordedFiles(log, request.out()));
     }
 
     private Written complete(StagingSinks sinks, JoinOutcome<? extends List<DataFile>> outcome) {

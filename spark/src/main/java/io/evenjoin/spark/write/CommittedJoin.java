@@ -6,6 +6,7 @@ import io.evenjoin.spark.execution.BatchProducer;
 import io.evenjoin.spark.execution.JoinOutcome;
 import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.execution.WorkRecord;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.size.BoundedJoin;
@@ -19,6 +20,7 @@ import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.definition.JoinDefinition;
 import java.io.Serializable;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -172,7 +174,7 @@ public final class CommittedJoin {
                 inputs.query(),
                 request,
                 commit -> new BoundedRows(
-                        spark.sparkContext(), rows, request.limit().at(output), freeSpace(commit)));
+                        spark.sparkContext(), rows, request.limit().at(output), freeSpace(commit, 0)));
         return write.run(laidOut(files), new JobMonitor(spark), progress);
     }
 
@@ -185,8 +187,14 @@ public final class CommittedJoin {
 
     /** Puts a join under this write's limit. */
     public BoundedJoin bounded(PlannedJoin join, PendingCommit commit, TileSizeEstimator sizes) {
+        return bounded(join, commit, sizes, 0);
+    }
+
+    /** The limit is on the whole result, so the space that an earlier run's files take counts as free. */
+    private BoundedJoin bounded(PlannedJoin join, PendingCommit commit, TileSizeEstimator sizes, long earlierBytes) {
         SizeLimit limit = request.limit();
-        return new BoundedJoin(spark.sparkContext(), join, sizes, limit.at(output), freeSpace(commit), limit.refusal());
+        return new BoundedJoin(
+                spark.sparkContext(), join, sizes, limit.at(output), freeSpace(commit, earlierBytes), limit.refusal());
     }
 
     private FileProducer laidOut(BatchFiles files) {
@@ -200,8 +208,10 @@ public final class CommittedJoin {
         };
     }
 
-    private FreeSpaceCheck freeSpace(PendingCommit commit) {
-        return new FreeSpaceCheck(output::freeBytes, commit.staging()::writtenBytes);
+    private FreeSpaceCheck freeSpace(PendingCommit commit, long earlierBytes) {
+        return new FreeSpaceCheck(
+                wanted -> output.freeBytes(Math.max(0, wanted - earlierBytes)) + earlierBytes,
+                commit.staging()::writtenBytes);
     }
 
     /** The join with what the request's options add to it. */
@@ -235,10 +245,25 @@ public final class CommittedJoin {
 
         @Override
         public <R extends Serializable> JoinOutcome<R> run(SinkFactory<R> sinks, JoinProgress progress) {
+            return bounded(0).run(sinks, progress);
+        }
+
+        @Override
+        public Optional<List<Object>> resumableParts() {
+            return join.resumableParts();
+        }
+
+        @Override
+        public <R extends Serializable> JoinOutcome<R> resume(
+                SinkFactory<R> sinks, WorkRecord<R> record, long earlierBytes, JoinProgress progress) {
+            return bounded(earlierBytes).run(sinks, Optional.of(record), progress);
+        }
+
+        private BoundedJoin bounded(long earlierBytes) {
             // As if all rows went into one folder. Several make the files larger, by an unknown factor.
             TileSizeEstimator sizes =
                     join.sizeEstimator(field -> !request.partitioning().takes(field));
-            return bounded(join, commit, sizes).run(sinks, progress);
+            return CommittedJoin.this.bounded(join, commit, sizes, earlierBytes);
         }
     }
 }

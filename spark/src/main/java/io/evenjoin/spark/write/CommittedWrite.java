@@ -5,6 +5,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.failure.CommitLatch;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.settings.Setting;
@@ -21,6 +22,7 @@ import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.internal.SQLConf;
@@ -39,6 +41,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class CommittedWrite {
     private static final double DONE_BEFORE_COMMIT = 0.97;
+
+    /** The failures that cast no doubt on the finished work, and that the same command may get past. */
+    private static final Set<ErrorCode> RESUMED_AFTER = Set.of(
+            ErrorCode.TOO_FEW_MACHINES,
+            ErrorCode.WORKERS_BUSY,
+            ErrorCode.WRITES_REFUSED,
+            ErrorCode.INTERRUPTED,
+            ErrorCode.JOB_FAILED);
+
     private static final Logger LOG = LoggerFactory.getLogger(CommittedWrite.class);
 
     private final SparkSession spark;
@@ -158,7 +169,14 @@ public final class CommittedWrite {
                 return earlier;
             }
             try (PendingCommit commit = (PendingCommit) begun) {
-                return publish(commit, files.write(commit, monitor::awaitWorkers, progress), latch, progress);
+                try {
+                    return publish(commit, files.write(commit, monitor::awaitWorkers, progress), latch, progress);
+                } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
+                    if (!RESUMED_AFTER.contains(JobFailures.of(failure).code())) {
+                        commit.discardProgress();
+                    }
+                    throw failure;
+                }
             }
         });
     }

@@ -45,6 +45,8 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     java.util.Optional.of(reader.sizesByTask(tuning))
 
+  override def splitIds(tuning: Tuning): java.util.List[java.lang.Long] = reader.splitIds(tuning)
+
   override def measure(tuning: Tuning): java.util.Optional[Measurement[_]] = reader.measure(tuning)
 
   override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit =

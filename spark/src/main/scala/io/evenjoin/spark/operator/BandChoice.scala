@@ -36,7 +36,7 @@ private object BandChoice {
     // These arguments give a sample of the files, and the same one in each evaluation of the join.
     val run = new JoinRun(
       spark, join.conf, ClusterSize.now(spark), operands, inputs, Packing.AGGREGATED,
-      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => ())
+      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => (), /* earlierSeed = */ 0)
     val boundsOfBands = bands.map(_.map(bound => Int.box(all.indexOf(bound))).asJava).asJava
     try BandSelector.narrowest(run.spec, run.profile(), OnClause.bounds(all.asJava, layouts), boundsOfBands)
     finally run.close()

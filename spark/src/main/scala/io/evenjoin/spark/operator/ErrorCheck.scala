@@ -66,7 +66,7 @@ private final class ErrorCheck(join: EvenJoinExec, clause: OnClause) extends Run
     val spark = join.session.sparkContext
     val run = new JoinRun(
       spark, join.conf, ClusterSize.now(spark), of, inputs, Packing.NONE,
-      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => ())
+      /* narrowerJoins = */ 0, /* feedsSpark = */ true, JoinProgress.NONE, /* check = */ () => (), /* earlierSeed = */ 0)
     EvenJoinExec.rows(run.lazily(/* triesCondition = */ false, _ => (), _ => ()).outputs, of, output)
   }
 }

@@ -70,6 +70,9 @@ case class EvenJoinExec(
 
   override def operands: Operands = errorCheck.operands
 
+  /** Whether a run must try all pairs itself, to learn if the condition raises an error. */
+  def countsPairErrors: Boolean = errorCheck.countsPairErrors
+
   /** Reads the inputs' footers ahead of the next run. That needs no executor. */
   def openInputs(): Both[PlanInput] = {
     val both = Option(opened.get).getOrElse(newInputs())
@@ -83,9 +86,10 @@ case class EvenJoinExec(
     RetryPolicy.runUnread(() => output(newRun(packing, JoinProgress.NONE, repeatable = true)))
 
   /** @param repeatable see [[JoinRun]] */
-  def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean): JoinRun = newRun(packing, progress, repeatable, None)
+  def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean): JoinRun = newRun(packing, progress, repeatable, None, 0)
 
-  private[operator] def newRun(packing: Packing, progress: JoinProgress, repeatable: Boolean, inLeaves: Option[LeafJoin]): JoinRun = {
+  private[operator] def newRun(
+      packing: Packing, progress: JoinProgress, repeatable: Boolean, inLeaves: Option[LeafJoin], earlierSeed: Long): JoinRun = {
     val ahead = Option(opened.getAndSet(null))
     reruns.check()
     inputs = inLeaves.map(_.inputs).orElse(ahead).getOrElse(newInputs())
@@ -98,7 +102,7 @@ case class EvenJoinExec(
       reruns.check()
       errorCheck.run()
     }
-    new JoinRun(sparkContext, conf, cluster, operands, joinInputs, packing, narrowerJoins, repeatable, progress, check)
+    new JoinRun(sparkContext, conf, cluster, operands, joinInputs, packing, narrowerJoins, repeatable, progress, check, earlierSeed)
   }
 
   /** Where one of its columns is in the sides' batches. */

@@ -4,6 +4,7 @@ import io.evenjoin.spark.rows.JavaSerialized
 import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
 import io.evenjoin.spark.shim.PythonFunctions
 import io.evenjoin.storage.commit.Statement.{Digest, Reads}
+import io.evenjoin.storage.commit.WorkId
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
 import java.util.HexFormat
@@ -189,6 +190,15 @@ private[spark] object StatementDigest {
     sources.foreach(known => exact.note(known.reads))
     val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
     new Digest(shape, form, filesWithout(_ => false), text, exact.reads)
+  }
+
+  /** None unless every run of the query, with these further parts, gives the same rows from the same files. */
+  def ofRepeatable(spark: SparkSession, query: LogicalPlan, parts: Seq[Any]): Option[WorkId] = {
+    val coarse = new StatementDigest(None, takesRows = false)
+    coarse.addForm(query)
+    val exact = new StatementDigest(None, takesRows = false)
+    val rows = exact.of(query, parts, ScannedFiles.of(spark, query).asScala.map(_.describe(_ => false)).toSeq)
+    Some(WorkId.of(coarse.of(), rows)).filter(_ => exact.reads == Reads.FILES)
   }
 
   /**

@@ -2,11 +2,14 @@ package io.evenjoin.spark.differential;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.UnfinishedWrite;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -238,10 +241,29 @@ final class Sessions {
 
     private List<Row> write(Dataset<Row> query) {
         Path path = newPath();
-        query.write().parquet(path.toString());
+        if (!ours.conf().get(Setting.RESUME.key(), "").equals("always") || !writeHalf(query, path)) {
+            query.write().parquet(path.toString());
+        }
         note(Event.COMMITTED, Files.exists(path.resolve("_manifest.json")));
         note(Event.JOINED, events.contains(Event.COMMITTED));
         return stock.read().parquet(path.toString()).collectAsList();
+    }
+
+    /** Leaves half of the write's work to the next run. Returns whether it has committed instead. */
+    private static boolean writeHalf(Dataset<Row> query, Path path) {
+        UnfinishedWrite write = new UnfinishedWrite(path);
+        try {
+            return write.obstructing(() -> {
+                query.write().parquet(path.toString());
+                return true;
+            });
+        } catch (EvenJoinException failure) {
+            if (!(failure.getCause() instanceof FileAlreadyExistsException)) {
+                throw failure;
+            }
+            write.keep(0.5);
+            return false;
+        }
     }
 
     private void note(Event event, boolean happened) {

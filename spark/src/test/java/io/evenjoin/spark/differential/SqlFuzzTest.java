@@ -183,6 +183,8 @@ class SqlFuzzTest {
         settings.put(Setting.TASK_MEMORY_BYTES.key(), dice.pick(4000, 64 << 20));
         settings.put(
                 Setting.KEYS_FIRST.key(), List.of("auto", "filter", "bits").get(Math.floorMod(dice.seed() / 5, 3)));
+        settings.put(Setting.RESUME.key(), dice.seed() % 7 < 2 ? "always" : "auto");
+        settings.put(Setting.WAVES.key(), dice.seed() % 7 % 5 == 1 ? "2" : "auto");
         settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
         settings.put(Setting.CLAIM_UNITS.key(), dice.pick(true, true, false));
         return apply(sessions, settings);

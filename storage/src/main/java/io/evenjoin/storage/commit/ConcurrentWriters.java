@@ -32,7 +32,7 @@ import org.apache.hadoop.security.AccessControlException;
  * the swap window and removed it.
  */
 record ConcurrentWriters(JobFolder own) {
-    private interface JobPredicate {
+    interface JobPredicate {
         boolean test(JobFolder writer) throws IOException;
     }
 
@@ -149,6 +149,11 @@ record ConcurrentWriters(JobFolder own) {
     List<JobFolder> replacingPartitions() throws IOException {
         return filter(
                 all(), other -> other.moves().filter(Moves::replacesPartitions).isPresent());
+    }
+
+    /** The jobs that pass a test, without those that may be another user's forgery. */
+    List<JobFolder> trusted(JobPredicate test) throws IOException {
+        return filter(all(), other -> other.isTrusted() && test.test(other));
     }
 
     List<JobFolder> interrupted() throws IOException {

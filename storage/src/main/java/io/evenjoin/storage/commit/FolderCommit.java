@@ -71,6 +71,16 @@ public final class FolderCommit implements PendingCommit {
     }
 
     @Override
+    public Optional<ProgressLog> resume(WorkId work) {
+        return Optional.of(staged.resume(work.ofWholeFolder()));
+    }
+
+    @Override
+    public void discardProgress() {
+        staged.discardProgress();
+    }
+
+    @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
             Manifest manifest = staged.complete(files, report, steps);

@@ -119,7 +119,11 @@ public final class FolderOutput implements Output {
             new DeadJobCleaner(store).recover(name());
             Optional<ExistingOutput> existing = existingOutput();
             Optional<Committed> earlier = check(job, existing, ifExists);
-            return earlier.isPresent() ? earlier.get() : new FolderCommit(this, job, existing);
+            if (earlier.isEmpty()) {
+                return new FolderCommit(this, job, existing);
+            }
+            new UnfinishedJobs(JobFolder.forNewJob(store, name())).discard(any -> true);
+            return earlier.get();
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }

@@ -85,6 +85,16 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     }
 
     @Override
+    public Optional<ProgressLog> resume(WorkId work) {
+        return Optional.of(staged.resume(work));
+    }
+
+    @Override
+    public void discardProgress() {
+        staged.discardProgress();
+    }
+
+    @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
             Manifest manifest = staged.complete(files, report, steps);

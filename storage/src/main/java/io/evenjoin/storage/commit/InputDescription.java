@@ -27,7 +27,7 @@ public record InputDescription(String path, int files, long bytes, String digest
         return files > 0 && other != null && digest.equals(other.digest);
     }
 
-    private static MessageDigest sha256() {
+    static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {

@@ -21,13 +21,14 @@ import java.util.stream.Collectors;
  *   .OUT.evenjoin-v2-JOB.lease   held while the job is alive
  *   .OUT.evenjoin-v2-JOB.staging/_job/_files/
  *              |                 attempts/   the files that task attempts write
+ *              |                 progress/   the {@link ProgressLog} of a long job, until result/ is complete
  *              |                 result/     the winning attempts' files and the manifest; becomes OUT
  *              |                 aside/      receives what an overwrite replaces: OUT as previous/, or partitions
  *              |                 gap/        marker: the job found no OUT, and is in a swap window
  *              |                 moves.json  an {@link InPlaceCommit} has begun to move files out of result/
  *              v
  *            .fenced/            no rename of the job can succeed any more. If result/ is still here, previous/
- *              |                 goes back to OUT. The folder of an interrupted commit stays in this state
+ *              |                 goes back to OUT. An interrupted commit, or unfinished work, stays in this state
  *              v
  *            .trash/             holds nothing that is needed, however far its deletion got
  * </pre>
@@ -276,16 +277,30 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
 
     /**
      * Fences the folder, rolls back what its job left half done, and deletes it. The folder stays if it is the
-     * record of an interrupted commit, or holds an old result that can neither be moved back nor has been replaced by a
-     * newer one.
+     * record of an interrupted commit, has work that a rerun can use, or holds an old result that can neither be moved
+     * back nor has been replaced by a newer one.
      */
     void remove() throws IOException {
         fence();
         // A folder that is fenced after this check has not been rolled back, and is left to the job that fenced it.
-        if (store.exists(named("fenced")) && rollBack()) {
+        if (store.exists(named("fenced")) && rollBack() && !hasUnfinishedWork()) {
             store.rename(named("fenced"), named("trash"));
         }
         store.delete(named("trash"));
+    }
+
+    /** Whether the job is fenced, and has recorded work that is still worth keeping. */
+    boolean hasUnfinishedWork() throws IOException {
+        if (!nested || ProgressEntry.in(store, fenced()).stream().noneMatch(ProgressEntry::isRecent)) {
+            return false;
+        }
+        // A store looks for a symbolic link only in a path's parent.
+        for (String level : levels()) {
+            if (!store.exists(named("fenced") + level)) {
+                return false;
+            }
+        }
+        return store.exists(fenced() + ProgressEntry.FOLDER);
     }
 
     /** Undoes what a fenced job left half done. Returns false if its folder must stay. */

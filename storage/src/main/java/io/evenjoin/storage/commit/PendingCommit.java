@@ -4,6 +4,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.parquet.ResultLayout;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -11,6 +12,17 @@ import java.util.function.Consumer;
  */
 public non-sealed interface PendingCommit extends BeginResult, AutoCloseable {
     StagingArea staging();
+
+    /**
+     * Takes over the staged files of a dead run of the same work, if there is one, and returns the record that this run
+     * adds to. Call it before anything is staged. It is empty if this output keeps no such record.
+     */
+    default Optional<ProgressLog> resume(WorkId work) {
+        return Optional.empty();
+    }
+
+    /** Deletes that record, so that {@link #close} deletes the staged files too. */
+    default void discardProgress() {}
 
     /** Adds to the layout what this output needs in its files, such as Iceberg's field ids. */
     default ResultLayout adaptLayout(ResultLayout layout) {

@@ -34,6 +34,12 @@ final class StagedResult implements AutoCloseable {
     private final Closeable lease;
     private final JobDescription job;
     private State state = State.OPEN;
+    /** Both are null unless the job may be resumed. */
+    private ProgressLog progress;
+
+    private WorkId work;
+    /** Whether such a job has all its files, and so needs no other run's. */
+    private boolean isComplete;
 
     private StagedResult(FolderOutput output, JobDescription job, JobFolder folder) throws IOException {
         this.output = output;
@@ -84,6 +90,26 @@ final class StagedResult implements AutoCloseable {
         return StagingFolder.of(store.root(), folder.attempts(), folder.jobId(), output.hadoop());
     }
 
+    /** See {@link PendingCommit#resume}. */
+    ProgressLog resume(WorkId id) {
+        work = id;
+        progress = new ProgressLog(this, id);
+        try {
+            if (new UnfinishedJobs(folder).takeOver(id)) {
+                progress.recover();
+            }
+            return progress;
+        } catch (IOException e) {
+            throw StorageFailure.committing(output, e);
+        }
+    }
+
+    void discardProgress() {
+        if (progress != null) {
+            progress.discard();
+        }
+    }
+
     /** Makes {@link JobFolder#result} hold exactly these files and their manifest, durably. */
     Manifest complete(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) throws IOException {
         Manifest manifest = Manifest.of(folder.jobId(), job, files, report);
@@ -91,6 +117,10 @@ final class StagedResult implements AutoCloseable {
         PartitionFolders.arrange(store, folder.result(), files);
         steps.accept(CommitStep.STAGED);
         writeAndCheck(manifest);
+        if (progress != null) {
+            progress.end();
+            isComplete = true;
+        }
         return manifest;
     }
 
@@ -138,6 +168,9 @@ final class StagedResult implements AutoCloseable {
             }
             if (before == State.OPEN) {
                 new DeadJobCleaner(store).cleanUp();
+                if (isComplete) {
+                    new UnfinishedJobs(folder).discardRunsOf(work);
+                }
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(StagedResult.class).warn("The next job removes " + folder.staging(), e);

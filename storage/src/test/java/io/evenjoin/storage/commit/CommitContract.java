@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of the commit, on every file system that it supports. {@link CommitFaultContract} adds the faults. */
-abstract class CommitContract extends PartitionContract {
+abstract class CommitContract extends ResumeContract {
     CommitFixture fixture;
 
     static void assertFails(ErrorCode code, String message, ThrowingCallable call) {

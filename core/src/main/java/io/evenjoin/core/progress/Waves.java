@@ -1,0 +1,160 @@
+package io.evenjoin.core.progress;
+
+import static io.evenjoin.core.key.KeyRanges.POSITIONS;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.key.KeyRanges;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.report.DiskForecast;
+import io.evenjoin.core.report.Units;
+import io.evenjoin.core.spec.JoinSpec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Cuts a join's keys into waves, so that the shuffle of each fits on the workers' disks. It rests on estimates, which
+ * never change the result. All rows of a key are in one wave, and the null keys are in the first.
+ */
+public final class Waves {
+    /** Each wave scans both tables, so more would take longer than finding a larger disk. */
+    public static final int MAX_WAVES = 64;
+
+    /** A few small disks cause at most so many waves. Beyond that it is better that their workers fail and are left out. */
+    private static final int MAX_WAVES_FOR_FEW_DISKS = 8;
+
+    /** The rest is for errors of the estimate, for spills and for later rounds. */
+    private static final double USED_PART = 0.85;
+
+    /** A worker may route this many times the average. */
+    private static final double UNEVENNESS = 1.3;
+
+    private static final int MAX_FREQUENT_KEYS = 256;
+
+    private final JoinSpec spec;
+    private final KeyRanges keys;
+    private final Both<Rows> sides;
+    private final List<KeyCount> frequent;
+    private final double nullBytes;
+    /** Those of all other keys, also outside {@link #keys}. */
+    private final double evenBytes;
+
+    /**
+     * The routed rows of one side.
+     *
+     * @param bytes what one takes on disk
+     * @param nullShare the part of them that has a null key
+     */
+    public record Rows(double bytes, double nullShare) {}
+
+    public record Plan(List<KeyRanges> waves, DiskForecast forecast) {}
+
+    /** @param keys those that are left to join */
+    public Waves(JoinSpec spec, Profile profile, Both<Rows> sides, KeyRanges keys) {
+        this.spec = spec;
+        this.keys = keys;
+        this.sides = sides;
+        frequent = profile.keys().stream()
+                .sorted(Comparator.comparingDouble(key -> -allBytes(key)))
+                .limit(MAX_FREQUENT_KEYS)
+                .toList();
+        Both<Double> bytes =
+                Both.of(side -> profile.rows().on(side) * sides.on(side).bytes());
+        nullBytes = bytes.left() * sides.left().nullShare()
+                + bytes.right() * sides.right().nullShare();
+        evenBytes = Math.max(
+                0,
+                bytes.left()
+                        + bytes.right()
+                        - nullBytes
+                        - frequent.stream().mapToDouble(this::allBytes).sum());
+    }
+
+    /** Cuts the positions into equal parts, whatever they hold. */
+    public static List<KeyRanges> exactly(int count, KeyRanges keys) {
+        return IntStream.range(0, count)
+                .mapToObj(wave -> part(keys, wave * POSITIONS / count, (wave + 1) * POSITIONS / count))
+                .toList();
+    }
+
+    /** @param freeBytes what each of some workers has, which stand for all {@code workers} */
+    public Plan fitting(List<Double> freeBytes, int workers) {
+        List<Double> ascending = freeBytes.stream().sorted().toList();
+        double usedDisks = workers * USED_PART / (workers == 1 ? 1 : UNEVENNESS);
+        double bytes = bytes(keys);
+        double median = ascending.get(ascending.size() / 2);
+        double room = usedDisks
+                * ascending.stream()
+                        .filter(free -> free >= median || bytes <= MAX_WAVES_FOR_FEW_DISKS * usedDisks * free)
+                        .findFirst()
+                        .orElseThrow();
+        List<KeyRanges> waves = cut(bytes / Math.max(1, Math.min(MAX_WAVES, Math.ceil(bytes / Math.max(1, room)))));
+        double free = workers
+                * ascending.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+        return new Plan(waves, new DiskForecast(bytes, free, waves.size(), refusal(bytes, free)));
+    }
+
+    /** It leaves no margin, so that a join which may fit is tried. */
+    private Optional<String> refusal(double bytes, double freeBytes) {
+        double ofOneKey = frequent.stream()
+                .filter(key -> keys.contains(key.hash()))
+                .mapToDouble(this::routedBytes)
+                .max()
+                .orElse(0);
+        if (Math.max(ofOneKey, bytes / MAX_WAVES) <= freeBytes) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The shuffle would take about %s, and the workers' local disks have %s free. %s about %s at once."
+                        .formatted(
+                                Units.bytes(bytes),
+                                Units.bytes(freeBytes),
+                                ofOneKey > freeBytes
+                                        ? "The rows of one key need"
+                                        : "Even in " + MAX_WAVES + " waves it needs",
+                                Units.bytes(ofOneKey > freeBytes ? ofOneKey : bytes / MAX_WAVES)));
+    }
+
+    /** Makes waves of about this size. One ends early if a frequent key follows, and is larger only if it has just one. */
+    private List<KeyRanges> cut(double waveBytes) {
+        // Without some play, the ends that the waves leave unused would add up to one more.
+        double most = 1.05 * waveBytes;
+        List<KeyRanges> waves = new ArrayList<>();
+        for (long from = 0; from < POSITIONS; ) {
+            long to = from + 1;
+            for (long step = POSITIONS; step > 0; step /= 2) {
+                long further = Math.min(POSITIONS, to + step);
+                to = bytes(part(keys, from, further)) <= most ? further : to;
+            }
+            waves.add(part(keys, from, to));
+            from = to;
+        }
+        return waves;
+    }
+
+    private double bytes(KeyRanges some) {
+        return evenBytes * some.share()
+                + (some.hasNulls() ? nullBytes : 0)
+                + frequent.stream()
+                        .filter(key -> some.contains(key.hash()))
+                        .mapToDouble(this::routedBytes)
+                        .sum();
+    }
+
+    private double routedBytes(KeyCount key) {
+        return spec.dropsRepeats(Side.RIGHT) ? key.leftRows() * sides.left().bytes() : allBytes(key);
+    }
+
+    private double allBytes(KeyCount key) {
+        return key.leftRows() * sides.left().bytes()
+                + key.rightRows() * sides.right().bytes();
+    }
+
+    private static KeyRanges part(KeyRanges keys, long from, long to) {
+        return keys.intersection(KeyRanges.between(from, to, from == 0));
+    }
+}

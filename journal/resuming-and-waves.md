@@ -1,0 +1,52 @@
+# Resuming and waves
+
+## The problem
+
+A driver that died near the end lost all of the work, since only its heap knew what was finished. And a shuffle that was larger than the local disks was not foreseen:
+the job filled them, started over, and failed. Both need the same thing, a run of the join over only some of its keys.
+
+## One mechanism
+
+`KeyRanges` is a set of keys: ranges of the hash, single hashes as exceptions, and a flag for the null keys. `Routes` carries one, and a mapper drops and counts all other rows.
+`WaveRun` runs the rounds once for each such set. A resumed job has the keys that its record lacks, and a job with small disks cuts those further.
+The number of buckets, the hot keys and the cluster may all differ between two runs. Only the seed and the plan of keys first must stay.
+
+The counts check it. The rows that the last wave leaves out must be as many as all other waves and runs have routed, and the rows that a finished mapper no longer pads must be as many as its files have.
+Otherwise the record is discarded, and the job starts over.
+
+## What is a unit of progress?
+
+These options were compared by reasoning, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Always run in eight waves, and record each. | Each wave decompresses both tables again. |
+| Route once, and join the ranges one after another, each with its padding and later rounds. | A core has about eight units, so each barrier would idle the cores for half of a range. |
+| Record the numbers of units, and keep the plan. | The plan depends on the cluster, which has often changed when a driver has died. |
+| Record whatever closes, without a barrier. | |
+
+A file holds several units, and a hot key lies in several files. `KeyTracker` finds the connected groups of files and keys, and a group counts once all its units do.
+Workers usually mix tiles and buckets in each file, which makes one group that closes at the very end. So a long job takes its units in steps: a few hot keys at a time, then the buckets, in smaller files.
+No step waits for the one before. A job that reaches `join 1` within ten seconds keeps its large files, and one that ends by then writes no record.
+
+Under keys first the mappers write the padded rows, which are often most of the result. A split is known by a digest of its files and row numbers. If all splits are finished, the next run may cut its input in any way.
+If only some are, and it has other splits, it starts over.
+
+## The record
+
+`ProgressLog` has the protocol. Three choices were not obvious.
+
+- **The names of the entries carry the job's identity and the time.** Every job in the same parent folder must decide whether to delete a dead job's directory, and a read could hang on lost data nodes.
+- **The entries form a chain of checksums.** On a local disk, a driver that was paused inside a call may still create an entry after it has been fenced. That is then a fork, and either branch is true by itself.
+- **A failure to force a file fails the job, but a failure to write an entry does not.** The kernel reports a failed write-back only once, so the commit would not learn of it.
+
+## Waves
+
+The files' sizes predict the shuffle badly, and a wrong guess is costly both ways. So if a rough size comes within a quarter of the free space, the stage `sizes` packs the first rows of some splits as a mapper would.
+The smallest disk decides, unless that takes over eight waves. A job is refused only if one key, or a 64th of the shuffle, exceeds all the free space.
+
+## Limits
+
+- A hot key that needs the stage `spread` or `pad`, and a bucket that defers rows, are finished only with their wave. One hot key is never finished in part.
+- A resumed run, and each wave, decodes all the rows again before it drops those of other keys.
+- Waves are planned once. They do not foresee that the result, or another job, fills the same disks.

@@ -1,0 +1,46 @@
+package io.evenjoin.spark.statement
+
+import java.util.Optional
+
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LeafNode, LogicalPlan, Project, ResolvedHint, SubqueryAlias, Union, View}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, PLAN_EXPRESSION}
+
+import io.evenjoin.spark.rows.Expressions
+import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.storage.commit.WorkId
+
+/** Recognises the queries of which one run may write some rows and another the rest: those whose files decide their rows. */
+object RepeatableRows {
+
+  /**
+   * Empty unless the query only filters, projects, joins and unites versioned files, by functions that evenjoin knows.
+   *
+   * @param parts all else that decides the written files, as plain data, types and expressions
+   */
+  def idOf(spark: SparkSession, query: LogicalPlan, parts: java.util.List[AnyRef]): Optional[WorkId] = {
+    val whole = ScannedFiles.withoutStages(query).transformUp {
+      case view: View => view.child
+      case alias: SubqueryAlias => alias.child
+    }
+    if (whole.exists(!isAllowed(_)) || whole.containsAnyPattern(CURRENT_LIKE, PLAN_EXPRESSION)) Optional.empty[WorkId]
+    else {
+      val ofRun = Seq(settings(spark), spark.version, spark.sparkContext.sparkUser)
+      Optional.ofNullable(StatementDigest.ofRepeatable(spark, whole, ofRun ++ Expressions.seq(parts)).orNull)
+    }
+  }
+
+  private def isAllowed(node: LogicalPlan): Boolean = node match {
+    case _: Project | _: Filter | _: Join | _: Union | _: ResolvedHint | _: LeafNode => true
+    case _ => false
+  }
+
+  /** Readers and expressions consult many of Spark's settings. A resumed join could not follow a change of the other two. */
+  private def settings(spark: SparkSession): Seq[(String, String)] = {
+    val conf = spark.sessionState.conf
+    val own = Seq(Setting.SEED, Setting.KEYS_FIRST).map(setting => setting.key -> setting.text(conf))
+    val zones = Seq("session" -> conf.sessionLocalTimeZone, "system" -> java.util.TimeZone.getDefault.getID)
+    conf.getAllConfs.toSeq.filter { case (key, _) => key.startsWith("spark.sql.") && conf.isModifiable(key) }.sorted ++ own ++ zones
+  }
+}

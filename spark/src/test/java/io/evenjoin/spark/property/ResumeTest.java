@@ -1,0 +1,254 @@
+package io.evenjoin.spark.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.WorkerLoad;
+import io.evenjoin.core.spec.JoinType;
+import io.evenjoin.spark.EvenJoinExtensions;
+import io.evenjoin.spark.UnfinishedWrite;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.WriteRequest;
+import io.evenjoin.storage.commit.Manifest;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A join that runs in waves, or finishes the work of an earlier run, gives DuckDB's result. */
+class ResumeTest {
+    private static final int CASES = 24;
+    private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final Map<Setting, Integer> SIZES =
+            Map.of(Setting.CORES, 3, Setting.BATCH_ROWS, 64, Setting.MIN_TASK_ROWS, 64);
+    private static final JoinProgress NEVER_STARTS_OVER =
+            (stage, fraction) -> assertThat(stage).doesNotStartWith("start over");
+
+    private static SparkSession spark;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start() {
+        spark = SparkSession.builder()
+                .master("local[" + THREADS + ", 4]")
+                .config("spark.log.level", "OFF")
+                .config("spark.plugins", FaultInjector.class.getName())
+                .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
+                .config(Setting.MODE.key(), "always")
+                .config("spark.sql.session.timeZone", "UTC")
+                .config("spark.sql.timeType.enabled", "true")
+                .config("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")
+                .getOrCreate();
+    }
+
+    @AfterAll
+    static void stop() {
+        spark.stop();
+    }
+
+    @Test
+    void anyPartOfTheRecordAndAnyOtherSizesGiveTheTrueResult() {
+        AtomicInteger inPart = new AtomicInteger();
+        Dice.check(CASES, THREADS, dice -> {
+            Tables tables =
+                    Tables.of(folder.resolve("case" + dice.seed()), dice).writtenBy(spark);
+            Trial trial = Trial.of(spark, tables, dice.pick(JoinType.values()), dice)
+                    .with(Setting.RESUME, "always")
+                    .with(Setting.WAVES, dice.pick("1", "1", "3"));
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
+            stopAt(trial, "commit", ErrorCode.INTERRUPTED);
+            new UnfinishedWrite(trial.out()).keep(dice.pick(0.2, 0.5, 0.8, 1.0));
+            if (dice.oneIn(2)) {
+                Trial.tinySizes(dice).forEach((setting, value) -> trial.with(setting, value.toString()));
+            }
+            trial.with(Setting.WAVES, dice.pick("1", "1", "2"));
+
+            JoinReport report = trial.committed(JoinProgress.NONE);
+
+            spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
+            assertThat(new UnfinishedWrite(trial.out()).hasLeftovers()).isFalse();
+            inPart.addAndGet(written(report) > 0 && written(report) < 1 ? 1 : 0);
+        });
+        System.out.println("Resumed in part: " + inPart);
+        if (Dice.runsAllCases()) {
+            assertThat(inPart).hasValueGreaterThan(CASES / 8);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"never", "filter", "bits"})
+    void aRerunOnOtherCoresWritesOnlyTheRest(String keysFirst) {
+        Trial trial = trial("*").with(Setting.KEYS_FIRST, keysFirst);
+        stopAt(trial, "commit: staged", ErrorCode.WORKERS_BUSY);
+        new UnfinishedWrite(trial.out()).keep(0.85);
+
+        JoinReport report = trial.with(Setting.CORES, "2").committed(NEVER_STARTS_OVER);
+
+        assertThat(written(report)).isStrictlyBetween(0.0, 0.6);
+        assertThat(report.counts().left()).isEqualTo(4000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void finishedSplitsCountIfTheRerunHasTheSame(int cores) {
+        Trial trial = trial("*").with(Setting.KEYS_FIRST, "filter");
+        stopAt(trial, "join 1", ErrorCode.INTERRUPTED);
+        assertThat(new UnfinishedWrite(trial.out()).keep(0.5)).isGreaterThan(1);
+
+        JoinReport report = trial.with(Setting.CORES, "" + cores).committed(JoinProgress.NONE);
+
+        assertThat(written(report) < 1).isEqualTo(cores == 3);
+    }
+
+    @Test
+    void aChangedInputIsNotMixedWithTheOldOne() {
+        stopAt(trial("*"), "commit", ErrorCode.INTERRUPTED);
+        assertThat(new UnfinishedWrite(folder.resolve("FULL")).hasLeftovers()).isTrue();
+        for (Side side : Side.values()) {
+            FileUtil.fullyDelete(Path.of(tables(0).path(side)).toFile());
+        }
+        Trial changed = trial(tables(1).writtenBy(spark), "*");
+
+        assertThat(written(changed.committed(NEVER_STARTS_OVER))).isOne();
+        assertThat(new UnfinishedWrite(changed.out()).hasLeftovers()).isFalse();
+    }
+
+    @Test
+    void anotherProjectionStartsOver() {
+        Tables tables = tables(0).writtenBy(spark);
+        stopAt(trial(tables, "l_id AS c0"), "commit", ErrorCode.INTERRUPTED);
+
+        assertThat(written(trial(tables, "r_id AS c0").committed(NEVER_STARTS_OVER)))
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM (SELECT * FROM l WHERE rand() < 0.5) FULL JOIN r ON l_k0 = r_k0",
+                "SELECT * FROM (SELECT * FROM l LIMIT 3000) FULL JOIN r ON l_k0 = r_k0",
+                "SELECT * FROM (SELECT *, now() AS at FROM l) FULL JOIN r ON l_k0 = r_k0",
+                "SELECT l_id, monotonically_increasing_id() AS n FROM l FULL JOIN r ON l_k0 = r_k0",
+                "SELECT l_id, uuid() AS n FROM l FULL JOIN r ON l_k0 = r_k0"
+            })
+    void whatCannotBeRepeatedLeavesNothingToResume(String sql) {
+        Trial trial = trial("*");
+        WriteRequest request = new WriteRequest(trial.out().toString(), false, "l", "r", Map.of());
+
+        assertThatThrownBy(() ->
+                        CommittedJoin.run(trial.spark().sql(sql), request, failingAt("commit", ErrorCode.INTERRUPTED)))
+                .hasMessageContaining("stopped by the test");
+
+        assertThat(new UnfinishedWrite(trial.out()).hasLeftovers()).isFalse();
+    }
+
+    @Test
+    void aFailureThatWouldComeAgainLeavesNothing() {
+        Trial trial = trial("*");
+        stopAt(trial, "commit", ErrorCode.RESULT_TOO_LARGE);
+
+        assertThat(new UnfinishedWrite(trial.out()).hasLeftovers()).isFalse();
+    }
+
+    @Test
+    void aPartitionedStatementTakesOverParkedRows() {
+        Trial trial = trial("*").with(Setting.KEYS_FIRST, "filter");
+        UnfinishedWrite write = new UnfinishedWrite(trial.out());
+        while (write.obstructing(() -> catchThrowable(() -> trial.regrouped("l_id % 3"))) == null) {
+            FileUtil.fullyDelete(trial.out().toFile());
+        }
+        assertThat(write.keep(0.7)).isGreaterThan(1);
+
+        assertThat(trial.regrouped("l_id % 3")).isEqualTo(4);
+
+        assertThat(written(Manifest.read(
+                                new Configuration(),
+                                new org.apache.hadoop.fs.Path(trial.out().toUri()))
+                        .report()))
+                .isStrictlyBetween(0.0, 1.0);
+    }
+
+    @Test
+    void aShuffleOfThreeTimesTheDiskTakesWavesAndOneKeyTooLargeIsRefused() {
+        Tables tables = tables(0).writtenBy(spark);
+        Trial whole = trial(tables, "*");
+        long bytes = whole.committed(JoinProgress.NONE).shuffledBytes();
+        FileUtil.fullyDelete(whole.out().toFile());
+        Trial trial = trial(tables, "*").with(Setting.WAVES, "auto");
+        List<String> stages = new ArrayList<>();
+
+        assertThatThrownBy(() -> trial.with(Setting.LOCAL_DISK_BYTES, "" + bytes / 100)
+                        .committed((stage, fraction) -> stages.add(stage)))
+                .hasMessageContainingAll("SHUFFLE_TOO_LARGE", "kB", "The rows of one key need about");
+        JoinReport report = trial.with(Setting.LOCAL_DISK_BYTES, "" + bytes / 3).committed(NEVER_STARTS_OVER);
+
+        assertThat(stages).doesNotContain("route 1");
+        assertThat(report.stages())
+                .extracting(StageSpan::name)
+                .filteredOn("route 1"::equals)
+                .hasSizeBetween(3, 6);
+    }
+
+    private Trial trial(String columns) {
+        return trial(tables(0).writtenBy(spark), columns);
+    }
+
+    private static Trial trial(Tables tables, String columns) {
+        return Trial.of(spark, tables, new Query(JoinType.FULL, "l_k0 = r_k0", columns), SIZES)
+                .with(Setting.SEED, "0")
+                .with(Setting.CLAIM_UNITS, "true")
+                .with(Setting.KEYS_FIRST, "never")
+                .with(Setting.SHUFFLE_COMPRESSION, "none")
+                .with(Setting.RESUME, "always");
+    }
+
+    /** They have a hot key, null keys, and half of their other rows have a partner. */
+    private Tables tables(int shift) {
+        String left = "CASE id % 10 WHEN 0 THEN 0 WHEN 1 THEN NULL ELSE id END";
+        String right = "if(id % 2000 = 0, 0, id + " + (2000 + shift) + ")";
+        return new Tables(
+                folder,
+                List.of(KeyType.TEXT),
+                Both.of(side -> new Tables.Recipe(4000, 2, side.of(left, right), "id", List.of(), 1)));
+    }
+
+    private static void stopAt(Trial trial, String stage, ErrorCode code) {
+        assertThatThrownBy(() -> trial.committed(failingAt(stage, code))).hasMessageContaining("stopped by the test");
+        assertThat(trial.out()).doesNotExist();
+    }
+
+    private static JoinProgress failingAt(String name, ErrorCode code) {
+        return (stage, fraction) -> {
+            if (stage.equals(name)) {
+                throw new EvenJoinException(code, "It was stopped by the test.", "Run it again.");
+            }
+        };
+    }
+
+    /** The part of the result that this run's workers have written. */
+    private static double written(JoinReport report) {
+        return (double) report.workers().stream().mapToLong(WorkerLoad::rowsOut).sum()
+                / (double) report.counts().stored();
+    }
+}
