@@ -4,10 +4,8 @@ import io.evenjoin.storage.tableformat.ObjectStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.List;
 import java.util.stream.Stream;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.util.SerializableConfiguration;
@@ -31,12 +29,13 @@ record HadoopObjects(SerializableConfiguration hadoop) implements ObjectStore {
     }
 
     @Override
-    public Map<String, Long> list(String folder) throws IOException {
+    public List<String> list(String folder) throws IOException {
         try {
             return Stream.of(filesOf(folder).listStatus(new Path(folder)))
-                    .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen));
+                    .map(file -> file.getPath().getName())
+                    .toList();
         } catch (FileNotFoundException empty) {
-            return Map.of();
+            return List.of();
         }
     }
 

@@ -3,8 +3,8 @@ package io.evenjoin.spark.iceberg;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.tableformat.ObjectStore;
 import java.io.OutputStream;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
@@ -12,7 +12,8 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 public record IcebergObjects(FileIO io) implements ObjectStore {
     @Override
     public OutputStream create(String location) {
-        return io.newOutputFile(location).create();
+        // The name is new. To check that would need the right to list, without which S3 answers 403 and not 404.
+        return io.newOutputFile(location).createOrOverwrite();
     }
 
     @Override
@@ -26,12 +27,11 @@ public record IcebergObjects(FileIO io) implements ObjectStore {
     }
 
     @Override
-    public Map<String, Long> list(String folder) {
-        Map<String, Long> sizes = new HashMap<>();
+    public List<String> list(String folder) {
+        List<String> names = new ArrayList<>();
         if (io instanceof SupportsPrefixOperations listing) {
-            listing.listPrefix(folder + "/")
-                    .forEach(file -> sizes.put(DataFile.baseName(file.location()), file.size()));
+            listing.listPrefix(folder + "/").forEach(file -> names.add(DataFile.baseName(file.location())));
         }
-        return sizes;
+        return names;
     }
 }

@@ -41,6 +41,7 @@ public final class NewDataFiles implements Output {
     private final String table;
     private final DataFolder data;
     private final UnaryOperator<ResultLayout> layouts;
+    private volatile String latestJobId = "any";
     private volatile Optional<Kept> kept = Optional.empty();
 
     private record Kept(JobFiles folder, List<DataFile> files) {}
@@ -76,7 +77,7 @@ public final class NewDataFiles implements Output {
 
     @Override
     public boolean isReachable() {
-        return data.isReachable();
+        return data.isReachable(latestJobId);
     }
 
     @Override
@@ -97,6 +98,7 @@ public final class NewDataFiles implements Output {
 
         Attempt(JobDescription job) {
             this.job = job;
+            latestJobId = jobId;
         }
 
         @Override

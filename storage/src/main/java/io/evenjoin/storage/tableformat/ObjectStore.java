@@ -3,7 +3,7 @@ package io.evenjoin.storage.tableformat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Serializable;
-import java.util.Map;
+import java.util.List;
 
 /** A client of a store on which a file is whole and durable once it is closed. Tasks get a copy of it. */
 public interface ObjectStore extends Serializable {
@@ -13,6 +13,6 @@ public interface ObjectStore extends Serializable {
 
     void delete(String location) throws IOException;
 
-    /** The names and sizes of a folder's files. Empty if the client cannot list. */
-    Map<String, Long> list(String folder) throws IOException;
+    /** The names of a folder's files. Empty if the client cannot list. */
+    List<String> list(String folder) throws IOException;
 }
