@@ -171,7 +171,7 @@
       <scope>runtime</scope>
     </dependency>
 
-    <!-- The parts of the AWS SDK that Iceberg's S3 client loads, instead of the whole bundle. -->
+    <!-- The parts of the AWS SDK that Iceberg's S3 client and its Glue catalog load, instead of the whole bundle. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
@@ -207,6 +207,22 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>kms</artifactId>
+      <version>${aws.version}</version>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>glue</artifactId>
       <version>${aws.version}</version>
       <scope>runtime</scope>
       <exclusions>

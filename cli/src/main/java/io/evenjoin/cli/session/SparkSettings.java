@@ -16,6 +16,7 @@ import io.evenjoin.spark.compatibility.Compatibility;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.warmup.WarmUpPlugin;
+import io.evenjoin.storage.store.ObjectStores;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -53,6 +54,8 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
             entry("spark.sql.timestampNanosTypes.enabled", "true"),
             entry("spark.sql.timeType.enabled", "true"),
             entry("spark.hadoop.parquet.page.verify-checksum.enabled", "true"),
+            // Amazon's own tools spell it s3://, which Hadoop does not know.
+            entry("spark.hadoop.fs.s3.impl", ObjectStores.S3A),
             // Any other committer copies each file on S3, or cannot be run from the driver.
             entry("spark.hadoop.fs.s3a.committer.name", "magic"),
             // Each packet costs three data nodes a few system calls. By default, as many bytes are in flight, in

@@ -3,6 +3,7 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.Collection;
@@ -30,6 +31,7 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
     /** The committers that keep a task's files on the store, so that the driver can commit the task. */
     private static final Set<String> COMMITTERS = Set.of("FileOutputCommitter", "MagicS3GuardCommitter");
 
+    private static final String FACTORY = "mapreduce.outputcommitter.factory.scheme.";
     private static final String TRACKS_IN_MEMORY = "fs.s3a.committer.magic.track.commits.in.memory.enabled";
 
     /** The name of the committer's class. */
@@ -182,6 +184,10 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
         // The second algorithm renames each file once. It is unsafe only where tasks commit themselves.
         settings.put(FileOutputCommitter.FILEOUTPUTCOMMITTER_ALGORITHM_VERSION, "2");
         settings.put(FileOutputCommitter.SUCCESSFUL_JOB_OUTPUT_DIR_MARKER, "false");
+        // Hadoop chooses a committer by the scheme, and so would copy each file where S3A serves s3://.
+        if (ObjectStores.S3A.equals(hadoop.get("fs.s3.impl")) && hadoop.get(FACTORY + "s3") == null) {
+            settings.put(FACTORY + "s3", hadoop.get(FACTORY + "s3a", ""));
+        }
         return new CommitterStaging(root.toUri(), constantFolder, jobId, settings);
     }
 }

@@ -31,7 +31,7 @@ import org.apache.hadoop.fs.Path;
 public record ObjectStoreOutput(Configuration hadoop, Path root) implements Output {
     /** Whether the path is that of a folder in a bucket of S3, Google's store or Azure's. */
     public static boolean holds(String path) {
-        return path.matches("(s3a|gs|abfss?)://[^/]+/+[^/].*");
+        return path.matches("(s3a?|gs|abfss?)://[^/]+/+[^/].*");
     }
 
     @Override
@@ -98,7 +98,12 @@ public record ObjectStoreOutput(Configuration hadoop, Path root) implements Outp
     }
 
     private static boolean contains(Path folder, Path path) {
-        return (path + "/").startsWith(folder.isRoot() ? folder.toString() : folder + "/");
+        return prefixOf(path).startsWith(prefixOf(folder));
+    }
+
+    /** S3's schemes all name the same objects. */
+    private static String prefixOf(Path folder) {
+        return (folder.isRoot() ? folder.toString() : folder + "/").replaceFirst("^s3[an]:", "s3:");
     }
 
     private final class Commit implements PendingCommit {
