@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.report.JoinProgress;
-import io.evenjoin.iceberg.catalog.FooterReader;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -10,6 +10,7 @@ import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.ParquetExport;
 import io.evenjoin.iceberg.read.PinnedTable;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
@@ -112,6 +113,34 @@ class PinnedTableTest {
                 .hasSize(199_999)
                 .doesNotHaveDuplicates()
                 .doesNotContain(199_000L);
+    }
+
+    @Test
+    void theFastReaderJoinsATableWithDeletedRowsAndSwappedNames() throws IOException {
+        table.updateProperties().set("format-version", "3").commit();
+        DataFile file = append(0, 50_000);
+        var vector = new BaseDVFileWriter(files(FileFormat.PUFFIN), location -> null);
+        try (vector) {
+            LongStream.range(0, 5000).forEach(row -> vector.delete(file.location(), 10 * row, table.spec(), partition));
+        }
+        table.newRowDelta().addDeletes(vector.result().deleteFiles().get(0)).commit();
+        table.updateSchema().renameColumn("visit", "old").commit();
+        table.updateSchema().renameColumn("id", "visit").commit();
+
+        Warehouse.SPARK.conf().set(Setting.DIRECT_TABLE_READS.key(), true);
+        try {
+            assertThat(warehouse.read(CLICKS).inputFiles()).hasSize(1);
+            commit(selfJoin(CLICKS));
+        } finally {
+            Warehouse.SPARK.conf().unset(Setting.DIRECT_TABLE_READS.key());
+        }
+
+        assertThat(warehouse.read(RESULT).columns()).containsExactly("visit", "site", "old", "same");
+        assertThat(column(warehouse.read(RESULT).orderBy("visit"), "visit"))
+                .isEqualTo(LongStream.range(0, 50_000)
+                        .filter(id -> id % 10 > 0)
+                        .boxed()
+                        .toList());
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.iceberg;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -14,8 +15,13 @@ class RestTableCommitTest extends TableFaultContract {
 
     /** Shows that the contract's late swaps do arrive here, where a JDBC catalog refuses them all. */
     @ParameterizedTest
-    @EnumSource(names = {"COLUMN", "PROPERTY", "ROLLBACK"})
+    @EnumSource(names = {"PROPERTY", "ROLLBACK"})
     void theCatalogAcceptsASwapAfterOtherChanges(Change change) {
         assertThat(arrives(overwriteDelayedPast(change))).isTrue();
+    }
+
+    @Test
+    void theCatalogRefusesASwapAfterAChangeOfColumns() {
+        assertThat(arrives(overwriteDelayedPast(Change.COLUMN))).isFalse();
     }
 }

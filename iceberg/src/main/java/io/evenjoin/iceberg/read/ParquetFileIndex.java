@@ -3,79 +3,69 @@ package io.evenjoin.iceberg.read;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import io.evenjoin.iceberg.catalog.ColumnTypes;
-import io.evenjoin.iceberg.catalog.FooterReader;
+import io.evenjoin.iceberg.catalog.DurableFileIO;
+import io.evenjoin.spark.iceberg.IcebergSnapshot;
+import io.evenjoin.spark.tableformat.PlainSnapshot;
+import io.evenjoin.spark.tableformat.SnapshotFiles;
 import io.evenjoin.spark.write.VersionedRelation;
 import io.evenjoin.storage.commit.InputDescription;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.IntStream;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileStatus;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.hadoop.fs.Path;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.parquet.ParquetSchemaUtil;
-import org.apache.iceberg.types.Type.TypeID;
-import org.apache.iceberg.types.Types.NestedField;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.Type;
+import org.apache.iceberg.io.FileIO;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.plans.logical.Filter;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.datasources.FileIndex;
-import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
-import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.types.StructType;
-import scala.Option;
-import scala.collection.immutable.Map.Map3;
 import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.OptionConverters;
 
 /** Presents a snapshot as a plain list of Parquet files, so that evenjoin's own, faster scan can read it. */
 final class ParquetFileIndex implements FileIndex, VersionedRelation {
-    private static final Set<TypeID> NEEDS_CONVERSION = Set.of(TypeID.UUID, TypeID.FIXED);
     private static final String ON_DISK_OR_HDFS = "(/|file:|hdfs:).*";
 
-    /** Iceberg's reader does so whatever the session's settings for Spark's own files say. */
-    private static final Map3<String, String> AS_IN_ICEBERG =
-            new Map3<>("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false", "datetimeRebaseMode", "CORRECTED");
-
     private final PinnedTable table;
-    private final FileStatus[] files;
+    private final SnapshotFiles files;
 
-    private ParquetFileIndex(PinnedTable table, Configuration hadoop) {
+    private ParquetFileIndex(PinnedTable table, SnapshotFiles files) {
         this.table = table;
-        this.files = table.files().stream().map(file -> status(file, hadoop)).toArray(FileStatus[]::new);
+        this.files = files;
     }
 
-    /** Whether a reader that matches columns by name, and ignores delete files, reads exactly the table's rows. */
-    static boolean supports(PinnedTable table) {
-        List<NestedField> columns = table.schema().columns();
-        if (!columns.stream().allMatch(ParquetFileIndex::isPlain)
-                || !table.files().stream().allMatch(ParquetFileIndex::isPlain)) {
-            return false;
-        }
-        MessageType expected = ParquetSchemaUtil.convert(table.schema(), "table");
-        return !FooterReader.map(
+    /** Empty if only Iceberg's reader reads exactly the table's rows. */
+    static Optional<Dataset<Row>> read(SparkSession spark, PinnedTable table) {
+        FileIO client = table.table().io();
+        Predicate<String> isHadoops = location -> location.matches(ON_DISK_OR_HDFS)
+                || client instanceof DurableFileIO.OverHadoop
+                || IcebergSnapshot.usesHadoop(client, location);
+        StructType columns = ColumnTypes.toSpark(table.schema());
+        return OptionConverters.toJava(IcebergSnapshot.asPlain(
+                        spark,
+                        spark.sessionState().newHadoopConf(),
+                        table.table(),
+                        table.schema(),
+                        columns,
                         table.files(),
-                        task -> table.table().io().newInputFile(task.file()),
-                        (task, footer) -> hasColumns(footer.getFileMetaData().getSchema(), columns, expected))
-                .contains(false);
+                        isHadoops))
+                .map(plain -> liveRows(
+                        plain,
+                        spark.baseRelationToDataFrame(plain.relation(new ParquetFileIndex(table, plain.files())))));
     }
 
-    static BaseRelation relation(SparkSession spark, PinnedTable table) {
-        return new HadoopFsRelation(
-                new ParquetFileIndex(table, spark.sessionState().newHadoopConf()),
-                new StructType(),
-                ColumnTypes.toSpark(table.schema()),
-                Option.empty(),
-                new ParquetFileFormat(),
-                AS_IN_ICEBERG,
-                spark);
+    private static Dataset<Row> liveRows(PlainSnapshot plain, Dataset<Row> all) {
+        QueryExecution scan = all.queryExecution();
+        return OptionConverters.toJava(plain.isLive(scan.analyzed().output()))
+                .map(isLive -> new Filter(isLive, scan.analyzed()))
+                .<Dataset<Row>>map(
+                        live -> new org.apache.spark.sql.classic.Dataset<>(scan.sparkSession(), live, all.encoder())
+                                .drop(PlainSnapshot.Position(), PlainSnapshot.FileNumber()))
+                .orElse(all);
     }
 
     @Override
@@ -100,8 +90,7 @@ final class ParquetFileIndex implements FileIndex, VersionedRelation {
 
     @Override
     public Seq<PartitionDirectory> listFiles(Seq<Expression> partitionFilters, Seq<Expression> dataFilters) {
-        return asScala(List.of(PartitionDirectory.apply(InternalRow.empty(), files)))
-                .toSeq();
+        return files.partitions();
     }
 
     @Override
@@ -120,45 +109,6 @@ final class ParquetFileIndex implements FileIndex, VersionedRelation {
 
     @Override
     public StructType partitionSchema() {
-        return new StructType();
-    }
-
-    private static boolean isPlain(NestedField column) {
-        return column.type().isPrimitiveType()
-                && !NEEDS_CONVERSION.contains(column.type().typeId());
-    }
-
-    private static boolean isPlain(FileScanTask task) {
-        return task.deletes().isEmpty()
-                && task.file().format() == FileFormat.PARQUET
-                && task.file().keyMetadata() == null
-                && task.file().location().matches(ON_DISK_OR_HDFS);
-    }
-
-    /** Whether a file has exactly the table's columns, under the same names. Iceberg's writers escape unusual names. */
-    private static boolean hasColumns(MessageType found, List<NestedField> columns, MessageType expected) {
-        return found.getFieldCount() == columns.size()
-                && IntStream.range(0, columns.size())
-                        .allMatch(
-                                i -> found.getFieldName(i).equals(columns.get(i).name())
-                                        && isSameType(found.getType(i), expected.getType(i)));
-    }
-
-    private static boolean isSameType(Type found, Type expected) {
-        return found.isPrimitive()
-                && expected.getId().equals(found.getId())
-                && found.asPrimitiveType().getPrimitiveTypeName()
-                        == expected.asPrimitiveType().getPrimitiveTypeName()
-                && Objects.equals(found.getLogicalTypeAnnotation(), expected.getLogicalTypeAnnotation());
-    }
-
-    private static FileStatus status(FileScanTask task, Configuration hadoop) {
-        try {
-            Path path = new Path(task.file().location());
-            return new FileStatus(
-                    task.length(), false, 0, 0, 0, path.getFileSystem(hadoop).makeQualified(path));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return files.partitionSchema();
     }
 }

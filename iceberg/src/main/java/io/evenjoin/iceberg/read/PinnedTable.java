@@ -2,6 +2,7 @@ package io.evenjoin.iceberg.read;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.iceberg.catalog.ReservedTable;
 import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.iceberg.MetadataFolder;
@@ -56,6 +57,12 @@ public record PinnedTable(
         String[] parts =
                 TablePartition.tableIn(location).substring(SCHEME.length()).split("[@#]", 3);
         Table table = tables.require(Tables.identifier(parts[0]));
+        if (ReservedTable.is(table)) {
+            throw new EvenJoinException(
+                    ErrorCode.MISSING_INPUT,
+                    table.name() + " was created for a join that has not committed its result.",
+                    "Wait for that join, or run it again.");
+        }
         Optional<Snapshot> snapshot =
                 parts.length > 1 ? snapshot(table, parts[1]) : Optional.ofNullable(table.currentSnapshot());
         Schema schema = parts.length > 2
@@ -79,10 +86,8 @@ public record PinnedTable(
     }
 
     public Dataset<Row> read(SparkSession spark) {
-        return spark.baseRelationToDataFrame(
-                ParquetFileIndex.supports(this)
-                        ? ParquetFileIndex.relation(spark, this)
-                        : new SnapshotRelation(spark, this));
+        return ParquetFileIndex.read(spark, this)
+                .orElseGet(() -> spark.baseRelationToDataFrame(new SnapshotRelation(spark, this)));
     }
 
     public long bytes() {

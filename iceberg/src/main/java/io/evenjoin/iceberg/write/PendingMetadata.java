@@ -1,5 +1,6 @@
 package io.evenjoin.iceberg.write;
 
+import io.evenjoin.iceberg.catalog.ReservedTable;
 import io.evenjoin.iceberg.catalog.TablePartition;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,10 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transactions;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * The table metadata that a job wants to commit. An Iceberg transaction builds it but never commits it: a replace
@@ -30,9 +34,25 @@ import org.apache.iceberg.io.FileIO;
  * @param base the metadata to replace, if the table exists
  */
 record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base) {
+    /** A REST catalog has refused to stage a new table, as those of Glue and S3 Tables always do. */
+    static final class StagingRefused extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final PartitionSpec spec;
+
+        StagingRefused(PartitionSpec spec, RuntimeException refusal) {
+            super(refusal.getMessage(), refusal);
+            this.spec = spec;
+        }
+    }
+
     static PendingMetadata toCreate(Catalog catalog, TableIdentifier name, Schema schema, PartitionSpec spec) {
-        return new PendingMetadata(
-                (BaseTransaction) catalog.newCreateTableTransaction(name, schema, spec), Optional.empty());
+        try {
+            return new PendingMetadata(
+                    (BaseTransaction) catalog.newCreateTableTransaction(name, schema, spec), Optional.empty());
+        } catch (BadRequestException | IllegalArgumentException | UnsupportedOperationException refusal) {
+            throw catalog instanceof RESTCatalog ? new StagingRefused(spec, refusal) : refusal;
+        }
     }
 
     /** Builds on a table's content. */
@@ -51,9 +71,32 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
     private static PendingMetadata startingFrom(Table table, UnaryOperator<TableMetadata> start) {
         TableOperations operations = ((HasTableOperations) table).operations();
         TableMetadata base = operations.current();
+        TableMetadata started = start.apply(base);
+        boolean isRest = operations.getClass().getPackageName().equals(RESTCatalog.class.getPackageName());
+        if (isRest && started.currentSchemaId() == base.currentSchemaId()) {
+            started = start.apply(restatingItsSchema(base));
+        }
         return new PendingMetadata(
-                (BaseTransaction) Transactions.replaceTableTransaction(table.name(), operations, start.apply(base)),
+                (BaseTransaction) Transactions.replaceTableTransaction(table.name(), operations, started),
                 Optional.of(base));
+    }
+
+    /**
+     * A REST commit sends a list of changes, and requires the schema to be unchanged only if one of them sets it. Iceberg
+     * lists no change that has no effect. So this starts from another schema, of which the catalog never hears.
+     */
+    private static TableMetadata restatingItsSchema(TableMetadata base) {
+        List<NestedField> columns = base.schema().columns().stream()
+                .map(column ->
+                        NestedField.from(column).withDoc(column.doc() + "'").build())
+                .toList();
+        TableMetadata other = TableMetadata.buildFrom(base)
+                .setCurrentSchema(new Schema(columns, base.schema().identifierFieldIds()), base.lastColumnId())
+                .discardChanges()
+                .build();
+        return TableMetadata.buildFrom(other)
+                .setCurrentSchema(base.currentSchemaId())
+                .build();
     }
 
     Table table() {
@@ -78,6 +121,9 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         }
         summary.forEach(update::set);
         update.commit();
+        if (table().properties().containsKey(ReservedTable.PROPERTY)) {
+            transaction.updateProperties().remove(ReservedTable.PROPERTY).commit();
+        }
         return transaction.currentMetadata().currentSnapshot();
     }
 

@@ -1,8 +1,11 @@
 package io.evenjoin.iceberg.write;
 
+import static java.util.function.Predicate.not;
+
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.iceberg.catalog.ColumnTypes;
+import io.evenjoin.iceberg.catalog.ReservedTable;
 import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.iceberg.IcebergObjects;
@@ -83,10 +86,11 @@ public final class TableOutput implements Output {
      * a later commit is in no result of the job's.
      */
     public Baseline baseline(List<Table> pinned) {
-        return replacement.baseline(find().map(now -> pinned.stream()
-                .filter(input -> input.location().equals(now.location()))
-                .min(Comparator.comparingLong(TableOutput::lastUpdatedMillis))
-                .orElse(now)));
+        return replacement.baseline(find().filter(not(ReservedTable::is))
+                .map(now -> pinned.stream()
+                        .filter(input -> input.location().equals(now.location()))
+                        .min(Comparator.comparingLong(TableOutput::lastUpdatedMillis))
+                        .orElse(now)));
     }
 
     private static long lastUpdatedMillis(Table table) {
@@ -95,7 +99,15 @@ public final class TableOutput implements Output {
 
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
-        Optional<Table> found = find();
+        try {
+            return begin(job, ifExists, find());
+        } catch (PendingMetadata.StagingRefused refused) {
+            return begin(
+                    job, ifExists, Optional.of(ReservedTable.create(tables.catalog(), name, schema, refused.spec)));
+        }
+    }
+
+    private BeginResult begin(JobDescription job, IfExists ifExists, Optional<Table> found) {
         return kept(job, found, ifExists)
                 .<BeginResult>map(earlier -> earlier)
                 .orElseGet(() -> new TableCommit(this, replacement, job, found));
@@ -113,7 +125,11 @@ public final class TableOutput implements Output {
 
     @Override
     public long freeBytes(long wantedBytes) {
-        return dataFolder(replacement.prepare(find())).freeBytes(wantedBytes);
+        try {
+            return dataFolder(replacement.prepare(find())).freeBytes(wantedBytes);
+        } catch (PendingMetadata.StagingRefused noLocationYet) {
+            return Long.MAX_VALUE;
+        }
     }
 
     @Override
@@ -160,7 +176,8 @@ public final class TableOutput implements Output {
                     "The table " + name + " is encrypted, and the command line cannot encrypt.",
                     "Write the join in Spark SQL, where Iceberg's own writer does so.");
         }
-        return found.filter(table -> ifExists == IfExists.KEEP && replacement.isTaken(table))
+        return found.filter(
+                        table -> ifExists == IfExists.KEEP && !ReservedTable.is(table) && replacement.isTaken(table))
                 .map(table -> earlierResult(job, table, "already holds"));
     }
 

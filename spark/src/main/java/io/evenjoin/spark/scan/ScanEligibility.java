@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.spark.nested.NestedType;
 import io.evenjoin.storage.nested.EntryFormat;
+import io.evenjoin.storage.scan.ChunkPrefetcher;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.FooterCache;
 import io.evenjoin.storage.scan.InputFile;
@@ -77,7 +78,9 @@ record ScanEligibility(
         // Table formats such as Delta subclass Spark's format and change its rows, as with deletion
         // vectors.
         FileFormat format = scan.relation().fileFormat();
-        if (format.getClass() != ParquetFileFormat.class && !(format instanceof VersionedParquet)) {
+        if (format.getClass() != ParquetFileFormat.class
+                && !(format instanceof VersionedParquet)
+                && !(format instanceof SnapshotParquet)) {
             return Optional.empty();
         }
         SQLConf conf = scan.relation().sparkSession().sessionState().conf();
@@ -102,12 +105,19 @@ record ScanEligibility(
                         && !conf.isParquetINT96TimestampConversion();
         return plain
                 ? Optional.of(new ScanEligibility(
-                        format instanceof VersionedParquet versioned ? versioned.footers() : FooterCache.NONE,
+                        footersOf(format),
                         List.of(scan.requiredSchema().fieldNames()),
                         columns,
                         options.datetimeRebaseModeInRead(),
                         options.int96RebaseModeInRead()))
                 : Optional.empty();
+    }
+
+    private static FooterCache footersOf(FileFormat format) {
+        if (format instanceof SnapshotParquet snapshot) {
+            return snapshot.footers();
+        }
+        return format instanceof VersionedParquet versioned ? versioned.footers() : FooterCache.NONE;
     }
 
     /**
@@ -144,7 +154,8 @@ record ScanEligibility(
                                 .toList(),
                         filter.apply(footer),
                         footer.rowGroupText(fields),
-                        footer.sharedPart(fields))));
+                        // Each task that shares a row group would fetch all of it.
+                        ChunkPrefetcher.isUsedFor(file, hadoop) ? 1 : footer.sharedPart(fields))));
     }
 
     /** Old writers use the hybrid Julian calendar, whose dates Spark rebases or refuses. */

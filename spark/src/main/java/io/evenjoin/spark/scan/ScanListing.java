@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan;
 
 import io.evenjoin.spark.shim.SinceSpark40;
+import io.evenjoin.storage.scan.FieldRenames;
 import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.version.FileVersions;
@@ -52,7 +53,10 @@ final class ScanListing {
                     path.toUri(),
                     each.status().getLen(),
                     versions.find(path).orElse(null),
-                    timesListed.merge(path, 1, Integer::sum) - 1);
+                    timesListed.merge(path, 1, Integer::sum) - 1,
+                    scan.relation().fileFormat() instanceof SnapshotParquet snapshot
+                            ? snapshot.renames(path)
+                            : FieldRenames.NONE);
             all.add(file);
             listed.put(file, each);
         }

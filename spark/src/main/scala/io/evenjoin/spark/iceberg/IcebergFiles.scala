@@ -1,19 +1,19 @@
 package io.evenjoin.spark.iceberg
 
 import io.evenjoin.spark.iceberg.IcebergInternals.PlannedWrite
+import io.evenjoin.spark.iceberg.IcebergSnapshot.unusualType
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.FallbackCode.{COLUMNS, FILE_FORMAT, FILE_LAYOUT, FILE_OPTIONS, TABLE_FEATURE}
 import io.evenjoin.spark.tableformat.TableFiles
 import io.evenjoin.storage.tableformat.{DataFolder, FieldId, ForcedWrites, NewDataFiles}
 import java.util.OptionalInt
 import org.apache.hadoop.conf.Configuration
+import org.apache.iceberg.hadoop.HadoopConfigurable
 import org.apache.iceberg.{DataFile, DataFiles, FileFormat, MetricsConfig, PartitionData, SerializableTable, SortOrder}
 import org.apache.iceberg.TableProperties._
 import org.apache.iceberg.encryption.PlaintextEncryptionManager
-import org.apache.iceberg.hadoop.HadoopConfigurable
 import org.apache.iceberg.spark.{SparkSchemaUtil, SparkSQLProperties, SparkWriteOptions}
 import org.apache.iceberg.types.{Type, TypeUtil}
-import org.apache.iceberg.types.Type.TypeID._
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, GetStructField, Literal}
@@ -95,9 +95,6 @@ final class IcebergFiles private (write: PlannedWrite) extends TableFiles {
 
 object IcebergFiles extends SQLConfHelper {
 
-  /** The types that Spark's Parquet reader and writer, and so ours, store just as Iceberg does. */
-  private val PlainTypes = Set(BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING, BINARY, STRUCT, LIST, MAP)
-
   /** The files of a write, or why ours would not be what Iceberg's writer makes. */
   def of(write: Write, columns: StructType, options: Map[String, String]): Either[Fallback, IcebergFiles] =
     if (!IcebergInternals.isTestedVersion) Left(TABLE_FEATURE.because(s"this jar was not built for Iceberg ${IcebergInternals.version}"))
@@ -105,9 +102,6 @@ object IcebergFiles extends SQLConfHelper {
       val planned = IcebergInternals.planned(write)
       unsupportedFiles(planned, CaseInsensitiveMap(options)).orElse(unsupportedColumns(planned, columns)).toLeft(new IcebergFiles(planned))
     }
-
-  private[iceberg] def unusualType(schema: org.apache.iceberg.Schema): Option[Type] =
-    TypeUtil.indexById(schema.asStruct).values.asScala.map(_.`type`).find(found => !PlainTypes(found.typeId))
 
   private[iceberg] def hadoopOf(table: org.apache.iceberg.Table): Configuration =
     Some(table.io).collect { case io: HadoopConfigurable => io.getConf }.flatMap(Option(_))
@@ -121,7 +115,8 @@ object IcebergFiles extends SQLConfHelper {
     def mayBeEncrypted =
       !write.table.encryption.isInstanceOf[PlaintextEncryptionManager] || hadoopOf(write.table).get("parquet.crypto.factory.class") != null
     def isZstd = "zstd".equalsIgnoreCase(write.settings.writeProperties.get(PARQUET_COMPRESSION))
-    def shuffles = write.table.spec.isPartitioned && distribution.exists(!_.equalsIgnoreCase("none"))
+    // hash asks for few files in each partition, which our writer gives without that shuffle.
+    def shuffles = write.table.spec.isPartitioned && distribution.exists(mode => !Seq("none", "hash").exists(mode.equalsIgnoreCase))
     if (write.settings.dataFileFormat != FileFormat.PARQUET) Some(FILE_FORMAT.because("it is not Parquet"))
     else if (mayBeEncrypted) Some(FILE_OPTIONS.because("it may be encrypted"))
     else if (!isZstd) Some(FILE_OPTIONS.because(s"its $PARQUET_COMPRESSION is not zstd"))

@@ -139,7 +139,8 @@ class JoinPropertyTest {
             JoinType type = dice.pick(JoinType.FULL, JoinType.LEFT, dice.pick(JoinType.values()));
             Query query = new Query(type, Query.of(type, tables, dice).on(), "*");
             Trial trial = Trial.of(spark, tables, query, Trial.tinySizes(dice))
-                    .with(Setting.HOST_SHUFFLE, dice.pick("off", "auto", "always"));
+                    .with(Setting.HOST_SHUFFLE, dice.pick("off", "auto", "always"))
+                    .with(Setting.WHOLE_CHUNKS, dice.seed() % 2 == 0 ? "always" : "auto");
             String ofLeft = dice.pick("l_v % 5", "get(array('', 'a/b', 'x=y %'), int(l_id % 4))");
             String value = type.emitsPairs() ? dice.pick(ofLeft, "r_v % 3", "(l_v + r_v) % 4") : ofLeft;
             spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(2) ? "yes" : null);

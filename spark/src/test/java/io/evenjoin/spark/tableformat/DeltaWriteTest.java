@@ -184,6 +184,7 @@ class DeltaWriteTest extends WriteContract {
         table.prepare("ALTER TABLE $t RENAME COLUMN number TO a");
         table.assertRead(mode.equals("name"), "SELECT a, c, flag, list FROM $t t JOIN r ON t.a = r.k WHERE c > 700");
         table.assertRead(false, "SELECT a, nested FROM $t t JOIN r ON t.a = r.k");
+        table.assertReadDirectly(true, "SELECT t.* FROM $t t JOIN r ON t.a = r.k");
         assertThat(lake.stock.table(table.name).where("nested.q.s > 'a'").inputFiles())
                 .isEmpty();
     }

@@ -65,4 +65,11 @@ enum Format {
     abstract List<String> files(SparkSession spark, String table);
 
     abstract long snapshots(SparkSession spark, String table);
+
+    /** The properties under which a table marks its deleted rows, and leaves their files as they are. */
+    String deletionVectors() {
+        return this == DELTA
+                ? "delta.enableDeletionVectors = true"
+                : "'format-version' = 3, write.delete.mode = 'merge-on-read'";
+    }
 }

@@ -218,6 +218,13 @@ class IcebergWriteSuite extends WriteContract {
     }
 
     @Test
+    void theDistributionModeHashKeepsOurWriter() {
+        lake.table("hashed")
+                .prepare(BY_DAY + " TBLPROPERTIES ('write.distribution-mode' = 'hash')")
+                .write("INSERT INTO $t " + ROWS);
+    }
+
+    @Test
     void aFilterFindsTheNaNsThatAFootersBoundsLeaveOut() throws IOException {
         Lake.Table table = lake.table("nans")
                 .prepare("CREATE TABLE $t $using AS SELECT a, IF(a % 10 = 1, double('NaN'), 5d) AS score FROM l");
@@ -347,7 +354,7 @@ class IcebergWriteSuite extends WriteContract {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             WRITE ORDERED BY a                                                       | the table has a sort order
-            WRITE DISTRIBUTED BY PARTITION                                           | asks for a shuffle of the result
+            SET TBLPROPERTIES ('write.distribution-mode' = 'range')                  | asks for a shuffle of the result
             SET TBLPROPERTIES ('write.parquet.compression-codec' = 'gzip')           | is not zstd
             SET TBLPROPERTIES ('write.parquet.bloom-filter-enabled.column.a' = true) | its own write.parquet.bloom-filter-enabled
             """)

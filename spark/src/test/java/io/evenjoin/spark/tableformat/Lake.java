@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -36,6 +37,7 @@ final class Lake implements AutoCloseable {
     final SparkSession ours;
     final SparkSession stock;
     private final String warehouse;
+    private int results;
 
     Lake(Format format, String warehouse, Map<String, Object> settings) {
         this.format = format;
@@ -155,6 +157,31 @@ final class Lake implements AutoCloseable {
                                     && ParquetScan.of(scan).isPresent()))
                     .as(plan.toString())
                     .isEqualTo(asPlainParquet);
+        }
+
+        /**
+         * The same with all that our reader can do, and then under our write, with the keys read first and
+         * Spark's reader for the nested columns.
+         */
+        void assertReadDirectly(boolean asPlainParquet, String query) {
+            Map<Setting, String> direct = Map.of(
+                    Setting.DIRECT_TABLE_READS, "true", Setting.WHOLE_CHUNKS, "always", Setting.BATCH_ROWS, "64");
+            direct.forEach((setting, value) -> ours.conf().set(setting.key(), value));
+            try {
+                assertRead(asPlainParquet, query);
+                if (asPlainParquet) {
+                    ours.conf().set(Setting.KEYS_FIRST.key(), query.length() % 2 == 0 ? "bits" : "filter");
+                    ours.conf().set(Setting.NESTED_LEAVES.key(), false);
+                    String result = "default.read_" + results++;
+                    ours.sql(text("CREATE TABLE " + result + " $using AS "
+                            + query.replaceFirst("SELECT", "SELECT /*+ EVENJOIN(r) */")));
+                    assertThat(sorted(stock.table(result))).isEqualTo(sorted(stock.sql(text(query))));
+                    stock.sql("DROP TABLE " + result);
+                }
+            } finally {
+                Stream.concat(direct.keySet().stream(), Stream.of(Setting.KEYS_FIRST, Setting.NESTED_LEAVES))
+                        .forEach(setting -> ours.conf().unset(setting.key()));
+            }
         }
 
         String explain(String statement) {

@@ -31,6 +31,14 @@ final class ColumnSet {
                 .toList();
     }
 
+    /** Where its column chunks of a row group are. */
+    List<ByteSpan> spans(RowGroup group) {
+        return sources.stream()
+                .map(source ->
+                        ByteSpan.of(group.getColumns().get(source.chunkIndex()).getMeta_data()))
+                .toList();
+    }
+
     Footer.Source source(int column) {
         return sources.get(column);
     }

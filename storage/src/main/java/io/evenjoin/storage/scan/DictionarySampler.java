@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -56,12 +57,12 @@ public final class DictionarySampler {
         List<List<Page>> none = columns.stream().map(column -> List.<Page>of()).toList();
         try (Decompressor decompressor = new Decompressor(hadoop)) {
             PageReader reader = new PageReader(decompressor);
-            return InputParquetFile.inspect(
-                            file,
-                            hadoop,
-                            (open, footer) -> Optional.of(columns.stream()
-                                    .map(column -> pages(open, footer, column, reader, decompressor))
-                                    .toList()))
+            return InputParquetFile.inspect(file, hadoop, (open, footer) -> {
+                        open.announce(dictionarySpans(footer, columns));
+                        return Optional.of(columns.stream()
+                                .map(column -> pages(open, footer, column, reader, decompressor))
+                                .toList());
+                    })
                     .orElse(none);
         } catch (UncheckedIOException | EvenJoinException unreadable) {
             return none;
@@ -126,16 +127,28 @@ public final class DictionarySampler {
                 .toList();
     }
 
+    private static List<RowGroup> sampledGroups(Footer footer) {
+        long meanRows = (long) Arrays.stream(footer.rowGroupRows()).average().orElse(0);
+        return evenlySpaced(footer.rowGroups(), (int) Math.min(MAX_PAGES_PER_FILE, ROWS_PER_FILE / (meanRows + 1) + 1));
+    }
+
+    private static Stream<ByteSpan> dictionarySpans(Footer footer, List<ScanColumn> columns) {
+        return columns.stream()
+                .filter(column -> !column.isRepeated())
+                .flatMap(column -> footer.source(column).stream())
+                .flatMap(source -> sampledGroups(footer).stream()
+                        .map(group -> group.getColumns().get(source.chunkIndex())))
+                .map(chunk -> ByteSpan.ofDictionary(chunk.getMeta_data()).first(MAX_PAGE_BYTES));
+    }
+
     private static List<Page> pages(
             InputParquetFile file, Footer footer, ScanColumn column, PageReader reader, Decompressor decompressor) {
         Footer.Source source = footer.source(column).orElseThrow(() -> file.changed(null));
         if (column.isRepeated()) {
             return firstLists(file, footer, source, column, decompressor);
         }
-        long meanRows = (long) Arrays.stream(footer.rowGroupRows()).average().orElse(0);
-        int wanted = (int) Math.min(MAX_PAGES_PER_FILE, ROWS_PER_FILE / (meanRows + 1) + 1);
         List<Page> pages = new ArrayList<>();
-        for (RowGroup group : evenlySpaced(footer.rowGroups(), wanted)) {
+        for (RowGroup group : sampledGroups(footer)) {
             ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
             reader.open(file, source.element(), chunk);
             reader.dictionaryPage(MAX_PAGE_BYTES)

@@ -20,10 +20,21 @@ public final class FooterCache implements Serializable {
 
     private final Map<InputFile, byte[]> footers = new ConcurrentHashMap<>();
     private final AtomicLong bytesLeft;
+    private final boolean filesNeverChange;
 
     /** @param maxBytes the most bytes to keep; any further footers are read each time */
     public FooterCache(long maxBytes) {
+        this(maxBytes, false);
+    }
+
+    private FooterCache(long maxBytes, boolean filesNeverChange) {
         bytesLeft = new AtomicLong(maxBytes);
+        this.filesNeverChange = filesNeverChange;
+    }
+
+    /** For the files of a table format, which need no versions. */
+    public static FooterCache ofSnapshot(long maxBytes) {
+        return new FooterCache(maxBytes, true);
     }
 
     /** A task gets an empty cache that keeps nothing. */
@@ -33,17 +44,20 @@ public final class FooterCache implements Serializable {
 
     /** Like {@link InputParquetFile#inspect}. The function may be applied twice. */
     public <T> Optional<T> inspect(InputFile file, Configuration hadoop, Function<Footer, Optional<T>> function) {
-        byte[] kept = footers.get(file);
+        InputFile key = new InputFile(file.path(), file.lengthBytes(), file.version());
+        byte[] kept = footers.get(key);
         if (kept != null) {
             try {
-                return function.apply(new Footer(kept));
+                return function.apply(new Footer(file.renames().applyTo(kept)));
             } catch (RuntimeException failure) {
                 // It fails again below, where the open file tells whether it is corrupt or has changed.
             }
         }
         return InputParquetFile.inspect(file, hadoop, footer -> {
-            if (file.version() != null && bytesLeft.addAndGet(-footer.stored().length) >= 0) {
-                footers.put(file, footer.stored());
+            if ((filesNeverChange || file.version() != null)
+                    && file.renames().equals(FieldRenames.NONE)
+                    && bytesLeft.addAndGet(-footer.stored().length) >= 0) {
+                footers.put(key, footer.stored());
             }
             return function.apply(footer);
         });

@@ -13,15 +13,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
-import org.apache.hadoop.fs.ChecksumFileSystem;
-import org.apache.hadoop.fs.FSDataInputStream;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.Version;
 
@@ -40,22 +40,19 @@ public final class InputParquetFile implements AutoCloseable {
     private final InputFile file;
     private final Path path;
     private final Configuration hadoop;
-    private final FSDataInputStream stream;
+    private final FileBytes bytes;
+    private final ChunkPrefetcher prefetcher;
 
     InputParquetFile(InputFile file, Configuration hadoop) {
         this.file = file;
         this.hadoop = hadoop;
         path = new Path(file.path());
         try {
-            FileSystem files = path.getFileSystem(hadoop);
-            // Hadoop cannot name a checksum file if the name has a colon.
-            stream = files instanceof ChecksumFileSystem checked
-                            && path.getName().contains(":")
-                    ? checked.getRawFileSystem().open(path)
-                    : files.open(path);
+            bytes = FileBytes.open(path, hadoop);
         } catch (IOException failure) {
             throw explainOpening(failure);
         }
+        prefetcher = new ChunkPrefetcher(bytes);
     }
 
     /** Opens a file and applies a function to its footer. Empty if the footer is encrypted. */
@@ -97,7 +94,7 @@ public final class InputParquetFile implements AutoCloseable {
 
     /** Reads the footer. The version is checked after opening, or another file could take the name in between. */
     Optional<Footer> footer() {
-        requireUnchanged();
+        requireUnchanged(bytes.pinned());
         MalformedFileException.check(
                 file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
         byte[] end = readLast(Math.min(file.lengthBytes(), USUAL_FOOTER_BYTES));
@@ -112,24 +109,53 @@ public final class InputParquetFile implements AutoCloseable {
         if (length > end.length - TAIL_BYTES) {
             end = readLast((long) length + TAIL_BYTES);
         }
-        return Optional.of(
-                new Footer(Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES)));
+        byte[] stored = Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES);
+        return Optional.of(new Footer(file.renames().applyTo(stored)));
     }
 
     private byte[] readLast(long count) {
-        byte[] bytes = new byte[Math.toIntExact(count)];
-        read(file.lengthBytes() - count, bytes, 0, bytes.length);
-        return bytes;
+        byte[] last = new byte[Math.toIntExact(count)];
+        read(file.lengthBytes() - count, last, 0, last.length);
+        return last;
     }
 
     long lengthBytes() {
         return file.lengthBytes();
     }
 
+    /**
+     * Says what will be read next, for a {@link ChunkPrefetcher}.
+     *
+     * @param groups gives the spans of each set of columns, for each row group in the order of reading
+     */
+    void announce(Supplier<List<List<List<ByteSpan>>>> groups, long budgetBytes) {
+        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
+            List<List<List<ByteSpan>>> spans = groups.get();
+            // A damaged footer is left to the reader's checks.
+            boolean inside = spans.stream()
+                    .flatMap(List::stream)
+                    .flatMap(List::stream)
+                    .allMatch(span -> 0 <= span.start() && span.start() < span.end() && span.end() <= lengthBytes());
+            prefetcher.announce(inside ? spans : List.of(), budgetBytes);
+        }
+    }
+
+    /** The same for a few small spans, which are fetched together. */
+    void announce(Stream<ByteSpan> spans) {
+        announce(() -> List.of(List.of(spans.toList())), ChunkPrefetcher.SMALL_BUDGET_BYTES);
+    }
+
+    /** The memory of what has been fetched ahead. */
+    long heldBytes() {
+        return prefetcher.heldBytes();
+    }
+
     void read(long position, byte[] target, int offset, int length) {
         try {
-            stream.seek(position);
-            stream.readFully(target, offset, length);
+            prefetcher.read(position, target, offset, length);
+        } catch (FileNotFoundException gone) {
+            // Some clients of object stores send no request until the first read.
+            throw explainOpening(gone);
         } catch (EOFException truncated) {
             throw new MalformedFileException("it is shorter than it was listed", truncated);
         } catch (ChecksumException mismatch) {
@@ -179,18 +205,25 @@ public final class InputParquetFile implements AutoCloseable {
     }
 
     private void requireUnchanged() {
+        requireUnchanged(Optional.empty());
+    }
+
+    private void requireUnchanged(Optional<FileVersion> known) {
         if (file.version() != null) {
             if (file.version().lengthBytes() != file.lengthBytes()) {
                 throw changed(null);
             }
-            file.version().requireOf(path, hadoop);
+            known.ifPresentOrElse(
+                    found -> file.version().require(path, found),
+                    () -> file.version().requireOf(path, hadoop));
         }
     }
 
     @Override
     public void close() {
         try {
-            stream.close();
+            prefetcher.release();
+            bytes.close();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

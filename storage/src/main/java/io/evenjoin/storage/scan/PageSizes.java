@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnChunk;
@@ -109,10 +110,16 @@ public final class PageSizes {
         // Several columns may be wide in the same rows.
         long largeChunk = largeBytes
                 / Math.max(1, chunks.stream().filter(PageSizes::isText).count());
+        Predicate<ColumnChunk> isWide = chunk -> isLarge && isText(chunk) && estimate(chunk) >= largeChunk;
+        file.announce(chunks.stream()
+                .filter(chunk -> isWide.test(chunk) || ColumnChunkSizes.mayBeFarLarger(chunk.getMeta_data()))
+                .map(chunk -> isWide.test(chunk)
+                        ? ByteSpan.of(chunk.getMeta_data())
+                        : ByteSpan.ofDictionary(chunk.getMeta_data())));
         Widths widths = new Widths();
         double unexplained = 0;
         for (ColumnChunk chunk : chunks) {
-            boolean matters = isLarge && isText(chunk) && estimate(chunk) >= largeChunk;
+            boolean matters = isWide.test(chunk);
             List<Volume> pages = matters ? pages(chunk, group.getNum_rows()) : List.of();
             List<Volume> decoded =
                     isText(chunk) ? decodedIfNeeded(group, chunk, matters, pages, largeChunk) : List.of();

@@ -4,6 +4,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.lang3.Validate;
+import org.apache.parquet.format.RowGroup;
 
 /** The rows {@code [fromRow, toRow)} of a file that had {@code fileRows} rows when the scan was planned. */
 public record RowRange(InputFile file, long fileRows, long fromRow, long toRow) implements Serializable {
@@ -29,6 +30,20 @@ public record RowRange(InputFile file, long fileRows, long fromRow, long toRow) 
             before += range.rows();
         }
         return slice;
+    }
+
+    /** Those of its file's row groups that hold some of its rows. */
+    List<RowGroup> groupsAmong(List<RowGroup> all) {
+        List<RowGroup> own = new ArrayList<>();
+        long end = 0;
+        for (RowGroup group : all) {
+            long start = end;
+            end += group.getNum_rows();
+            if (Math.max(start, fromRow) < Math.min(end, toRow)) {
+                own.add(group);
+            }
+        }
+        return own;
     }
 
     public long rows() {

@@ -28,6 +28,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private final ColumnSet early;
     private final ColumnSet late;
     private final int[] positions;
+    private long prefetchBytes = ChunkPrefetcher.SMALL_BUDGET_BYTES;
     private long leftInSplit;
 
     private InputParquetFile file;
@@ -64,6 +65,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         late = new ColumnSet(lateColumns, newReader, limits.bytes());
         positions = new int[maxRows];
         leftInSplit = ranges.stream().mapToLong(RowRange::rows).sum();
+    }
+
+    /** Sets the budget of the {@link ChunkPrefetcher}, which holds at most half as much again. */
+    public void limitPrefetch(long bytes) {
+        prefetchBytes = bytes;
     }
 
     @Override
@@ -142,7 +148,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
 
     /** The memory in use, which depends on the sizes of the file's pages and dictionaries. */
     public long heldBytes() {
-        return early.heldBytes() + late.heldBytes();
+        return early.heldBytes() + late.heldBytes() + (file == null ? 0 : file.heldBytes());
     }
 
     private <T> T withFileErrors(Supplier<T> step) {
@@ -198,6 +204,11 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
                 .orElseThrow(() -> file.changed(null));
         early.openFile(file, footer);
         late.openFile(file, footer);
+        file.announce(
+                () -> range.groupsAmong(footer.rowGroups()).stream()
+                        .map(group -> List.of(early.spans(group), late.spans(group)))
+                        .toList(),
+                prefetchBytes);
         groups = footer.rowGroups().iterator();
         rowsToSkip = range.fromRow();
         leftInRange = range.rows();

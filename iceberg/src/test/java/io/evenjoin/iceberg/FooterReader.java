@@ -1,11 +1,7 @@
-package io.evenjoin.iceberg.catalog;
+package io.evenjoin.iceberg;
 
-import io.evenjoin.storage.store.Concurrently;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import org.apache.iceberg.io.InputFile;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -14,22 +10,11 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.SeekableInputStream;
 
-/** Reads the footers of a table's Parquet files through its {@code FileIO}, many in parallel. */
-public final class FooterReader {
-    private static final int THREADS = 32;
-
+/** Reads the footer of a table's Parquet file through its {@code FileIO}. */
+final class FooterReader {
     private FooterReader() {}
 
-    public static <F, R> List<R> map(
-            List<F> files, Function<F, InputFile> open, BiFunction<F, ParquetMetadata, R> use) {
-        try {
-            return Concurrently.map(files, THREADS, file -> use.apply(file, read(open.apply(file))));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    public static ParquetMetadata read(InputFile file) {
+    static ParquetMetadata read(InputFile file) {
         ParquetReadOptions options =
                 ParquetReadOptions.builder(new PlainParquetConfiguration()).build();
         try (ParquetFileReader reader = ParquetFileReader.open(new ParquetInput(file), options)) {

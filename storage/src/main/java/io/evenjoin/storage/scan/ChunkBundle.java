@@ -1,0 +1,134 @@
+package io.evenjoin.storage.scan;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.apache.hadoop.util.functional.FutureIO;
+
+/**
+ * Column chunks that are fetched together. Neighbours share a request. A chunk that is too large to hold is fetched in
+ * steps, each of which replaces the one before.
+ */
+final class ChunkBundle {
+    /** A connection carries about this much in the time that another request would take to begin. */
+    private static final long MAX_GAP_BYTES = 2 << 20;
+
+    /** A longer span is cut, so that several connections carry it. */
+    private static final long MAX_REQUEST_BYTES = 32 << 20;
+
+    private final FileBytes file;
+    private final List<ByteSpan> chunks = new ArrayList<>();
+    private final ToLongFunction<ByteSpan> stepBytes;
+    private final long allGapsBytes;
+
+    /** By their starts. They do not overlap. */
+    private final NavigableMap<Long, Request> requests = new TreeMap<>();
+
+    private long heldBytes;
+
+    private record Request(ByteSpan span, CompletableFuture<ByteBuffer> bytes) {}
+
+    /**
+     * @param stepBytes how much of a chunk may be held at a time
+     * @param allGapsBytes how much may be fetched besides, between the chunks
+     */
+    ChunkBundle(FileBytes file, List<ByteSpan> spans, ToLongFunction<ByteSpan> stepBytes, long allGapsBytes) {
+        this.file = file;
+        this.stepBytes = stepBytes;
+        this.allGapsBytes = allGapsBytes;
+        // Two columns may be read from one chunk.
+        spans.stream().sorted(Comparator.comparingLong(ByteSpan::start)).forEachOrdered(span -> {
+            if (chunks.isEmpty() || chunks.get(chunks.size() - 1).end() <= span.start()) {
+                chunks.add(span);
+            }
+        });
+    }
+
+    List<ByteSpan> chunks() {
+        return chunks;
+    }
+
+    /** Reads bytes that lie within one of its chunks. */
+    void read(ByteSpan chunk, long position, byte[] target, int offset, int length) throws IOException {
+        if (requests.isEmpty()) {
+            request(firstSpans());
+        }
+        for (int done = 0; done < length; ) {
+            long next = position + done;
+            Request request = requestAt(next, chunk);
+            ByteBuffer bytes = FutureIO.awaitFuture(request.bytes());
+            int count = (int) Math.min(length - done, request.span().end() - next);
+            bytes.get(bytes.position() + (int) (next - request.span().start()), target, offset + done, count);
+            done += count;
+        }
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    void release() {
+        drop(requests);
+    }
+
+    private Request requestAt(long position, ByteSpan chunk) throws IOException {
+        Map.Entry<Long, Request> before = requests.floorEntry(position);
+        if (before != null && before.getValue().span().contains(position)) {
+            return before.getValue();
+        }
+        drop(requests.subMap(chunk.start(), chunk.end()));
+        request(List.of(new ByteSpan(position, chunk.end()).first(stepBytes.applyAsLong(chunk))));
+        return requests.get(position);
+    }
+
+    /** The whole chunks, joined where they are near each other, and the first step of each other chunk. */
+    private List<ByteSpan> firstSpans() {
+        List<ByteSpan> spans = new ArrayList<>();
+        long gapBytesLeft = allGapsBytes;
+        boolean lastIsWhole = false;
+        for (ByteSpan chunk : chunks) {
+            ByteSpan span = chunk.first(stepBytes.applyAsLong(chunk));
+            boolean isWhole = span.equals(chunk);
+            int last = spans.size() - 1;
+            long gap = isWhole && lastIsWhole ? span.start() - spans.get(last).end() : Long.MAX_VALUE;
+            if (gap <= Math.min(MAX_GAP_BYTES, gapBytesLeft)) {
+                gapBytesLeft -= gap;
+                spans.set(last, new ByteSpan(spans.get(last).start(), span.end()));
+            } else {
+                spans.add(span);
+            }
+            lastIsWhole = isWhole;
+        }
+        return spans;
+    }
+
+    private void request(List<ByteSpan> spans) throws IOException {
+        List<ByteSpan> pieces = new ArrayList<>();
+        for (ByteSpan span : spans) {
+            for (long start = span.start(); start < span.end(); start += MAX_REQUEST_BYTES) {
+                pieces.add(new ByteSpan(start, span.end()).first(MAX_REQUEST_BYTES));
+            }
+        }
+        List<CompletableFuture<ByteBuffer>> answers = file.fetch(pieces);
+        for (int i = 0; i < pieces.size(); i++) {
+            requests.put(pieces.get(i).start(), new Request(pieces.get(i), answers.get(i)));
+            heldBytes += pieces.get(i).length();
+        }
+    }
+
+    /** A request that still waits for a thread is not sent. */
+    private void drop(Map<Long, Request> some) {
+        for (Request request : some.values()) {
+            request.bytes().cancel(false);
+            heldBytes -= request.span().length();
+        }
+        some.clear();
+    }
+}

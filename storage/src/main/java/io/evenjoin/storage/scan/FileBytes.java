@@ -1,0 +1,91 @@
+package io.evenjoin.storage.scan;
+
+import io.evenjoin.storage.shim.VectoredRanges;
+import io.evenjoin.storage.store.DaemonThreads;
+import io.evenjoin.storage.store.ObjectStores;
+import io.evenjoin.storage.version.FileVersion;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumFileSystem;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FutureDataInputStreamBuilder;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.util.functional.FutureIO;
+
+/**
+ * The bytes of an open file. On an object store, each read is one request for just its range.
+ *
+ * @param pinned the only version that the stream will read, if the store's client sees to that
+ */
+record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned) implements Closeable {
+    /** Fewer than the 50 connections that AWS's client has by default. */
+    private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
+
+    static FileBytes open(Path path, Configuration hadoop) throws IOException {
+        FileSystem files = path.getFileSystem(hadoop);
+        if (!ObjectStores.has(path.toUri())) {
+            // Hadoop cannot name a checksum file if the name has a colon.
+            FileSystem usable = files instanceof ChecksumFileSystem checked
+                            && path.getName().contains(":")
+                    ? checked.getRawFileSystem()
+                    : files;
+            return new FileBytes(usable.open(path), false, Optional.empty());
+        }
+        // The second is the policy's name before Hadoop 3.3.5.
+        FutureDataInputStreamBuilder opening = files.openFile(path)
+                .opt("fs.option.openfile.read.policy", "random")
+                .opt("fs.s3a.experimental.input.fadvise", "random");
+        if (!ObjectStores.isS3A(files)) {
+            return new FileBytes(FutureIO.awaitFuture(opening.build()), true, Optional.empty());
+        }
+        // S3A then asks for no status of its own, and sends this one's etag with each request.
+        FileStatus status = files.getFileStatus(path);
+        Optional<FileVersion> version = Optional.of(FileVersion.ofListed(status));
+        return new FileBytes(FutureIO.awaitFuture(opening.withFileStatus(status).build()), true, version);
+    }
+
+    void read(long position, byte[] target, int offset, int length) throws IOException {
+        if (isObject) {
+            stream.readFully(position, target, offset, length);
+        } else {
+            stream.seek(position);
+            stream.readFully(target, offset, length);
+        }
+    }
+
+    /** Starts to read spans that ascend and do not overlap. An object store gets several requests at once. */
+    List<CompletableFuture<ByteBuffer>> fetch(List<ByteSpan> spans) throws IOException {
+        if (isObject && VectoredRanges.areReadBy(stream)) {
+            return VectoredRanges.read(stream, spans, ByteSpan::start, ByteSpan::length);
+        }
+        Executor executor = isObject ? REQUESTS : Runnable::run;
+        return spans.stream()
+                .map(span -> CompletableFuture.supplyAsync(() -> readWhole(span), executor))
+                .toList();
+    }
+
+    private ByteBuffer readWhole(ByteSpan span) {
+        byte[] bytes = new byte[Math.toIntExact(span.length())];
+        try {
+            read(span.start(), bytes, 0, bytes.length);
+        } catch (IOException failure) {
+            throw new CompletionException(failure);
+        }
+        return ByteBuffer.wrap(bytes);
+    }
+
+    @Override
+    public void close() throws IOException {
+        stream.close();
+    }
+}
