@@ -15,6 +15,7 @@ import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.PreferredHosts;
+import io.evenjoin.storage.scan.ChunkPrefetcher;
 import io.evenjoin.storage.scan.DictionarySampler;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
@@ -68,6 +69,9 @@ public final class ParquetScan {
 
     private static final int MAX_DICTIONARIES = 128;
 
+    /** Room for a row group of the usual 128 MiB. */
+    private static final long MAX_PREFETCH_BYTES = 160 << 20;
+
     private final FileSourceScanExec scan;
     private final JavaSparkContext context;
     private final ScanListing listing;
@@ -93,6 +97,10 @@ public final class ParquetScan {
                 .sparkSession()
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
+        settings.set(
+                ChunkPrefetcher.SETTING,
+                Setting.WHOLE_CHUNKS.choice(
+                        scan.relation().sparkSession().sessionState().conf(), "off", "auto", "always"));
         listing = new ScanListing(scan, settings);
         hadoop = context.broadcast(new SerializableConfiguration(settings));
         checked = eligibility.checkAll(scan, listing.files(), filter, settings);
@@ -285,7 +293,7 @@ public final class ParquetScan {
 
     private TaskReader reader(List<Attribute> columns, Map<Integer, Dictionary> dictionaries, Tuning tuning) {
         List<Attribute> output = Expressions.list(scan.output());
-        List<StructField> stored = List.of(scan.requiredSchema().fields());
+        List<StructField> stored = List.of(ScanEligibility.storedSchema(scan).fields());
         Map<ScanColumn, ScanColumn> withDictionary = new LinkedHashMap<>();
         IntStream.range(0, columns.size())
                 .forEach(index -> flatColumn(columns.get(index))
@@ -307,9 +315,11 @@ public final class ParquetScan {
         return new TaskReader(
                 List.copyOf(withDictionary.values()),
                 others.isEmpty() ? null : FallbackReader.of(scan, others),
+                stored.size() < scan.requiredSchema().size(),
                 scan.relation().partitionSchema(),
                 wanted,
                 tuning.batchRows(),
+                Math.min(MAX_PREFETCH_BYTES, tuning.taskMemoryBytes() / 4),
                 RowGroupFilter.usesStatistics(
                         scan.relation().sparkSession().sessionState().conf(),
                         hadoop.value().value()),

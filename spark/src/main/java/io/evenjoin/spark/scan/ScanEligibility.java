@@ -12,6 +12,7 @@ import io.evenjoin.storage.scan.ScanColumn;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 import scala.Function1;
 
 /**
@@ -85,7 +87,7 @@ record ScanEligibility(
         }
         SQLConf conf = scan.relation().sparkSession().sessionState().conf();
         ParquetOptions options = new ParquetOptions(scan.relation().options(), conf);
-        List<ScanColumn> columns = asJava(scan.requiredSchema()).stream()
+        List<ScanColumn> columns = asJava(storedSchema(scan)).stream()
                 .flatMap(field -> NestedType.isNested(field.dataType()) && ParquetScan.readsLeaves(conf)
                         ? leaves(field).stream()
                         : column(field).stream())
@@ -94,7 +96,7 @@ record ScanEligibility(
                 scan.requiredSchema().size() + scan.relation().partitionSchema().size()
                                 == scan.output().size()
                         && scan.fileConstantMetadataColumns().isEmpty()
-                        && !scan.requiredSchema()
+                        && !storedSchema(scan)
                                 .exists(field -> field.name()
                                         .equalsIgnoreCase(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME()))
                         && !scan.partitionFilters().exists(filter -> filter.exists(PlanExpression.class::isInstance))
@@ -106,11 +108,20 @@ record ScanEligibility(
         return plain
                 ? Optional.of(new ScanEligibility(
                         footersOf(format),
-                        List.of(scan.requiredSchema().fieldNames()),
+                        List.of(storedSchema(scan).fieldNames()),
                         columns,
                         options.datetimeRebaseModeInRead(),
                         options.int96RebaseModeInRead()))
                 : Optional.empty();
+    }
+
+    /** The columns that a scan reads from its files. A table format's scan may have the rows' positions after them. */
+    static StructType storedSchema(FileSourceScanExec scan) {
+        StructField[] fields = scan.requiredSchema().fields();
+        boolean hasPositions = scan.relation().fileFormat() instanceof SnapshotParquet
+                && fields.length > 0
+                && fields[fields.length - 1].name().equals(ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME());
+        return hasPositions ? new StructType(Arrays.copyOf(fields, fields.length - 1)) : scan.requiredSchema();
     }
 
     private static FooterCache footersOf(FileFormat format) {

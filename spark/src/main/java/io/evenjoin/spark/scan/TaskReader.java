@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
+import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.RowSelector.Range;
 import io.evenjoin.spark.rows.Iterators;
@@ -42,15 +43,18 @@ import org.apache.spark.util.TaskCompletionListener;
  * Under a {@link RowSelector}, the flat columns that it does not need are late: only the kept rows' are decoded.
  *
  * @param others null if our reader has all the stored columns
+ * @param numbersRows whether each row's position in its file comes before the partition values
  * @param wanted positions among the three sources' columns, side by side
  * @param usesStatistics whether the session lets row groups be skipped by their statistics
  */
 record TaskReader(
         List<ScanColumn> flat,
         FallbackReader others,
+        boolean numbersRows,
         StructType partitionSchema,
         List<Integer> wanted,
         int batchRows,
+        long prefetchBytes,
         boolean usesStatistics,
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
@@ -155,7 +159,10 @@ record TaskReader(
 
         /** Where one of the three sources' columns is, once the late ones have been moved to the end. */
         private int placeOf(int column) {
-            int columns = flat.size() + (others == null ? 0 : others.schema().size()) + partitionSchema.size();
+            int columns = flat.size()
+                    + (others == null ? 0 : others.schema().size())
+                    + (numbersRows ? 1 : 0)
+                    + partitionSchema.size();
             int amongLate = Collections.binarySearch(late, column);
             return amongLate >= 0 ? columns - late.size() + amongLate : column - ~amongLate;
         }
@@ -170,6 +177,8 @@ record TaskReader(
         private final LongConsumer rowsRead = TaskCounters.inputCounter(TaskContext.get());
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private FallbackReader.Rows otherRows;
+        private final long[] positions = new long[numbersRows ? batchRows : 0];
+        private long endOfRange;
         private long leftInRange;
         private long otherBytes;
         private boolean closed;
@@ -182,6 +191,7 @@ record TaskReader(
                     late.stream().map(flat::get).toList(),
                     new SplitReader.Limits(batchRows, RowBatcher.MAX_BATCH_BYTES),
                     hadoop.value().value());
+            reader.limitPrefetch(prefetchBytes);
         }
 
         @Override
@@ -205,6 +215,9 @@ record TaskReader(
             Batch fromSpark = others == null ? new Batch(rows, List.of()) : converted.take(otherRows, rows);
             List<Column> columns = new ArrayList<>(reader.next(fromSpark.rows()).columns());
             columns.addAll(fromSpark.columns());
+            if (numbersRows) {
+                columns.add(nextPositions(fromSpark.rows()));
+            }
             columns.addAll(constants.build().columns());
             leftInRange -= fromSpark.rows();
             otherBytes = fromSpark.sizeBytes(0, fromSpark.rows());
@@ -225,6 +238,13 @@ record TaskReader(
             memory.growTo(reader.heldBytes() + otherBytes);
         }
 
+        private Column nextPositions(int rows) {
+            for (int row = 0; row < rows; row++) {
+                positions[row] = endOfRange - leftInRange + row;
+            }
+            return new LongColumn(positions, null);
+        }
+
         private void enterRange() {
             if (leftInRange == 0) {
                 open(ranges.next());
@@ -234,6 +254,7 @@ record TaskReader(
         /** No batch spans two ranges, so one batch of partition values serves the whole range. */
         private void open(FileRange fileRange) {
             leftInRange = fileRange.rowRange().rows();
+            endOfRange = fileRange.rowRange().toRow();
             constants.begin();
             for (long row = Math.min(batchRows, leftInRange); row > 0 && !partitionSchema.isEmpty(); row--) {
                 constants.append(fileRange.partitionValues());

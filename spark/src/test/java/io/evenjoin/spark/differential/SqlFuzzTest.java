@@ -170,6 +170,7 @@ class SqlFuzzTest {
         settings.put("spark.sql.codegen.factoryMode", dice.oneIn(10) ? "NO_CODEGEN" : "FALLBACK");
         settings.put(
                 Setting.HOST_SHUFFLE.key(), List.of("off", "auto", "always").get(Math.floorMod(dice.seed(), 3)));
+        settings.put(Setting.WHOLE_CHUNKS.key(), dice.seed() % 7 < 3 ? "always" : "auto");
         settings.put(Setting.FOOTERS_ON_WORKERS.key(), dice.seed() % 5 == 0 ? "always" : "auto");
         settings.put(
                 Setting.SHUFFLE_COMPRESSION.key(),

@@ -218,6 +218,17 @@ class IcebergWriteSuite extends WriteContract {
     }
 
     @Test
+    void ourReaderAppliesSeveralFilesOfPositionDeletes() {
+        lake.table("positions")
+                .prepare(
+                        "CREATE TABLE $t $using TBLPROPERTIES ('format-version' = 2, write.delete.mode = 'merge-on-read',"
+                                + " write.delete.granularity = 'partition') AS SELECT * FROM l")
+                .prepare("DELETE FROM $t WHERE a % 3 = 0")
+                .prepare("DELETE FROM $t WHERE a % 5 = 0")
+                .assertReadDirectly(true, "SELECT text, b FROM $t t FULL JOIN r ON t.k = r.k");
+    }
+
+    @Test
     void theDistributionModeHashKeepsOurWriter() {
         lake.table("hashed")
                 .prepare(BY_DAY + " TBLPROPERTIES ('write.distribution-mode' = 'hash')")

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A format's commits on S3. */
@@ -20,6 +21,15 @@ abstract class S3Contract extends CommitContract {
     void start(@TempDir Path scratch) throws IOException {
         s3 = new S3Server(scratch);
         lake = new Lake(format(), "s3a://lake/warehouse", settings(s3));
+    }
+
+    @Test
+    void anInputWithDeletedRowsIsReadThroughTheTablesClient() {
+        lake.table("input")
+                .prepare("CREATE TABLE $t $using TBLPROPERTIES (%s) AS SELECT a, array(text) AS list FROM l"
+                        .formatted(format().deletionVectors()))
+                .prepare("DELETE FROM $t WHERE a % 3 = 0")
+                .assertReadDirectly(true, "SELECT a, list FROM $t t JOIN r ON t.a = r.b");
     }
 
     @AfterAll

@@ -212,6 +212,50 @@ abstract class WriteContract extends CommitContract {
         table.keepForOtherReaders();
     }
 
+    /** Only deleted rows have a text that is no number, and one partition has no deletes. */
+    @Test
+    void ourReaderLeavesOutDeletedRowsBeforeAnythingSeesThem() {
+        Lake.Table table = lake.table("marked")
+                .prepare(
+                        "CREATE TABLE $t $using PARTITIONED BY (day) TBLPROPERTIES (" + format().deletionVectors()
+                                + ") AS SELECT a, k, IF(a % 5 = 0 AND day > 0, 'gone', text) AS text, array(a) AS list, day FROM l")
+                .prepare("DELETE FROM $t WHERE text = 'gone'")
+                .prepare("DELETE FROM $t WHERE a % 7 = 0 AND day = 1");
+
+        table.assertReadDirectly(true, "SELECT t.*, b FROM $t t FULL JOIN r ON t.k = r.k");
+        table.assertReadDirectly(
+                true, "SELECT a, int(text) AS n FROM $t t JOIN r ON int(text) = r.k WHERE day < 2 AND a > 200");
+        table.assertReadDirectly(true, "SELECT count(*) AS n FROM $t t JOIN r ON t.day = r.b");
+    }
+
+    @Test
+    void ourReaderFindsFieldsThatWereRenamedDroppedAndAddedAgain() {
+        String properties =
+                format().deletionVectors() + (format() == Format.DELTA ? ", delta.columnMapping.mode = 'id'" : "");
+        Lake.Table table = lake.table("renamed")
+                .prepare("CREATE TABLE $t $using TBLPROPERTIES (" + properties + ") AS SELECT a, a + 5000 AS c, text,"
+                        + " named_struct('p', a, 'q', -a) AS nested, array(named_struct('n', a)) AS list FROM l");
+        for (String change : List.of(
+                "RENAME COLUMN a TO old",
+                "RENAME COLUMN c TO a",
+                "RENAME COLUMN old TO c",
+                "DROP COLUMN text",
+                "ADD COLUMN text STRING",
+                "RENAME COLUMN nested.p TO s",
+                "RENAME COLUMN nested.q TO p",
+                "RENAME COLUMN list.element.n TO m")) {
+            lake.stock.sql(table.text("ALTER TABLE $t " + change));
+        }
+        lake.stock.sql(
+                table.text(
+                        "INSERT INTO $t SELECT a, a + 7000, named_struct('s', 1, 'p', a), array(named_struct('m', k)), 'new' FROM l"));
+        lake.stock.sql(table.text("DELETE FROM $t WHERE c % 4 = 0"));
+
+        table.assertReadDirectly(true, "SELECT t.* FROM $t t JOIN r ON t.c = r.k WHERE t.a > 5200");
+        table.assertReadDirectly(
+                true, "SELECT c, nested.p FROM $t t JOIN r ON t.c = r.k WHERE text IS NULL AND nested.p < -300");
+    }
+
     @Test
     void anInputIsReadAsPlainParquetAtItsSnapshot() {
         Lake.Table table = lake.table("input")
