@@ -12,11 +12,13 @@ import io.evenjoin.spark.catalog.InferredPartitionValue;
 import io.evenjoin.spark.catalog.PartitionSpellings;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.InputFiles;
 import io.evenjoin.spark.write.Partitioning;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.ObjectStoreOutput;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.definition.ColumnNames;
@@ -105,6 +107,13 @@ public final class JobOptions {
             names = "--allow-unencrypted",
             description = "Writes the result in clear even if an input or the site's Parquet is encrypted.")
     private boolean allowUnencrypted;
+
+    @Option(
+            names = "--run-id",
+            paramLabel = "ID",
+            description =
+                    "A scheduler's name for this run. A retry with the same id keeps its result, even if the inputs have changed.")
+    private Optional<String> runId = Optional.empty();
 
     @Mixin
     private SizeOptions size;
@@ -331,6 +340,14 @@ public final class JobOptions {
         String settings = ResultSettings.of(spark);
         if (!settings.isEmpty()) {
             options.put("conf", settings);
+        }
+        String run =
+                runId.orElseGet(() -> Setting.RUN_ID.text(spark.sessionState().conf()));
+        if (!run.isEmpty()) {
+            options.put(JobDescription.RUN_ID, run);
+        } else if (runId.isPresent()) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION, "--run-id is empty.", "Give it a value, or leave it out.");
         }
         if (size.isPacked()) {
             options.put(WriteRequest.PACKED, "true");

@@ -19,7 +19,9 @@ record OwnInput(JoinDefinition given, JoinJob job) {
 
     /** Throws if the table holds what the same command made of it, with the same other input. */
     void requireNotAppliedYet(Configuration hadoop) {
-        if (!job.request().overwrite() || !(isLatestOfOut(given.left()) || isLatestOfOut(given.right()))) {
+        if (!job.request().overwrite()
+                || job.request().options().containsKey(JobDescription.RUN_ID)
+                || !(isLatestOfOut(given.left()) || isLatestOfOut(given.right()))) {
             return;
         }
         JobDescription own = withoutOut(job.write().description());

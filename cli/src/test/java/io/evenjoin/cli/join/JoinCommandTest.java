@@ -159,6 +159,22 @@ class JoinCommandTest {
     }
 
     @Test
+    void aRunIdKeepsItsResultWhateverTheInputsHoldNow() throws Exception {
+        JsonNode first = work.tables(LEFT, RIGHT)
+                .join("--on=k", "--overwrite", "--run-id=monday")
+                .succeeded();
+        work.verify().succeeded();
+        work.tables("SELECT 1 k", "SELECT 1 k");
+
+        assertThat(work.join("--on=k", "--overwrite", "--run-id=monday")
+                        .succeeded()
+                        .get("job_id"))
+                .isEqualTo(first.get("job_id"));
+        work.join("--on=k", "--overwrite", "--run-id=tuesday").succeeded();
+        assertResult("1 1");
+    }
+
+    @Test
     void comparesCompositeKeysOfDifferentTypesAndKeepsTheTypes() throws Exception {
         work.tables(
                         "SELECT i::INTEGER a, (i / 2)::DECIMAL(9, 2) b, DATE '2027-01-04' c FROM range(3) t(i)",

@@ -126,6 +126,11 @@ public enum Setting {
             "localDiskBytes",
             "0",
             "The most local disk that one executor may use for a shuffle, where a quota is lower than the free space; 0 is no such limit."),
+    RUN_ID(
+            "runId",
+            "",
+            "A scheduler's name for this run, the same in each retry. A write of a join then completes what that run has begun,"
+                    + " and does nothing if it has committed, even if the inputs have changed since."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
             "maxBuckets",

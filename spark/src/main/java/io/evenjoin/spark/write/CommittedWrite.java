@@ -192,6 +192,14 @@ public final class CommittedWrite {
         if (baseline == null) {
             baseline = output.baseline();
         }
+        if (job.hasRunId()) {
+            // A later overwrite may have set this run's result aside, and died.
+            output.recover();
+            Optional<Committed> ofSameRun = sameResult();
+            if (ofSameRun.isPresent()) {
+                return ofSameRun.get();
+            }
+        }
         BeginResult begun = output.begin(job, IfExists.OVERWRITE);
         boolean unchanged = false;
         try {

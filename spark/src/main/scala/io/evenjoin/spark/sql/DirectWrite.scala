@@ -8,7 +8,7 @@ import io.evenjoin.spark.operator.{PlannedJoin, ProjectedJoin}
 import io.evenjoin.spark.rerun.{RecordWrittenShuffles, SparksRun}
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.spark.write.{CommittedJoin, FileLayout, InputFiles, SizeLimit, WriteRequest}
-import io.evenjoin.storage.commit.{Baseline, Committed}
+import io.evenjoin.storage.commit.{Baseline, Committed, JobDescription}
 import java.util.UUID
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -60,23 +60,34 @@ final case class DirectWrite(
   private[sql] def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
 
   private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
-    try target.finishInterrupted().getOrElse(run(job(spark).notCountingBadValues()))
+    try target.finishInterrupted().getOrElse(unlessOvertaken(run(job(spark).notCountingBadValues())))
     catch {
       case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
       // The query's own error reaches the user as it would without us.
       case failure: EvenJoinException if failure.code == ErrorCode.BAD_CONDITION => throw Option(failure.getCause).getOrElse(failure)
     }
 
+  /** Another driver with the same run id may have committed meanwhile, or have died in its commit. */
+  private def unlessOvertaken(write: => Committed): Committed =
+    try write
+    catch {
+      case failure: EvenJoinException if failure.code == ErrorCode.OUTPUT_EXISTS && target.idOfRun.nonEmpty =>
+        target.finishInterrupted().getOrElse(throw failure)
+    }
+
   override def toString: String = target.description
 
   /**
-   * The request has a random id: a query's text does not decide its result, so no write takes
+   * Without a run id, the request has a random one: a query's text does not decide its result, so no write takes
    * another's result for its own.
    */
   private def job(spark: SparkSession) = {
     val output = target.output(spark)
     val text = spark.sessionState.conf.stringRedactionPattern.fold(source.text)(_.replaceAllIn(source.text, "(redacted)"))
-    val options = Map(WriteRequest.SQL -> text, "write" -> UUID.randomUUID.toString)
+    // The condition may have the time of the run in it.
+    val options = target.idOfRun.fold(Map(WriteRequest.SQL -> text, "write" -> UUID.randomUUID.toString)) { id =>
+      Map(WriteRequest.SQL -> "JOIN", JobDescription.RUN_ID -> id)
+    }
     val request = new WriteRequest(
       output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning,
       source.fileOptions(target.fileOptions))

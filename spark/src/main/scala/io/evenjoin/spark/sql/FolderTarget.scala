@@ -11,7 +11,7 @@ import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, StatementDigest}
 import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
-  Committed, CommitterOutput, FolderOutput, InPlaceOutput, Manifest, Output, PendingCatalog, RerunPolicy, Statement}
+  Committed, CommitterOutput, FolderOutput, InPlaceOutput, JobDescription, Manifest, Output, PendingCatalog, RerunPolicy, Statement}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.store.Location
 import java.io.FileNotFoundException
@@ -45,7 +45,7 @@ final class FolderTarget private (
     spark: SparkSession,
     command: ParquetCommand,
     override val fileOptions: FileOptions,
-    once: Option[FolderTarget.Once])
+    ofBatch: Option[FolderTarget.Once])
     extends WriteTarget {
   import FolderEffect._
   import FolderTarget._
@@ -57,6 +57,21 @@ final class FolderTarget private (
 
   private lazy val isOnObjectStore = !FolderOutput.supports(hadoop, root)
 
+  private val runId = Some(Setting.RUN_ID.text(spark.sessionState.conf)).filter(_.nonEmpty && ofBatch.isEmpty)
+
+  private lazy val receipt = runId.map { id =>
+    val change = Seq(write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
+    new RunReceipt(spark, id, query, change, hadoop, root)
+  }
+
+  /** An overwrite on an object store cannot be completed, and simply runs again. */
+  private def leavesReceipt = if (isOnObjectStore) effect == Append else effect.isInPlace
+
+  private lazy val once = ofBatch.orElse(receipt.map { own =>
+    def record(): Unit = if (isOnObjectStore) own.writeToObjectStore() else own.write(inPlace)
+    Once(() => own.id, () => if (leavesReceipt) record(), own.isOfAnother)
+  })
+
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: FolderEffect = {
     val entries =
@@ -64,7 +79,7 @@ final class FolderTarget private (
       catch { case _: FileNotFoundException => None }
     def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
     // Other statements of a batch may write into the same missing folder at once.
-    def isAmongOthers = once.nonEmpty && (write.mode == SaveMode.Append || command.overwritesDynamically)
+    def isAmongOthers = (ofBatch.nonEmpty || runId.nonEmpty) && (write.mode == SaveMode.Append || command.overwritesDynamically)
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     def mayResumeOnStore = isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode)
     def creates = entries.isEmpty && catalog.isEmpty && !isAmongOthers && !mayResumeOnStore
@@ -76,9 +91,13 @@ final class FolderTarget private (
       case SaveMode.Append => Append
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
+      case _ if isResultOfThisRun => Create(overwrites = false)
       case _ => throw WritePolicy.refusal(WritesNothing)
     }
   }
+
+  private def isResultOfThisRun =
+    !isOnObjectStore && receipt.exists(own => folder.durableManifest.toScala.exists(_.options.get(JobDescription.RUN_ID) == own.id))
 
   private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
@@ -125,14 +144,20 @@ final class FolderTarget private (
   }
 
   override def finishInterrupted(): Option[Committed] = {
+    receipt.foreach(_.requireNoLoop())
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
     if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && (mayRestOnAPart || mayReadItsFolder)) {
       throughCommitter.requireNoInterruptedOverwrite()
     }
     val finished = if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
     if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
-    finished
+    finished.orElse(receipt.filter(_ => leavesReceipt).flatMap { own =>
+      if (!own.exists) own.requireNoOtherConstants()
+      Some(RunReceipt.nothingWritten).filter(_ => own.exists && !(isOnObjectStore && hasInterruptedRun))
+    })
   }
+
+  override def idOfRun: Option[String] = receipt.map(_.id)
 
   override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {
     case taken: EvenJoinException => taken.code == ErrorCode.OUTPUT_EXISTS && effect == Create(false) && command.overwritesDynamically
@@ -147,11 +172,22 @@ final class FolderTarget private (
         "Leave the partition as it is, or run the statement without IF NOT EXISTS to replace it.")
     }
     if (effect == ReplaceStatic) requireOneSpelling(Seq(command.staticFolder))
+    // The other driver writes its receipt before it deletes the record of its moves, so they are sought in the other order.
+    def hasTwin(own: RunReceipt) = if (isOnObjectStore) own.exists && !hasInterruptedRun else inPlace.hasTwoRuns(own.id) || own.exists
+    if (receipt.exists(own => leavesReceipt && hasTwin(own))) {
+      throw new EvenJoinException(
+        ErrorCode.OUTPUT_EXISTS,
+        s"Another driver with the same run id has begun its commit to $root. This one has written nothing.",
+        "Run the statement again with that id.")
+    }
   }
 
-  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps) {
-    announce(manifest.files)
-    catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
+  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
+    if (!hasManySteps) {
+      announce(manifest.files)
+      catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
+    }
+    receipt.foreach(_.noteSuccess())
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
@@ -217,7 +253,7 @@ final class FolderTarget private (
    * simply run again.
    */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
-    if (effect.overwrites && !mayReadItsFolder) None
+    if (effect.overwrites && !(runId.nonEmpty && leavesReceipt) && !mayReadItsFolder) None
     else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
@@ -295,6 +331,10 @@ object FolderTarget extends SQLConfHelper {
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =
     try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).hasInterruptedRun
     catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
+
+  /** Whether the write has a run id, under which it has already added its rows. */
+  private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).receipt.exists(_.exists)
 
   private[sql] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))

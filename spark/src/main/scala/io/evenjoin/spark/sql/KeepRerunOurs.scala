@@ -12,17 +12,21 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 /**
  * Keeps the rerun of an interrupted statement on our write. Spark's writer knows nothing of the interrupted run, and
  * would add its rows again. So the write is ours even if [[io.evenjoin.spark.plan.JoinPolicy]] would now choose
- * otherwise, as on a smaller cluster. If it cannot be ours, it fails.
+ * otherwise, as on a smaller cluster. If it cannot be ours, it fails. A write with a run id is always ours if it
+ * can be, since its rerun must be able to tell what it has done.
  */
 object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand
-        if LateJoins.mayJoin(write.query) && mayBeSparks(write) && FolderTarget.hasInterruptedRun(write) =>
+        if LateJoins.mayJoin(write.query) && mayBeSparks(write) && (hasRunId || FolderTarget.hasInterruptedRun(write)) =>
+      def isFirstRun = hasRunId && !FolderTarget.hasInterruptedRun(write) && !FolderTarget.hasReceipt(write)
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       (hinted.toSeq :+ write).find(isOurs)
-        .getOrElse(if (FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
+        .getOrElse(if (isFirstRun || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
     case _ => plan
   }
+
+  private def hasRunId = Setting.RUN_ID.text(conf).nonEmpty
 
   /** A table whose scan is not yet built may turn out small, and so may the side of a join that is not yet made. */
   private def mayBeSparks(write: InsertIntoHadoopFsRelationCommand): Boolean =
@@ -41,7 +45,7 @@ object KeepRerunOurs extends Rule[LogicalPlan] {
 
   private def notOurs(write: InsertIntoHadoopFsRelationCommand) = new EvenJoinException(
     ErrorCode.AMBIGUOUS_RERUN,
-    s"A write like this one was interrupted, and may have left some of its rows in ${write.outputPath}. " +
+    s"A write like this one was interrupted or has the same run id, and may have left rows in ${write.outputPath}. " +
       "This run would be Spark's own write, which cannot complete it. It has written nothing.",
     s"Run it with the settings of that run; or with ${RerunPolicy.SETTING} set to keep, to leave that run's rows as they are and go on.")
 }

@@ -47,6 +47,9 @@ trait WriteTarget {
   /** Finishes the commit of an interrupted run of this very statement, if that must take the place of the join. */
   def finishInterrupted(): Option[Committed] = None
 
+  /** Equal for the runs of which only one may take effect, if the user has given a run id. */
+  def idOfRun: Option[String] = None
+
   /** Whether it has failed only because another job was first to create its folder, and could go on inside that. */
   def hasLostItsNewFolder(failure: Throwable): Boolean = false
 

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Location;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -134,6 +135,34 @@ public final class InPlaceOutput implements Output {
                 "%s lacks the files in %s. An overwrite set them aside and died, and another program has written in their place, or its record is damaged."
                         .formatted(folder, old),
                 "Unless they were meant to be replaced, move them back. Then delete that folder, and run the statement again.");
+    }
+
+    /**
+     * Whether two jobs have recorded moves of this very statement. If each asks after it has recorded its own, at most
+     * one finds that it is alone.
+     */
+    public boolean hasTwoRuns(String text) {
+        try {
+            return stagingOutput
+                            .writers()
+                            .trusted(job -> job.moves()
+                                    .filter(moves -> moves.statement().equals(text))
+                                    .isPresent())
+                            .size()
+                    > 1;
+        } catch (IOException e) {
+            throw StorageFailure.committing(folder, e);
+        }
+    }
+
+    /** Makes sure, durably, that the folder has a file of this name. */
+    public void mark(String name) throws IOException {
+        Store store = stagingOutput.store();
+        if (!store.exists(name)) {
+            store.create(name).close();
+        }
+        store.force(name);
+        store.force("");
     }
 
     public boolean hasInterruptedRun() {

@@ -10,6 +10,13 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
     /** Ends the name of an option that repeats another, with {@code now()} and the like replaced by their values. */
     public static final String AS_RUN = "-as-run";
 
+    /** The option with which a job is the same as an earlier one, whatever its inputs hold and whenever it runs. */
+    public static final String RUN_ID = "run-id";
+
+    public boolean hasRunId() {
+        return options.containsKey(RUN_ID);
+    }
+
     /**
      * Describes how an earlier job differs from this one, or is empty if it is the same job. The result of the same job
      * may still be stale: see {@link #conditionDiffersFrom}.
@@ -17,6 +24,9 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
     public Optional<String> differenceFrom(JobDescription earlier) {
         if (!asGiven().equals(earlier.asGiven())) {
             return Optional.of("a join with other options, " + earlier.options);
+        }
+        if (hasRunId()) {
+            return Optional.empty();
         }
         if (!left.provablySameAs(earlier.left)) {
             return Optional.of("a join of other files than " + left.path() + " holds now");
@@ -36,7 +46,7 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
 
     /** Whether {@code now()} and the like had other values in the earlier run, which makes its result stale. */
     public boolean conditionDiffersFrom(JobDescription earlier) {
-        return !asRun().equals(earlier.asRun());
+        return !hasRunId() && !asRun().equals(earlier.asRun());
     }
 
     /** The expressions that had such values, in the order of their options' names. */

@@ -1,0 +1,29 @@
+# Run ids
+
+## The problem
+
+A statement's text does not say whether it is a retry or the next load. So a rerun that could give other rows had to ask, and an append that had committed just before its driver died was added again.
+Only the scheduler knows, and it can now say so with `spark.evenjoin.runId` or `--run-id`.
+
+## Where the id is kept
+
+A whole folder has it in its manifest, which is committed by the same rename. A write into a folder that stays uses what batches already had, `FolderTarget.Once`:
+the id takes the place of the statement's digest, and an empty hidden file is written before the record of the moves is deleted. So there is no moment at which neither exists.
+A driver that wakes records its moves, then looks for another record with its id, and then for that file.
+
+## Which statement of the run is it?
+
+| option | what goes wrong |
+| --- | --- |
+| The id alone. | A second statement into the same table is skipped, and its rows are lost without an error. |
+| The id and the statement's number. | A retry that leaves out the finished statements, or a second application under the same id, has other numbers. Rows are lost again. |
+| The id and the statement's text. | A program that puts the time into its query adds its rows twice. |
+| The id and the statement's operators. Other constants or tables are an error. | The program of the last row gets an error in its retry, which says that the rows are there. |
+
+The last was chosen, since only it neither loses nor doubles rows. The first draft overlooked a loop that runs one statement on a new DataFrame each time, whose text is always the same.
+So an application that has seen a statement succeed may repeat it under the same id only on provably equal inputs.
+
+## Limits
+
+Only evenjoin's own commit knows the id. A write of a join is therefore taken whatever its size, but a statement that Spark or a table format commits runs again in a retry. So does an overwrite on an object store.
+A later overwrite of the folder removes the id with the rows.

@@ -1,0 +1,164 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement takes effect once for each run id, even if its join is too small to be evenjoin's otherwise. */
+class RunIdTest {
+    private static final String JOIN = "SELECT a, b, now() AS at, day FROM source JOIN r USING (k)";
+    private static final AtomicReference<Runnable> MEANWHILE = new AtomicReference<>();
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    @TempDir
+    private Path folder;
+
+    private Path out;
+    private String mode = "auto";
+    private long rows;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @BeforeEach
+    void writeInput() {
+        out = folder.resolve("out");
+        addInput();
+        rows = session("").sql(JOIN).count();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "overwrite", "dynamic", "errorifexists"})
+    void aRetryAfterTheCommitDoesNothingEvenOnOtherInput(String how) throws IOException {
+        write("monday", JOIN, how);
+        List<Path> committed = files();
+        addInput();
+
+        assertThatThrownBy(() -> write("monday", JOIN, how))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this application");
+        // In another place, the result is as new to this application as to any other.
+        out = Files.move(out, folder.resolve("moved"));
+        write("monday", JOIN, how);
+
+        assertThat(files()).isEqualTo(committed);
+        assertThat(count()).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "overwrite"})
+    void anotherIdIsAnotherLoad(String how) {
+        write("monday", JOIN, how);
+        addInput();
+        write("tuesday", JOIN, how);
+
+        assertThat(count()).isEqualTo((how.equals("append") ? 3 : 2) * rows);
+    }
+
+    @Test
+    void onlyItsOwnIdCompletesAnInterruptedAppend() throws IOException {
+        Path obstacle = Files.createFile(Files.createDirectory(out).resolve("day=2"));
+        assertThatThrownBy(() -> write("monday", JOIN, "append")).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+        addInput();
+
+        assertThatThrownBy(() -> write("", JOIN, "append")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        write("tuesday", JOIN, "append");
+        write("monday", JOIN, "append");
+        write("monday", JOIN, "append");
+
+        assertThat(count()).isEqualTo(3 * rows);
+    }
+
+    @Test
+    void neitherOtherConstantsNorSparksWriterAddRowsUnderAUsedId() {
+        write("monday", JOIN + " WHERE a > -1", "append");
+
+        assertThatThrownBy(() -> write("monday", JOIN + " WHERE a > -2", "append"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        mode = "never";
+        assertThatThrownBy(() -> write("monday", JOIN + " WHERE a > -1", "append"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(count()).isEqualTo(rows);
+    }
+
+    @Test
+    void aDriverThatWakesAfterItsRetryHasCommittedAddsNothing() {
+        String query = "SELECT pausing(a + b) AS c, day FROM source JOIN r USING (k)";
+        MEANWHILE.set(() -> write("monday", query, "append"));
+
+        write("monday", query, "append");
+
+        assertThat(MEANWHILE).hasNullValue();
+        assertThat(count()).isEqualTo(rows);
+    }
+
+    private void addInput() {
+        sessions.newSession()
+                .table("l")
+                .write()
+                .mode("append")
+                .parquet(folder.resolve("source").toString());
+    }
+
+    private void write(String id, String query, String how) {
+        session(id)
+                .sql(query)
+                .write()
+                .mode(how.replace("dynamic", "overwrite"))
+                .option("partitionOverwriteMode", how.equals("dynamic") ? how : "static")
+                .partitionBy("day")
+                .parquet(out.toString());
+    }
+
+    private SparkSession session(String id) {
+        SparkSession spark = sessions.newSession();
+        spark.conf().set(Setting.MODE.key(), mode);
+        Stream.of(Setting.MIN_JOIN_BYTES, Setting.MIN_PAIRS)
+                .forEach(least -> spark.conf().set(least.key(), least.defaultValue()));
+        spark.conf().set(Setting.RUN_ID.key(), id);
+        spark.read().parquet(folder.resolve("source").toString()).createOrReplaceTempView("source");
+        spark.udf().register("pausing", (UDF1<Long, Long>) RunIdTest::pausing, DataTypes.LongType);
+        return spark;
+    }
+
+    private static Long pausing(Long value) {
+        Stream.ofNullable(MEANWHILE.getAndSet(null))
+                .forEach(retry -> CompletableFuture.runAsync(
+                                retry, task -> new Thread(null, task, "retry", 0, false).start())
+                        .join());
+        return value;
+    }
+
+    private long count() {
+        return sessions.newSession().read().parquet(out.toString()).count();
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> all = Files.walk(out)) {
+            return all.map(out::relativize).sorted().toList();
+        }
+    }
+}
