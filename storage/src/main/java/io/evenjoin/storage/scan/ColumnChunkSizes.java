@@ -7,11 +7,15 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageEncodingStats;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
 /** Estimates a column chunk's decoded size from its metadata. */
 final class ColumnChunkSizes {
     private static final long MIN_NOTABLE_BYTES = 256 << 10;
+
+    /** The length to which DuckDB cuts a bound. */
+    private static final int CUT_BOUND_BYTES = 256;
 
     /** The encodings in which a few bytes can stand for a value of any length. */
     private static final Set<Encoding> REPEATING =
@@ -63,6 +67,22 @@ final class ColumnChunkSizes {
                 chunk.getTotal_compressed_size() - (chunk.getData_page_offset() - chunk.getDictionary_page_offset());
         long meanLength = (chunk.getTotal_uncompressed_size() - dataBytes)
                 / chunk.getStatistics().getDistinct_count();
-        return meanLength * (chunk.getNum_values() - chunk.getStatistics().getNull_count());
+        return Math.min(meanLength, plausibleLength(chunk))
+                * (chunk.getNum_values() - chunk.getStatistics().getNull_count());
+    }
+
+    /**
+     * Levels and skewed ids do compress, and what they save would pass for a dictionary's entries. An entry's stored size
+     * and the two values in the statistics, unless those were cut short, limit that error.
+     */
+    private static long plausibleLength(ColumnMetaData chunk) {
+        Statistics statistics = chunk.getStatistics();
+        if (!statistics.isSetMin_value() || !statistics.isSetMax_value()) {
+            return Long.MAX_VALUE;
+        }
+        int bounds = statistics.getMin_value().length + statistics.getMax_value().length;
+        long stored =
+                (chunk.getData_page_offset() - chunk.getDictionary_page_offset()) / statistics.getDistinct_count();
+        return bounds >= CUT_BOUND_BYTES ? Long.MAX_VALUE : Math.max(bounds, stored);
     }
 }
