@@ -2,6 +2,7 @@ package io.evenjoin.core.batch;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -39,6 +40,15 @@ public record Batch(int rows, List<Column> columns, long[] rowSizes) {
         List<Column> all = new ArrayList<>(columns);
         all.addAll(more);
         return new Batch(rows, all);
+    }
+
+    /** Returns the same rows with each column at its place in a wider batch. The other places hold null, and must not be read. */
+    public Batch placedAt(List<Integer> places) {
+        Column[] placed = new Column[places.isEmpty() ? 0 : Collections.max(places) + 1];
+        for (int i = 0; i < places.size(); i++) {
+            placed[places.get(i)] = columns.get(i);
+        }
+        return new Batch(rows, Arrays.asList(placed));
     }
 
     public List<ColumnType> columnTypes() {

@@ -1,6 +1,7 @@
 package io.evenjoin.core.batch;
 
 import java.util.Iterator;
+import java.util.Optional;
 
 /**
  * The rows of one partition of an input. They can be read once, by one of the two methods. A batch is valid until the
@@ -16,5 +17,10 @@ public interface BatchSource {
      */
     default Iterator<Batch> select(RowSelector selector) {
         return new SelectedBatches(all(), selector);
+    }
+
+    /** The same rows as they are stored, if they are all the rows of some stretches of files. */
+    default Optional<StoredRows> stored() {
+        return Optional.empty();
     }
 }

@@ -7,7 +7,8 @@ import io.evenjoin.core.batch.Side;
  * Some rows of the result, as positions in the two sides' batches: no value is copied until the writer encodes it. An
  * output batch and all its arrays are valid only until the next one is asked for.
  */
-public sealed interface OutputBatch permits RowPairs, Tile, ExtendedTile, PackedTile, PackedChunk, Candidates {
+public sealed interface OutputBatch
+        permits RowPairs, Tile, ExtendedTile, PackedTile, PackedChunk, Candidates, StoredPairs {
     /** Returns the batch that the positions on that side point into. */
     Batch batch(Side side);
 

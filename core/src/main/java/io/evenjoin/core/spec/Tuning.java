@@ -20,6 +20,7 @@ import java.io.Serializable;
  * @param workers how many disks the shuffle's blocks lie on. If that is unknown, each core counts as one.
  * @param maxTaskRows about the most rows that a task should read, or their worth in pairs, so that other users get its
  *     core soon
+ * @param wholeRowGroups whether a scan should rather make uneven tasks than cut a row group, because whole ones can be copied
  */
 public record Tuning(
         int cores,
@@ -32,7 +33,8 @@ public record Tuning(
         boolean fixedOrder,
         int workers,
         long maxTaskRows,
-        HostShuffle hostShuffle)
+        HostShuffle hostShuffle,
+        boolean wholeRowGroups)
         implements Serializable {
     private static final int WIDE_ROW_BYTES = 128;
 
@@ -48,6 +50,34 @@ public record Tuning(
                 || maxBuckets < 1) {
             throw new IllegalArgumentException("sizes must be positive, and the fan-out at least 2");
         }
+    }
+
+    /** Cuts row groups where that makes the tasks even. */
+    public Tuning(
+            int cores,
+            long taskMemoryBytes,
+            int batchRows,
+            int minTaskRows,
+            int maxFanOut,
+            int sampleStride,
+            int maxBuckets,
+            boolean fixedOrder,
+            int workers,
+            long maxTaskRows,
+            HostShuffle hostShuffle) {
+        this(
+                cores,
+                taskMemoryBytes,
+                batchRows,
+                minTaskRows,
+                maxFanOut,
+                sampleStride,
+                maxBuckets,
+                fixedOrder,
+                workers,
+                maxTaskRows,
+                hostShuffle,
+                false);
     }
 
     /** Does not shuffle by host. */
@@ -120,20 +150,25 @@ public record Tuning(
 
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
-        return with(count, maxBuckets, hostShuffle);
+        return with(count, maxBuckets, hostShuffle, wholeRowGroups);
+    }
+
+    public Tuning withWholeRowGroups() {
+        return with(cores, maxBuckets, hostShuffle, true);
     }
 
     public Tuning with(HostShuffle other) {
-        return with(cores, maxBuckets, other);
+        return with(cores, maxBuckets, other, wholeRowGroups);
     }
 
     /** Returns the sizes for planning the routes of a second pass. */
     public Tuning forSecondPass() {
         int buckets = hostShuffle.maxBuckets();
-        return with(cores, buckets, new HostShuffle(HostShuffle.Mode.ALWAYS, hostShuffle.hosts(), buckets));
+        return with(
+                cores, buckets, new HostShuffle(HostShuffle.Mode.ALWAYS, hostShuffle.hosts(), buckets), wholeRowGroups);
     }
 
-    private Tuning with(int count, int buckets, HostShuffle shuffle) {
+    private Tuning with(int count, int buckets, HostShuffle shuffle, boolean wholeGroups) {
         return new Tuning(
                 count,
                 taskMemoryBytes,
@@ -145,7 +180,8 @@ public record Tuning(
                 fixedOrder,
                 workers,
                 maxTaskRows,
-                shuffle);
+                shuffle,
+                wholeGroups);
     }
 
     /** About how many shuffle blocks a hot key has at least, if its rows are in all parts of both tables. */

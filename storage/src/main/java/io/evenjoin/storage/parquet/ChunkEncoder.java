@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Statistics;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
@@ -51,9 +52,13 @@ final class ChunkEncoder {
     /** What {@link #repeats} returns for the buffered rows, or zero until it is asked. */
     private double repeats;
 
+    /** The bounds of the buffer that is being encoded, or null. */
+    private Statistics bufferBounds;
+
     private static final class OpenChunk {
         final ColumnChunkStatistics statistics;
         final List<Page> pages = new ArrayList<>();
+        final PageIndex index = new PageIndex();
         final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
         long entries;
         long bytes;
@@ -82,8 +87,9 @@ final class ChunkEncoder {
         return leaf;
     }
 
+    /** The rows by which an encoding is chosen. */
     IndexList rows() {
-        return rows;
+        return rows.withoutPadding();
     }
 
     long heldBytes() {
@@ -144,8 +150,14 @@ final class ChunkEncoder {
             pageEncoder.lookUp(chunk.dictionary, leaf.values(), pageEncoder.definedEntries(leaf), leaf.definedCount());
         } else {
             leaf.values().decode();
-            chunk.statistics.add(leaf.values(), () -> pageEncoder.definedEntries(leaf), leaf.definedCount());
         }
+        // A dictionary's entries give the chunk's bounds. Only those of integers cost nothing more for each buffer.
+        boolean areIntegers =
+                leaf.values().is(PrimitiveTypeName.INT32) || leaf.values().is(PrimitiveTypeName.INT64);
+        bufferBounds = areIntegers || !choice.encoding().isDictionary()
+                ? chunk.statistics.addAndBound(
+                        leaf.values(), () -> pageEncoder.definedEntries(leaf), leaf.definedCount())
+                : null;
         if (choice.searchesSomePages()) {
             encodeWithinBudget(choice.encoding(), memory);
         } else {
@@ -163,14 +175,14 @@ final class ChunkEncoder {
             chunk.statistics.add(entries, () -> pageEncoder.identity(entries.count()), entries.count());
         }
         ColumnMetaData metadata = new ColumnMetaData()
-                .setType(physicalType())
+                .setType(physicalType(leaf.values().type()))
                 .setEncodings(List.copyOf(chunk.encodings))
                 .setCodec(pageEncoder.codec())
                 .setNum_values(chunk.entries)
                 .setTotal_uncompressed_size(Page.rawBytesOf(chunk.pages))
                 .setTotal_compressed_size(Page.bytesOf(chunk.pages))
                 .setStatistics(chunk.statistics.toFooter());
-        ColumnChunk finished = new ColumnChunk(metadata, chunk.dictionary != null, chunk.pages);
+        ColumnChunk finished = new ColumnChunk(metadata, chunk.dictionary != null, chunk.pages, chunk.index);
         chunk = new OpenChunk(leaf.values().type());
         return finished;
     }
@@ -207,6 +219,8 @@ final class ChunkEncoder {
         chunk.encodings.add(page.encoding());
         chunk.entries += page.entries();
         chunk.statistics.addNulls(page.nulls());
+        chunk.index.add(
+                new PageIndex.Entry(page.page().bytes(), page.rows(), page.entries(), page.nulls(), bufferBounds));
     }
 
     /**
@@ -214,6 +228,7 @@ final class ChunkEncoder {
      */
     double repeats() {
         if (repeats == 0) {
+            IndexList rows = rows();
             int[] indexes = rows.indexes().array();
             double expandedBytes = 0;
             for (int span = 0; span < rows.spans(); span++) {
@@ -227,8 +242,8 @@ final class ChunkEncoder {
         return repeats;
     }
 
-    private org.apache.parquet.format.Type physicalType() {
-        PrimitiveTypeName name = leaf.values().type().getPrimitiveTypeName();
+    static org.apache.parquet.format.Type physicalType(PrimitiveType type) {
+        PrimitiveTypeName name = type.getPrimitiveTypeName();
         return name == PrimitiveTypeName.BINARY
                 ? org.apache.parquet.format.Type.BYTE_ARRAY
                 : org.apache.parquet.format.Type.valueOf(name.name());

@@ -23,6 +23,16 @@ final class ColumnChunkStatistics {
         bounds = Statistics.createStats(type);
     }
 
+    /** Gives a copied chunk's count of nulls, and its bounds if it has any, the form of the writer's own. */
+    static org.apache.parquet.format.Statistics restate(
+            org.apache.parquet.format.Statistics stored, PrimitiveType type) {
+        Statistics.Builder restated = Statistics.getBuilderForReading(type).withNumNulls(stored.getNull_count());
+        if (stored.isSetMin_value()) {
+            restated.withMin(stored.getMin_value()).withMax(stored.getMax_value());
+        }
+        return ParquetMetadataConverter.toParquetStatistics(restated.build(), MAX_BOUND_BYTES);
+    }
+
     void addNulls(long nulls) {
         bounds.incrementNumNulls(nulls);
     }
@@ -41,6 +51,15 @@ final class ColumnChunkStatistics {
             case BINARY, FIXED_LEN_BYTE_ARRAY -> addBinaries(values, indexes.get(), count);
             case INT96 -> isUnordered = true;
         }
+    }
+
+    /** Adds values as {@link #add} does, and returns their own bounds. */
+    org.apache.parquet.format.Statistics addAndBound(Values values, Supplier<int[]> indexes, int count) {
+        ColumnChunkStatistics own = new ColumnChunkStatistics(bounds.type());
+        own.add(values, indexes, count);
+        bounds.mergeStatistics(own.bounds);
+        isUnordered |= own.isUnordered;
+        return own.toFooter();
     }
 
     /** Readers disagree on where NaN sorts, and on the order of INT96, so a chunk that has either gets no bounds. */

@@ -17,7 +17,7 @@ record EncodedRowGroup(long rows, List<ColumnChunk> columns) {
      *
      * @param pages beginning with the dictionary page, if there is one
      */
-    record ColumnChunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages) {}
+    record ColumnChunk(ColumnMetaData metadata, boolean hasDictionary, List<Page> pages, PageIndex index) {}
 
     /** A page's header and compressed body. {@code rawBytes} is their size without compression. */
     record Page(PageMemory memory, long offset, int bytes, int rawBytes) {

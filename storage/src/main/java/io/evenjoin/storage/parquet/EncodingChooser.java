@@ -18,12 +18,16 @@ import org.apache.parquet.column.ColumnDescriptor;
  *   <li>All columns together may be {@link #EXTRA_SIZE} larger than each would be in the best of the usual encodings.
  *   <li>Every column starts with its smallest candidate.
  *   <li>Faster candidates are taken while they fit, in the order of the time that they save for each byte they add.
+ *       If the files are replicated or remote, that time must also be more than the byte then costs.
  * </ol>
  *
  * Sizes are measured. Times come from a model, so that the same rows always give the same file.
  */
 final class EncodingChooser {
     private static final double EXTRA_SIZE = 0.07;
+    /** What it costs to send, encrypt and store a byte of a result that is not on a local disk. See journal/price-of-a-byte.md. */
+    private static final double NANOS_PER_REMOTE_BYTE = 20;
+
     private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
     private static final int MIN_BUFFERS_PER_CHUNK = 4;
 
@@ -48,11 +52,16 @@ final class EncodingChooser {
 
     private final PageEncoder encoder;
     private final boolean version2;
+    private final double nanosPerByte;
     private final SharedChoices shared = new SharedChoices();
     private int writers = 1;
 
-    /** @param version2 whether the encodings that came with version 2 of Parquet may be used */
-    EncodingChooser(PageEncoder encoder, boolean version2) {
+    /**
+     * @param version2 whether the encodings that came with version 2 of Parquet may be used
+     * @param savesBytes see {@link FileOptions}
+     */
+    EncodingChooser(PageEncoder encoder, boolean version2, boolean savesBytes) {
+        this.nanosPerByte = savesBytes ? NANOS_PER_REMOTE_BYTE : 0;
         this.encoder = encoder;
         this.version2 = version2;
     }
@@ -87,7 +96,7 @@ final class EncodingChooser {
                         .run());
             }
         }
-        Candidate[] chosen = fastestWithinSize(candidates);
+        Candidate[] chosen = fastestWithinSize(candidates, nanosPerByte);
         for (int column = 0; column < chosen.length; column++) {
             shared.offer(open.get(column), last, chosen[column].choice());
             open.get(column).use(chosen[column].choice(), last);
@@ -95,7 +104,7 @@ final class EncodingChooser {
     }
 
     /** Takes each column's candidates, and returns one of each. */
-    static Candidate[] fastestWithinSize(List<List<Candidate>> columns) {
+    static Candidate[] fastestWithinSize(List<List<Candidate>> columns, double nanosPerByte) {
         Candidate[] chosen = new Candidate[columns.size()];
         List<Offer> offers = new ArrayList<>();
         double spareBytes = 0;
@@ -114,7 +123,7 @@ final class EncodingChooser {
         for (Offer offer : offers) {
             Candidate current = chosen[offer.column()];
             double addedBytes = offer.candidate().bytes() - current.bytes();
-            if (offer.candidate().nanos() < current.nanos() && addedBytes <= spareBytes) {
+            if (offer.candidate().nanos() + nanosPerByte * addedBytes < current.nanos() && addedBytes <= spareBytes) {
                 spareBytes -= addedBytes;
                 chosen[offer.column()] = offer.candidate();
             }

@@ -6,11 +6,15 @@ import static org.apache.parquet.hadoop.ParquetFileWriter.MAGIC;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 
@@ -27,6 +31,7 @@ public final class FileConcatenation {
 
     private final OutputStream out;
     private final Ranges ranges;
+    private final FileIndexes indexes = new FileIndexes();
     private long bytes;
 
     /** Null until the first part has been copied. */
@@ -63,14 +68,23 @@ public final class FileConcatenation {
         byte[] tail = ranges.read(part, part.bytes() - TAIL_BYTES, TAIL_BYTES);
         int footerBytes = ByteBuffer.wrap(tail).order(LITTLE_ENDIAN).getInt();
         long footerStart = part.bytes() - TAIL_BYTES - footerBytes;
-        for (long from = MAGIC.length; from < footerStart; from += COPY_BYTES) {
-            write(ranges.read(part, from, (int) Math.min(footerStart - from, COPY_BYTES)));
-        }
+
         FileMetaData own = Util.readFileMetaData(new ByteArrayInputStream(ranges.read(part, footerStart, footerBytes)));
         if (own.getNum_rows() != part.rows()) {
             throw new IOException(part.name() + " has " + own.getNum_rows() + " rows, and not " + part.rows());
         }
-        own.getRow_groups().forEach(group -> move(group, shift));
+        long end = MAGIC.length
+                + own.getRow_groups().stream()
+                        .mapToLong(RowGroup::getTotal_compressed_size)
+                        .sum();
+        for (long from = MAGIC.length; from < end; from += COPY_BYTES) {
+            write(ranges.read(part, from, (int) Math.min(end - from, COPY_BYTES)));
+        }
+        byte[] ownIndexes =
+                end == footerStart ? new byte[0] : ranges.read(part, end, Math.toIntExact(footerStart - end));
+        for (RowGroup group : own.getRow_groups()) {
+            move(group, shift, offset -> new ByteArrayInputStream(ownIndexes, (int) (offset - end), ownIndexes.length));
+        }
         if (footer == null) {
             footer = own;
         } else {
@@ -79,12 +93,22 @@ public final class FileConcatenation {
         }
     }
 
-    private static void move(RowGroup group, long shift) {
+    private void move(RowGroup group, long shift, LongFunction<InputStream> indexAt) throws IOException {
         group.setFile_offset(group.getFile_offset() + shift);
         for (org.apache.parquet.format.ColumnChunk chunk : group.getColumns()) {
             ColumnMetaData column = chunk.getMeta_data();
-            if (chunk.isSetOffset_index_offset() || column.isSetBloom_filter_offset()) {
-                throw new IllegalStateException("A column with a page index or a Bloom filter cannot be moved");
+            if (column.isSetBloom_filter_offset()) {
+                throw new IllegalStateException("A column with a Bloom filter cannot be moved");
+            }
+            if (chunk.isSetOffset_index_offset()) {
+                OffsetIndex offsets = Util.readOffsetIndex(indexAt.apply(chunk.getOffset_index_offset()));
+                offsets.getPage_locations().forEach(page -> page.setOffset(page.getOffset() + shift));
+                indexes.add(
+                        chunk,
+                        offsets,
+                        chunk.isSetColumn_index_offset()
+                                ? Optional.of(Util.readColumnIndex(indexAt.apply(chunk.getColumn_index_offset())))
+                                : Optional.empty());
             }
             column.setData_page_offset(column.getData_page_offset() + shift);
             if (column.isSetDictionary_page_offset()) {
@@ -94,6 +118,7 @@ public final class FileConcatenation {
     }
 
     private void writeFooter() throws IOException {
+        write(indexes.finish(footer, bytes));
         ByteArrayOutputStream tail = new ByteArrayOutputStream();
         Util.writeFileMetaData(footer, tail);
         tail.write(ByteBuffer.allocate(TAIL_BYTES)

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +42,8 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
 
     /** Bounds the footer, which takes about 500 bytes of memory for each column chunk, here and in every reader. */
     private static final int MAX_FILE_CHUNKS = 20_000;
+
+    private static final int MAX_INDEX_BYTES = 8 << 20;
 
     /** Some bytes of a file. */
     private interface Part {
@@ -72,13 +75,62 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
 
     @Override
     public void append(EncodedRowGroup group) {
-        if (open != null && !open.hasRoomFor(group)) {
+        beginGroup(group.rows());
+        group.columns().forEach(this::addChunk);
+        endGroup();
+    }
+
+    /** Begins a row group. Its chunks must follow in the schema's order, and then {@link #endGroup}. */
+    void beginGroup(long rows) {
+        if (open != null && !open.hasRoomFor(rows)) {
             endFile();
         }
         if (open == null) {
             startFile();
         }
-        open.append(group);
+        open.group = new RowGroup(new ArrayList<>(), 0, rows).setFile_offset(open.bytes);
+    }
+
+    void addChunk(ColumnChunk chunk) {
+        chunk.pages().forEach(this::addPage);
+        endChunk(
+                chunk.metadata().deepCopy(),
+                chunk.hasDictionary() ? chunk.pages().get(0).bytes() : 0,
+                Optional.of(chunk.index()));
+    }
+
+    void addPage(Page page) {
+        open.unsent.add(page::writeTo);
+        open.bytes += page.bytes();
+    }
+
+    /** Begins to write the pages that were added, so that a row group need not be in memory all at once. */
+    void sendPages() {
+        open.send(0, false);
+    }
+
+    /** Makes a chunk of the pages since the last one. The metadata lacks only their place and the column's name. */
+    void endChunk(ColumnMetaData metadata, int dictionaryBytes, Optional<PageIndex> index) {
+        long start = open.bytes - metadata.getTotal_compressed_size();
+        if (dictionaryBytes > 0) {
+            metadata.setDictionary_page_offset(start);
+        }
+        RowGroup group = open.group;
+        metadata.setData_page_offset(start + dictionaryBytes)
+                .setPath_in_schema(columnPaths.get(group.getColumnsSize()));
+        var chunk = new org.apache.parquet.format.ColumnChunk(0).setMeta_data(metadata);
+        index.filter(any -> layout.options().hasPageIndexes())
+                .ifPresent(pages -> open.indexes.add(
+                        chunk, pages.offsets(start + dictionaryBytes), pages.bounds(metadata.getStatistics())));
+        group.addToColumns(chunk);
+        group.setTotal_byte_size(group.getTotal_byte_size() + metadata.getTotal_uncompressed_size());
+    }
+
+    void endGroup() {
+        RowGroup group = open.group;
+        open.footer.addToRow_groups(group.setTotal_compressed_size(open.bytes - group.getFile_offset()));
+        open.footer.setNum_rows(open.footer.getNum_rows() + group.getNum_rows());
+        open.send(group.getNum_rows(), false);
     }
 
     @Override
@@ -124,9 +176,11 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
     private final class OpenFile {
         private final NewFile file;
         private final FileMetaData footer = layout.newFooter();
+        private final FileIndexes indexes = new FileIndexes();
         private final List<Part> unsent = new ArrayList<>();
         private long bytes;
         private long sentBytes;
+        private RowGroup group;
 
         OpenFile(NewFile file) {
             this.file = file;
@@ -134,26 +188,16 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
             add(MAGIC);
         }
 
-        boolean hasRoomFor(EncodedRowGroup group) {
-            return footer.getNum_rows() + group.rows()
+        boolean hasRoomFor(long rows) {
+            return footer.getNum_rows() + rows
                             <= Math.min(limits.fileRows(), layout.options().maxFileRows())
                     && (bytes < limits.fileBytes() || !layout.options().limitsBytes())
-                    && (long) footer.getRow_groupsSize() * columnPaths.size() < MAX_FILE_CHUNKS;
-        }
-
-        void append(EncodedRowGroup encoded) {
-            RowGroup group = new RowGroup(new ArrayList<>(), 0, encoded.rows()).setFile_offset(bytes);
-            for (int column = 0; column < columnPaths.size(); column++) {
-                ColumnMetaData metadata = add(encoded.columns().get(column)).setPath_in_schema(columnPaths.get(column));
-                group.addToColumns(new org.apache.parquet.format.ColumnChunk(0).setMeta_data(metadata));
-                group.setTotal_byte_size(group.getTotal_byte_size() + metadata.getTotal_uncompressed_size());
-            }
-            footer.addToRow_groups(group.setTotal_compressed_size(bytes - group.getFile_offset()));
-            footer.setNum_rows(footer.getNum_rows() + encoded.rows());
-            send(encoded.rows(), false);
+                    && (long) footer.getRow_groupsSize() * columnPaths.size() < MAX_FILE_CHUNKS
+                    && indexes.heldBytes() < MAX_INDEX_BYTES;
         }
 
         DataFile finish() {
+            add(indexes.finish(footer, bytes));
             ByteList tail = new ByteList();
             try {
                 Util.writeFileMetaData(footer, tail);
@@ -165,19 +209,6 @@ final class FileWriter implements RowGroups.Sink, AutoCloseable {
             add(MAGIC);
             send(0, true);
             return new DataFile(file.name(), footer.getNum_rows(), bytes, List.of(), layout.statisticsOf(footer));
-        }
-
-        private ColumnMetaData add(ColumnChunk chunk) {
-            ColumnMetaData metadata = chunk.metadata().deepCopy().setData_page_offset(bytes);
-            if (chunk.hasDictionary()) {
-                metadata.setDictionary_page_offset(bytes)
-                        .setData_page_offset(bytes + chunk.pages().get(0).bytes());
-            }
-            for (Page page : chunk.pages()) {
-                unsent.add(page::writeTo);
-                bytes += page.bytes();
-            }
-            return metadata;
         }
 
         private void add(byte[] content) {

@@ -23,6 +23,14 @@ final class IndexList {
 
     private boolean repeatsAreFound;
 
+    /** The index of a row of nulls that is listed between the others, or -1. */
+    private int padding = -1;
+
+    /** The result of {@link #withoutPadding}, and the size of this list when that was made. */
+    private IndexList unpadded;
+
+    private long unpaddedAtSize;
+
     /** The indexes of all spans. New ones are appended here, and then made a span by {@link #endSpan}. */
     IntList indexes() {
         return indexes;
@@ -69,6 +77,40 @@ final class IndexList {
         times.truncate(0);
         expandedSize = 0;
         repeatsAreFound = false;
+        padding = -1;
+        unpaddedAtSize = 0;
+    }
+
+    int padding() {
+        return padding;
+    }
+
+    /** Only a list that {@link #isExpanded} may have such a row. */
+    void setPadding(int index) {
+        padding = index;
+    }
+
+    /** Returns the list with its {@link #padding} only once. Nulls are not encoded, so their repeats favour no encoding. */
+    IndexList withoutPadding() {
+        if (padding < 0) {
+            return this;
+        }
+        if (unpaddedAtSize != expandedSize) {
+            unpadded = unpadded == null ? new IndexList() : unpadded;
+            unpadded.clear();
+            int[] all = indexes.array();
+            int[] kept = unpadded.indexes.scratch(indexes.size() + 1);
+            int count = 0;
+            for (int i = 0; i < indexes.size(); i++) {
+                kept[count] = all[i];
+                count += all[i] == padding ? 0 : 1;
+            }
+            kept[count] = padding;
+            unpadded.indexes.truncate(count + 1);
+            unpadded.endSpan(1);
+            unpaddedAtSize = expandedSize;
+        }
+        return unpadded;
     }
 
     /** Makes a span of the indexes that were appended since the last one, if there are any. */

@@ -6,6 +6,7 @@ import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import io.evenjoin.storage.shim.ZstdParameters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
@@ -128,7 +129,20 @@ final class PageCompressor implements AutoCloseable {
         PageHeader header = new PageHeader()
                 .setType(PageType.DICTIONARY_PAGE)
                 .setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN));
+        return page(header, body, memory);
+    }
+
+    /** Makes a page of a body about which nothing is known. */
+    Page page(PageHeader header, PageBody body, PageMemory memory) {
         return page(header, body.size(), frameOf(body, Effort.SEARCH_AND_HUFFMAN), memory);
+    }
+
+    /** Makes a page of a body that is already compressed, in any codec. */
+    Page copiedPage(PageHeader header, int rawBytes, ByteBuffer body, PageMemory memory) {
+        Content content = new Content(
+                body.remaining(),
+                out -> out.write(body.array(), body.arrayOffset() + body.position(), body.remaining()));
+        return store(header, rawBytes, content, memory);
     }
 
     /** Returns the size of the body's frame. */
@@ -170,6 +184,10 @@ final class PageCompressor implements AutoCloseable {
     /** Completes the header, and stores it in the memory, followed by the frame in the files' codec. */
     private Page page(PageHeader header, int rawBytes, Content zstdFrame, PageMemory memory) {
         Content content = snappy == null ? zstdFrame : Content.of(snappy.convert(zstdFrame.writer(), rawBytes));
+        return store(header, rawBytes, content, memory);
+    }
+
+    private Page store(PageHeader header, int rawBytes, Content content, PageMemory memory) {
         crc.reset();
         content.writer().accept(crc::update);
         serialize(header.setUncompressed_page_size(rawBytes)

@@ -20,7 +20,7 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * </pre>
  */
 final class PageEncoder implements AutoCloseable {
-    record DataPage(Page page, Encoding encoding, int entries, int nulls) {}
+    record DataPage(Page page, Encoding encoding, long rows, int entries, int nulls) {}
 
     private final PageCompressor compressor;
     private final PageBody body = new PageBody();
@@ -57,6 +57,10 @@ final class PageEncoder implements AutoCloseable {
 
     PageEncoder(boolean snappy) {
         compressor = new PageCompressor(snappy);
+    }
+
+    PageCompressor compressor() {
+        return compressor;
     }
 
     CompressionCodec codec() {
@@ -203,6 +207,7 @@ final class PageEncoder implements AutoCloseable {
         return new DataPage(
                 compressor.dataPage(body, cycleBytes, moreCycles, count, encoding, forBody(choice.effort()), memory),
                 encoding,
+                rows.expandedSize(),
                 count,
                 nulls);
     }

@@ -2,6 +2,7 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.DistinctRows;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile.Chunk;
@@ -10,12 +11,7 @@ import io.evenjoin.core.result.Tile.Chunk;
  * Writes result rows that are listed one by one. Matched rows, and the padded rows of each side, have row groups of
  * their own: then padding costs a few bytes a page, and each kind gets the encodings that suit it.
  *
- * <p>A row that has several partners is listed several times, and is buffered once:
- *
- * <pre>
- *   positions   7 7 3 9 3 9     -->     buffered rows   7 3 9
- *                                       their order     0 0 1 2 1 2
- * </pre>
+ * <p>A row that has several partners is listed several times, and is buffered once.
  */
 final class PairWriter {
     private static final int MATCHED = 0;
@@ -59,8 +55,8 @@ final class PairWriter {
         RowGroupEncoder encoder = encoders[kind];
         int rows = to - from;
         if (rows <= groups.limits().minGroupRows()) {
-            Both<Chunk> sides = Both.of(side ->
-                    kind == MATCHED ? distinct.on(side).find(pairs, side, from, to) : unpaired(pairs, side, from, to));
+            Both<Chunk> sides = Both.of(
+                    side -> kind == MATCHED ? distinctRows(pairs, side, from, to) : unpaired(pairs, side, from, to));
             encoder.makeRoomFor(rows);
             if (kind == MATCHED) {
                 equalColumns.update(encoder, pairs, from, to, sides);
@@ -76,6 +72,11 @@ final class PairWriter {
         write(pairs, from + rows / 2, to);
     }
 
+    private Chunk distinctRows(RowPairs pairs, Side side, int from, int to) {
+        int count = distinct.on(side).find(pairs.positions(side), from, to);
+        return new Chunk(pairs.batch(side), distinct.on(side).rows(), 0, count);
+    }
+
     private void add(RowGroupEncoder encoder, int kind, Both<Chunk> sides, int rows) {
         for (Side side : Side.values()) {
             if (sides.on(side).rows() == 0) {
@@ -84,8 +85,7 @@ final class PairWriter {
                 encoder.side(side)
                         .addInner(sides.on(side), rows / sides.on(side).rows());
             } else {
-                encoder.side(side)
-                        .addListed(sides.on(side), distinct.on(side).order.array(), rows);
+                encoder.side(side).addListed(sides.on(side), distinct.on(side).order(), rows);
             }
         }
         encoder.added(rows);
@@ -132,43 +132,5 @@ final class PairWriter {
             end++;
         }
         return end;
-    }
-
-    /**
-     * Finds the distinct rows of one side of some pairs. A row's repeats are close together, so a small table without
-     * collision handling finds nearly all; one that it misses is buffered again.
-     */
-    private static final class DistinctRows {
-        private static final int SLOTS = 8192;
-
-        /** By the low bits of a position, an index into {@code positions}. It may be stale, so it is checked. */
-        private final char[] latest = new char[SLOTS];
-
-        private final IntList positions = new IntList();
-        final IntList order = new IntList();
-
-        /** Returns the distinct rows, and stores each pair's index among them in {@code order}. */
-        Chunk find(RowPairs pairs, Side side, int from, int to) {
-            int count = find(pairs.positions(side), from, to);
-            return new Chunk(pairs.batch(side), positions.array(), 0, count);
-        }
-
-        private int find(int[] listed, int from, int to) {
-            char[] table = latest;
-            int[] indexes = order.scratch(to - from);
-            int[] found = positions.scratch(to - from);
-            int count = 0;
-            for (int i = from; i < to; i++) {
-                int position = listed[i];
-                int index = table[position & (SLOTS - 1)];
-                if (index >= count || found[index] != position) {
-                    index = count++;
-                    table[position & (SLOTS - 1)] = (char) index;
-                    found[index] = position;
-                }
-                indexes[i - from] = index;
-            }
-            return count;
-        }
     }
 }

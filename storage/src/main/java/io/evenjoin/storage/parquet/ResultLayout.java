@@ -1,6 +1,7 @@
 package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.ResultColumn;
 import java.io.IOException;
 import java.io.Serializable;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.FileMetaData;
@@ -40,10 +42,11 @@ public final class ResultLayout implements Serializable {
     private final boolean reportsStatistics;
     private final boolean version2Encodings;
     private final FileOptions options;
+    private final CopyPolicy.Mode copyMode;
 
     /** Takes one of {@code fields} for each top-level field of the schema. Those are all optional, for padding. */
     public ResultLayout(MessageType schema, Map<String, String> metadata, List<ResultField> fields) {
-        this(schema, metadata, fields, false, true, FileOptions.DEFAULT);
+        this(schema, metadata, fields, false, true, FileOptions.DEFAULT, CopyPolicy.Mode.NEVER);
     }
 
     private ResultLayout(
@@ -52,7 +55,8 @@ public final class ResultLayout implements Serializable {
             List<ResultField> fields,
             boolean reportsStatistics,
             boolean version2Encodings,
-            FileOptions options) {
+            FileOptions options,
+            CopyPolicy.Mode copyMode) {
         if (schema.getFieldCount() != fields.size()
                 || !schema.getFields().stream().allMatch(field -> field.isRepetition(Type.Repetition.OPTIONAL))) {
             throw new IllegalArgumentException("Expected " + fields.size() + " optional fields: " + schema);
@@ -65,6 +69,7 @@ public final class ResultLayout implements Serializable {
         this.reportsStatistics = reportsStatistics;
         this.version2Encodings = version2Encodings;
         this.options = options;
+        this.copyMode = copyMode;
     }
 
     /**
@@ -72,7 +77,7 @@ public final class ResultLayout implements Serializable {
      */
     public ResultLayout annotated(UnaryOperator<MessageType> annotate) {
         return new ResultLayout(
-                annotate.apply(schema()), metadata(), fields, reportsStatistics, version2Encodings, options);
+                annotate.apply(schema()), metadata(), fields, reportsStatistics, version2Encodings, options, copyMode);
     }
 
     /**
@@ -80,7 +85,7 @@ public final class ResultLayout implements Serializable {
      * driver holds about 150 bytes for each column of each file.
      */
     public ResultLayout withStatistics() {
-        return new ResultLayout(schema(), metadata(), fields, true, version2Encodings, options);
+        return new ResultLayout(schema(), metadata(), fields, true, version2Encodings, options, copyMode);
     }
 
     /**
@@ -88,7 +93,20 @@ public final class ResultLayout implements Serializable {
      * vectorised reader did until 1.10. Such files take longer to write.
      */
     public ResultLayout withVersion1Encodings() {
-        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false, options);
+        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, false, options, copyMode);
+    }
+
+    /** Returns this layout for files that may have column chunks of the input. */
+    public ResultLayout with(CopyPolicy.Mode mode) {
+        return new ResultLayout(schema(), metadata(), fields, reportsStatistics, version2Encodings, options, mode);
+    }
+
+    /** Which rows a {@link ResultWriter} wants as they are stored. A file cannot be filled to a number of rows with those. */
+    public CopyPolicy copyPolicy() {
+        return options.maxFileRows() == FileOptions.DEFAULT.maxFileRows()
+                ? new CopyPolicy(
+                        copyMode, List.of(Side.values()), (side, rows) -> CopyPlan.copiesMost(this, side, rows))
+                : CopyPolicy.NEVER;
     }
 
     /** Returns this layout as a user has asked for it. */
@@ -100,7 +118,8 @@ public final class ResultLayout implements Serializable {
                 fields,
                 reportsStatistics,
                 version2Encodings,
-                asked);
+                asked,
+                copyMode);
     }
 
     private static List<Type> withInt96(GroupType group) {
@@ -123,7 +142,7 @@ public final class ResultLayout implements Serializable {
         List<ResultField> moved = fields.stream()
                 .map(field -> field.withSource(places.apply(field.source())))
                 .toList();
-        return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings, options);
+        return new ResultLayout(schema(), metadata(), moved, reportsStatistics, version2Encodings, options, copyMode);
     }
 
     /**
@@ -148,7 +167,15 @@ public final class ResultLayout implements Serializable {
         }
         boolean version2 = layouts.stream().allMatch(ResultLayout::allowsVersion2Encodings);
         return new ResultLayout(
-                new MessageType("union", types), Map.of(), fields, false, version2, FileOptions.DEFAULT);
+                new MessageType("union", types),
+                Map.of(),
+                fields,
+                false,
+                version2,
+                layouts.stream().anyMatch(layout -> layout.options.savesBytes())
+                        ? FileOptions.DEFAULT.savingBytes()
+                        : FileOptions.DEFAULT,
+                CopyPolicy.Mode.NEVER);
     }
 
     /** Returns where each leaf column is among those of a {@link #union} that has this layout. */
@@ -182,11 +209,16 @@ public final class ResultLayout implements Serializable {
 
     /** The columns of a side's batches that the files are written from. */
     public BitSet storedColumns(Side side) {
+        return storedColumns(source -> source.side() == side);
+    }
+
+    /** The same for some fields of one side. */
+    BitSet storedColumns(Predicate<ResultColumn> isWanted) {
         MessageType schema = schema();
         BitSet stored = new BitSet();
         for (int i = 0; i < fields.size(); i++) {
             ResultColumn source = fields.get(i).source();
-            if (source.side() != side) {
+            if (!isWanted.test(source)) {
                 continue;
             }
             stored.set(source.index());
@@ -215,6 +247,14 @@ public final class ResultLayout implements Serializable {
 
     FileOptions options() {
         return options;
+    }
+
+    CopyPolicy.Mode copyMode() {
+        return copyMode;
+    }
+
+    boolean reportsStatistics() {
+        return reportsStatistics;
     }
 
     boolean allowsVersion2Encodings() {

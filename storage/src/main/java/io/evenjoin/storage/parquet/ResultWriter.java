@@ -2,7 +2,9 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
+import io.evenjoin.core.result.StoredPairs;
 import java.util.ArrayList;
+import java.util.function.LongPredicate;
 
 /**
  * Writes one task attempt's output batches as ordinary Parquet files, in any order of rows. An I/O failure is thrown as
@@ -14,6 +16,7 @@ import java.util.ArrayList;
  *           +-- padded on the right --> buffer --> pages --> row group --+--> file, by a background thread
  *   tile ---+-- small slices ---------> buffer --> pages --> row group --+
  *           +-- a large slice --------> a row group of its own ----------+
+ *   stored pairs ---- the input's row groups, see CopyingWriter ---------+
  * </pre>
  */
 public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
@@ -24,6 +27,7 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
     private final RowGroups groups;
     private final RowWriter rows;
     private final Runnable closePool;
+    private final LongPredicate moreMemory;
 
     public ResultWriter(ResultLayout layout, FileSource files) {
         this(layout, files, layout.limits());
@@ -36,15 +40,29 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
         this(layout, files, layout.limits().within(memoryBytes));
     }
 
-    ResultWriter(ResultLayout layout, FileSource source, WriterLimits limits) {
-        this(new WriterPool(layout, limits, 1), source);
+    /**
+     * Creates a writer that may ask for more, because a copied row group is as large as its input's.
+     *
+     * @param moreMemory is given all the bytes that are needed beyond {@code memoryBytes}, and says whether they were granted
+     */
+    public ResultWriter(ResultLayout layout, FileSource files, long memoryBytes, LongPredicate moreMemory) {
+        this(new WriterPool(layout, layout.limits().within(memoryBytes), 1), files, moreMemory);
     }
 
-    private ResultWriter(WriterPool own, FileSource source) {
-        this(own, source, own::close);
+    ResultWriter(ResultLayout layout, FileSource source, WriterLimits limits) {
+        this(new WriterPool(layout, limits, 1), source, bytes -> false);
+    }
+
+    private ResultWriter(WriterPool own, FileSource source, LongPredicate moreMemory) {
+        this(own, source, own::close, moreMemory);
     }
 
     ResultWriter(WriterPool pool, FileSource source, Runnable closePool) {
+        this(pool, source, closePool, bytes -> false);
+    }
+
+    private ResultWriter(WriterPool pool, FileSource source, Runnable closePool, LongPredicate moreMemory) {
+        this.moreMemory = moreMemory;
         this.files = new FileWriter(pool.layout(), source, pool.limits());
         this.groups = new RowGroups(pool, files);
         this.closePool = closePool;
@@ -60,7 +78,11 @@ public final class ResultWriter implements OutputSink<ArrayList<DataFile>> {
 
     @Override
     public void accept(OutputBatch output) {
-        rows.write(output);
+        if (output instanceof StoredPairs stored) {
+            stored.expand(new CopyingWriter(groups, files, moreMemory).write(stored), rows::write);
+        } else {
+            rows.write(output);
+        }
     }
 
     /** Begins to {@link #finish}, without waiting for the disk. No rows may follow. */

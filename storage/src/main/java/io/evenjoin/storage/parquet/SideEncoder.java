@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.DictionaryColumn;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.ResultColumn;
+import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.result.Tile.Chunk;
 import io.evenjoin.storage.parquet.EncodedRowGroup.ColumnChunk;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.apache.parquet.schema.MessageType;
  * a buffer for each leaf column, and notes in one {@link IndexList} where the result has that row.
  */
 final class SideEncoder {
+
     /** The bytes that a buffered entry may take besides its size in a batch. */
     private static final int LEVEL_BYTES = Integer.BYTES;
 
@@ -109,6 +111,7 @@ final class SideEncoder {
 
     /** Whether these rows are a single one, or would add no more than that to {@link #bufferedBytes}. */
     boolean fits(Chunk rows, long maxBytes) {
+
         long bytes = (long) LEVEL_BYTES * chunks.size() * rows.rows();
         for (Field field : fields) {
             bytes += field.skipped || rows.rows() == 0 ? 0 : bytesOf(field, rows);
@@ -147,11 +150,34 @@ final class SideEncoder {
     }
 
     void addPadding(int times) {
+        order.indexes().add(bufferNulls());
+        order.endSpan(times);
+    }
+
+    /** Like {@link #addListed}, but an index may be {@link RowPairs#PADDING}. It cannot be mixed with the other ways to add. */
+    void addWithPadding(Chunk rows, int[] indexes, int count) {
+        int first = rows.rows() == 0 ? 0 : gather(rows);
+        int signs = 0;
+        for (int i = 0; i < count; i++) {
+            signs |= indexes[i];
+        }
+        if (signs < 0 && order.padding() < 0) {
+            order.setPadding(bufferNulls());
+        }
+        int toPadding = order.padding() - (first + RowPairs.PADDING);
+        int at = order.indexes().extend(count);
+        int[] target = order.indexes().array();
+        for (int i = 0; i < count; i++) {
+            target[at + i] = first + indexes[i] + (toPadding & (indexes[i] >> 31));
+        }
+        order.endSpan(1);
+    }
+
+    private int bufferNulls() {
         for (ChunkEncoder chunk : chunks) {
             chunk.leaf().addNull(0, 0);
         }
-        order.indexes().add(bufferedRows++);
-        order.endSpan(times);
+        return bufferedRows++;
     }
 
     /** Encodes the buffered rows as pages. Every chunk that needs an encoding must have been given one. */

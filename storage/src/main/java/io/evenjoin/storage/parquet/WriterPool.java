@@ -37,7 +37,8 @@ public final class WriterPool implements AutoCloseable {
         this.limits = limits;
         this.maxWriters = maxWriters;
         this.pageEncoder = new PageEncoder(layout.options().snappy());
-        this.chooser = new EncodingChooser(pageEncoder, layout.allowsVersion2Encodings());
+        this.chooser = new EncodingChooser(
+                pageEncoder, layout.allowsVersion2Encodings(), layout.options().savesBytes());
     }
 
     /** The memory that a pool of that many writers needs. */

@@ -17,6 +17,9 @@ public record CutCost(double sharedPart, int cores, int workers) {
     /** A task of at most a worker's share divided by this is easy to place. A broadcast join needs that many. */
     public static final int SPLITS_PER_WORKER = 4;
 
+    /** A {@code sharedPart} that stands for decoding and encoding a row group which could otherwise be copied. */
+    public static final double INSTEAD_OF_COPYING = 4;
+
     /** About this part of a scan task's time goes into fetching and decompressing. */
     private static final double READING_PART = 0.5;
 

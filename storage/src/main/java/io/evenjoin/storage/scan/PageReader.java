@@ -198,7 +198,18 @@ final class PageReader implements Pages, AutoCloseable {
         }
     }
 
-    private PageHeader nextHeader() {
+    /** Reads no more than the headers up to the first data page. */
+    PageType firstDataPageType() {
+        input.readLittleAhead();
+        PageHeader header = nextHeader();
+        if (header.getType() != PageType.DICTIONARY_PAGE) {
+            return header.getType();
+        }
+        input.skip(header.getCompressed_page_size());
+        return nextHeader().getType();
+    }
+
+    PageHeader nextHeader() {
         PageHeader header = Thrift.read(new PageHeader(), input, input.remainingBytes(), "a page's header");
         int length = header.getUncompressed_page_size();
         long maxBytes = Math.min(
@@ -209,7 +220,7 @@ final class PageReader implements Pages, AutoCloseable {
         return header;
     }
 
-    private int takeRows(PageHeader header) {
+    int takeRows(PageHeader header) {
         int rows = rows(header);
         // No checksum covers a header, and a count that is too large would shift all later values to other rows.
         MalformedFileException.check(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");
@@ -304,7 +315,7 @@ final class PageReader implements Pages, AutoCloseable {
                 valueBytes);
     }
 
-    private ByteCursor body(PageHeader header) {
+    ByteCursor body(PageHeader header) {
         ByteCursor body = input.take(header.getCompressed_page_size());
         if (header.isSetCrc()) {
             CRC32 crc = new CRC32();

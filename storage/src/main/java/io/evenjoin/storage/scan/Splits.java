@@ -49,6 +49,18 @@ public final class Splits {
             return bytes;
         }
 
+        /** The same rows in other parts, which have these numbers of rows. */
+        public FileRows inParts(long[] partRows) {
+            long[] edges = edges(partRows);
+            long all = rows();
+            return new FileRows(
+                    file,
+                    partRows,
+                    IntStream.range(0, partRows.length)
+                            .mapToLong(part -> Math.round(bytes(new RowRange(file, all, edges[part], edges[part + 1]))))
+                            .toArray());
+        }
+
         public long rows() {
             return Arrays.stream(rowGroupRows).sum();
         }

@@ -320,8 +320,19 @@ class EncodingsTest {
         Candidate tooLarge = new Candidate(Choice.PLAIN, 125, 0);
 
         assertThat(EncodingChooser.fastestWithinSize(
-                        List.of(List.of(small, savesLittle), List.of(tooLarge, savesMuch, small))))
+                        List.of(List.of(small, savesLittle), List.of(tooLarge, savesMuch, small)), 0))
                 .containsExactly(small, savesMuch);
+    }
+
+    @Test
+    void aByteIsSpentOnlyIfItSavesMoreThanItsPrice() {
+        Candidate small = new Candidate(Choice.PLAIN, 1000, 1000);
+        Candidate savesLittle = new Candidate(Choice.PLAIN, 1010, 900);
+        Candidate savesMuch = new Candidate(Choice.PLAIN, 1010, 100);
+        List<List<Candidate>> columns = List.of(List.of(small, savesLittle), List.of(small, savesMuch));
+
+        assertThat(EncodingChooser.fastestWithinSize(columns, 0)).containsExactly(savesLittle, savesMuch);
+        assertThat(EncodingChooser.fastestWithinSize(columns, 20)).containsExactly(small, savesMuch);
     }
 
     private static boolean suits(ValueEncoding encoding, ColumnKind kind) {

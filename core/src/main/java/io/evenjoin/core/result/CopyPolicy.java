@@ -1,0 +1,30 @@
+package io.evenjoin.core.result;
+
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.StoredRows;
+import java.io.Serializable;
+import java.util.List;
+
+/** Says for which rows a sink wants {@link StoredPairs}. */
+public record CopyPolicy(Mode mode, List<Side> sides, Test test) implements Serializable {
+    public static final CopyPolicy NEVER = new CopyPolicy(Mode.NEVER, List.of(), (side, rows) -> false);
+
+    /** Whether it may want rows of this side, before any file is looked at. */
+    public boolean allows(Side side) {
+        return mode != Mode.NEVER && sides.contains(side);
+    }
+
+    public enum Mode {
+        NEVER,
+        /** Where that is expected to save time. */
+        AUTO,
+        /** Wherever it is possible, so that tests reach it with tiny tables. */
+        ALWAYS
+    }
+
+    @FunctionalInterface
+    public interface Test extends Serializable {
+        /** Whether the sink would copy enough of these rows' columns. It may read a footer. */
+        boolean wants(Side side, StoredRows rows);
+    }
+}

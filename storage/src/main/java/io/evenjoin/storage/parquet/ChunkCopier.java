@@ -1,0 +1,129 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.schema.PrimitiveType;
+
+/**
+ * Copies an input's column chunk into the open row group, a page at a time. Only the pages' bodies are the input's. Their
+ * headers and the chunk's metadata are made anew, so nothing else is passed on, such as a page's bounds that hide a NaN.
+ */
+final class ChunkCopier {
+    /** Pages are handed to the file once they take this much. */
+    private static final int SENT_BYTES = 1 << 20;
+
+    private final RowGroups groups;
+    private final FileWriter files;
+    private final PageCompressor compressor;
+    private final PageBody body = new PageBody();
+    private PageMemory memory = new PageMemory();
+
+    ChunkCopier(RowGroups groups, FileWriter files) {
+        this.groups = groups;
+        this.files = files;
+        compressor = groups.pageEncoder().compressor();
+    }
+
+    /**
+     * @param decodedRows see {@link InputChunks.Pages#compressed}
+     * @param charge is told the memory that each page takes, since the input decides that
+     */
+    void copy(
+            InputChunks.Chunk chunk,
+            int rows,
+            PrimitiveType type,
+            boolean keepsCompression,
+            BitSet decodedRows,
+            LongConsumer charge) {
+        ColumnMetaData stored = chunk.metadata();
+        Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
+        long bytes = 0;
+        long rawBytes = 0;
+        int dictionaryBytes = 0;
+        PageIndex index = new PageIndex();
+        boolean knowsRows = true;
+        InputChunks.Pages pages = chunk.pages();
+        for (PageHeader stated = pages.next(); stated != null; stated = pages.next()) {
+            charge.accept(2L * stated.getCompressed_page_size()
+                    + (keepsCompression ? 0 : 3L * stated.getUncompressed_page_size()));
+            PageHeader header = headerFor(stated, encodings);
+            Page page = keepsCompression
+                    ? compressor.copiedPage(
+                            header, stated.getUncompressed_page_size(), pages.compressed(decodedRows), memory)
+                    : compressAnew(header, chunk, pages.decompressed());
+            if (header.isSetDictionary_page_header()) {
+                dictionaryBytes = page.bytes();
+            } else {
+                // Within a list, nothing says which rows a page has, unless it has all.
+                int entries = header.getData_page_header().getNum_values();
+                knowsRows &= entries == stored.getNum_values() || (entries > 0 && stored.getNum_values() == rows);
+                index.addCopied(page.bytes(), Math.min(rows, entries));
+            }
+            bytes += page.bytes();
+            rawBytes += page.rawBytes();
+            add(page);
+        }
+        files.endChunk(
+                new ColumnMetaData()
+                        .setType(stored.getType())
+                        .setEncodings(List.copyOf(encodings))
+                        .setCodec(keepsCompression ? stored.getCodec() : compressor.codec())
+                        .setNum_values(stored.getNum_values())
+                        .setTotal_uncompressed_size(rawBytes)
+                        .setTotal_compressed_size(bytes)
+                        .setStatistics(
+                                stored.isSetStatistics()
+                                        ? ColumnChunkStatistics.restate(stored.getStatistics(), type)
+                                        : null),
+                dictionaryBytes,
+                knowsRows ? Optional.of(index) : Optional.empty());
+    }
+
+    /** Names a dictionary's encodings as the writer does in its own pages. The older name means the same bytes. */
+    private static PageHeader headerFor(PageHeader stated, Set<Encoding> encodings) {
+        PageHeader header = new PageHeader().setType(stated.getType());
+        if (stated.getType() == PageType.DICTIONARY_PAGE) {
+            encodings.add(Encoding.PLAIN);
+            return header.setDictionary_page_header(
+                    new DictionaryPageHeader(stated.getDictionary_page_header().getNum_values(), Encoding.PLAIN));
+        }
+        DataPageHeader data = stated.getData_page_header();
+        Encoding encoding =
+                data.getEncoding() == Encoding.PLAIN_DICTIONARY ? Encoding.RLE_DICTIONARY : data.getEncoding();
+        encodings.add(encoding);
+        return header.setData_page_header(
+                new DataPageHeader(data.getNum_values(), encoding, Encoding.RLE, Encoding.RLE));
+    }
+
+    private Page compressAnew(PageHeader header, InputChunks.Chunk chunk, ByteBuffer content) {
+        body.clear();
+        if (header.isSetData_page_header() && !chunk.hasLevels()) {
+            RleBitPackingEncoder.writeRunWithLength(
+                    1, header.getData_page_header().getNum_values(), body.literals());
+        }
+        body.literals().write(content.array(), content.arrayOffset() + content.position(), content.remaining());
+        return compressor.page(header, body, memory);
+    }
+
+    private void add(Page page) {
+        files.addPage(page);
+        if (memory.size() >= SENT_BYTES) {
+            files.sendPages();
+            groups.releaseOnceWritten(memory);
+            memory = new PageMemory();
+            groups.awaitUnwrittenAtMost(groups.limits().groupBytes() / 2);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.evenjoin.storage.parquet;
+
+import io.evenjoin.core.batch.StoredRows;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.PageHeader;
+
+/** Stretches of Parquet files, as the writer sees them when it copies their column chunks. */
+public interface InputChunks extends StoredRows.Files {
+    /** How many rows each stretch has. */
+    List<Long> stretchRows();
+
+    Stretch open(int stretch);
+
+    @Override
+    default long rows() {
+        return stretchRows().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Consecutive rows of one open file. */
+    interface Stretch extends AutoCloseable {
+        /** The row groups that lie wholly within it, if the file is of a kind whose pages may be passed on. */
+        List<Group> groups();
+
+        /** Says which chunks will be read next, so that an object store gets few requests. */
+        void announce(List<Chunk> chunks, long memoryBytes);
+
+        @Override
+        void close();
+    }
+
+    /**
+     * @param firstRow within the stretch
+     * @param decodedBytes about how large each column is as a batch
+     * @param chunks for each column, its chunk if that stores exactly the values that the reader would give
+     */
+    record Group(int firstRow, int rows, List<Long> decodedBytes, List<Optional<Chunk>> chunks) {}
+
+    interface Chunk {
+        /** It has only those statistics that are known to cover every value. */
+        ColumnMetaData metadata();
+
+        /** The length of a FIXED_LEN_BYTE_ARRAY. */
+        int typeLength();
+
+        /** False for a flat column that allows no nulls. Any other has the levels of a result, in which all may be null. */
+        boolean hasLevels();
+
+        /** Only one chunk of a stretch can be read at a time. */
+        Pages pages();
+    }
+
+    /** A chunk's dictionary page and data pages. After each header, take the body in one of the two ways. */
+    interface Pages {
+        /** Returns null after the last page. The previous body is no longer valid. */
+        PageHeader next();
+
+        /**
+         * Returns the body as it is stored. It has matched its checksum. If it has none, it has been decompressed on
+         * trial, unless it holds one of the {@code decodedRows} of its row group.
+         */
+        ByteBuffer compressed(BitSet decodedRows);
+
+        ByteBuffer decompressed();
+    }
+}
