@@ -90,8 +90,12 @@ record Explanation(InputTables inputs, StructType schema, SizeForecast predictio
     private String keysFirst() {
         KeysFirstReport estimate = prediction.keysFirst();
         return estimate.exists()
-                ? "\n         %s keeps about %s left and %s right rows without a partner out of the shuffle"
-                        .formatted(estimate.means(), count(estimate.leftRows()), count(estimate.rightRows()))
+                ? "\n         %s keeps about %s left and %s right %s out of the shuffle"
+                        .formatted(
+                                estimate.means(),
+                                count(estimate.leftRows()),
+                                count(estimate.rightRows()),
+                                estimate.rows())
                 : "";
     }
 

@@ -39,6 +39,22 @@ public record KeyFilter(long[][] parts) implements Serializable {
         return BitSet.valueOf(found);
     }
 
+    /** Lists the positions of those of {@code entries[0 .. count)} that it may have, and returns their number. */
+    public int listPassing(long[] entries, int count, int[] positions) {
+        // Listing in the same loop would make each store wait for the cache miss before it.
+        for (int index = 0; index < count; index++) {
+            long[] words = parts[partOf(entries[index], parts.length)];
+            positions[index] = Long.numberOfLeadingZeros(missingBits(entries[index], words)) >>> 6;
+        }
+        int listed = 0;
+        for (int index = 0; index < count; index++) {
+            int passes = positions[index];
+            positions[listed] = index;
+            listed += passes;
+        }
+        return listed;
+    }
+
     void add(long entry) {
         long[] words = parts[partOf(entry, parts.length)];
         words[wordOf(entry, words)] |= bitsOf(entry);

@@ -65,7 +65,15 @@ public final class KeyedRows {
         return load(sample.size(), sample.hashes(), sample.values(), null);
     }
 
-    boolean isMatchable(int row) {
+    public long[] hashes() {
+        return hashes;
+    }
+
+    public long[] values(int bound) {
+        return values[bound];
+    }
+
+    public boolean isMatchable(int row) {
         return unmatchable == null || !unmatchable[row];
     }
 

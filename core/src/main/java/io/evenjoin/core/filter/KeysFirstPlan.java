@@ -34,6 +34,9 @@ public record KeysFirstPlan(
     /** A broadcast join shuffles no row, but decodes and groups them all, and may read them three times. */
     private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.5;
 
+    /** A key is frequent if it has more than one of this many of a side's rows. */
+    public static final int FREQUENT_ONE_IN = 4096;
+
     private static final int MAX_REDUCTION = 256;
     private static final int BUCKETS_PER_CORE = 4;
 
@@ -72,15 +75,20 @@ public record KeysFirstPlan(
                 .map(key -> new KeyCount(key.hash(), kept(key, Side.LEFT, filters), kept(key, Side.RIGHT, filters)))
                 .filter(key -> key.leftRows() + key.rightRows() > 0)
                 .toList();
-        long rowsOfAllBuckets =
-                (long) tuning.cores() * tuning.minTaskRows() * (tuning.workers() == 1 ? 1 : BUCKETS_PER_CORE);
         Both<Long> rows = Both.of(side -> {
             long ofSide = all.rows().on(side);
             long rejected = frequentRows(all.keys(), side, ofSide) - frequentRows(keys, side, ofSide);
-            long least = Math.min(ofSide, Math.max(ofSide / MAX_REDUCTION, rowsOfAllBuckets));
+            long least = leastRoutedRows(ofSide, tuning);
             return Math.max(least, Math.round(keptShares.on(side) * (double) ofSide) - rejected);
         });
         return new Profile(rows, all.unseenRows(), keys, all.band());
+    }
+
+    /** The lowest estimate of a side's routed rows that still gives the buckets that an even load needs. */
+    public static long leastRoutedRows(long ofSide, Tuning tuning) {
+        long rowsOfAllBuckets =
+                (long) tuning.cores() * tuning.minTaskRows() * (tuning.workers() == 1 ? 1 : BUCKETS_PER_CORE);
+        return Math.min(ofSide, Math.max(ofSide / MAX_REDUCTION, rowsOfAllBuckets));
     }
 
     public KeysFirstReport report(Both<Long> rejectedRows) {
@@ -93,10 +101,10 @@ public record KeysFirstPlan(
     }
 
     /** The rows of the keys that are too few and too large for a sample of keys to stand for them. */
-    static long frequentRows(List<KeyCount> keys, Side side, long allRows) {
+    public static long frequentRows(List<KeyCount> keys, Side side, long allRows) {
         long sum = 0;
         for (KeyCount key : keys) {
-            sum += key.rows(side) > allRows / 4096 ? key.rows(side) : 0;
+            sum += key.rows(side) > allRows / FREQUENT_ONE_IN ? key.rows(side) : 0;
         }
         return Math.min(allRows, sum);
     }

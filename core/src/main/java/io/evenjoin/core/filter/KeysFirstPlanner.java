@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 public final class KeysFirstPlanner {
     /** Decoding a byte, which a dropped row is spared and a second scan repeats. */
-    private static final double DECODE = 0.25;
+    public static final double DECODE = 0.25;
 
     /** Reading and decompressing a byte of a file. */
     private static final double READ = 2.5;
@@ -30,12 +30,12 @@ public final class KeysFirstPlanner {
     private static final double HASH = 0.25;
 
     /** One visit to a filter, and one entry's way through a shuffle. */
-    private static final double LOOKUP = 8;
+    public static final double LOOKUP = 8;
 
     private static final double SHUFFLE_BLOCK = 50 << 10;
 
     /** What each core could have done in the time that another stage takes to start and end. */
-    private static final double STAGE = 16 << 20;
+    public static final double STAGE = 16 << 20;
 
     /** The least part of the shuffle's cost that must be saved, as all these figures are rough. */
     private static final double MIN_SAVING = 0.15;
@@ -60,7 +60,7 @@ public final class KeysFirstPlanner {
      * @param canPad whether tasks of a fitting size can pad the side's rejected rows
      */
     public record Input(Volume scanned, long storedBytes, boolean canPad) {
-        double rowBytes() {
+        public double rowBytes() {
             return scanned.bytes() / Math.max(1, scanned.rows());
         }
 
@@ -81,8 +81,7 @@ public final class KeysFirstPlanner {
 
     /** Returns the plan that saves most, if any saves enough. */
     public Optional<KeysFirstPlan> best() {
-        double shuffle = byteCost() * sum(side -> rows(side) * inputs.on(side).rowBytes());
-        if (shuffle < STAGE * tuning.cores()) {
+        if (isTooSmallForAStage()) {
             return Optional.empty();
         }
         MatchEstimate estimate = MatchEstimate.of(spec.band(), profile);
@@ -90,7 +89,7 @@ public final class KeysFirstPlanner {
                 .filter(tested -> Stream.of(Side.values()).allMatch(side -> !tested.on(side) || mayTest(side)))
                 .flatMap(tested -> Stream.of(Form.values()).map(form -> plan(form, tested, estimate)))
                 .filter(plan -> filterBytes(plan) >= builtEntries(plan.tested(), plan.cellBits()))
-                .filter(plan -> saving(plan) > MIN_SAVING * shuffle)
+                .filter(plan -> saving(plan) > MIN_SAVING * shuffleCost())
                 .max(Comparator.comparingDouble(this::saving));
     }
 
@@ -99,6 +98,40 @@ public final class KeysFirstPlanner {
         return Optional.of(Both.of(this::mayTest))
                 .filter(tested -> tested.left() || tested.right())
                 .map(tested -> plan(form, tested, MatchEstimate.of(spec.band(), profile)));
+    }
+
+    public Both<Input> inputs() {
+        return inputs;
+    }
+
+    /** Whether shuffling everything takes less time than another stage would. */
+    public boolean isTooSmallForAStage() {
+        return shuffleCost() < STAGE * tuning.cores();
+    }
+
+    /** What the shuffle costs under the {@link #best} plan, beyond decoding each side once. */
+    public double leastCost() {
+        return shuffleCost() - best().map(this::saving).orElse(0.0);
+    }
+
+    /** The cost of reading and decoding a side once more. */
+    public double scanCost(Side side) {
+        return DECODE * inputs.on(side).scanned().bytes()
+                + READ * inputs.on(side).bytesRead();
+    }
+
+    /** The cost of a pass over a side's keys. */
+    public double listingCost(Side side) {
+        return inputs.on(side).scanned().rows() * READ * keyBytes() + rows(side) * 3 * LOOKUP;
+    }
+
+    /** The cost of hashing a side's keys and looking them up. */
+    public double testCost(Side side) {
+        return rows(side) * (LOOKUP + HASH * keyBytes());
+    }
+
+    private double shuffleCost() {
+        return byteCost() * sum(side -> rows(side) * inputs.on(side).rowBytes());
     }
 
     private boolean mayTest(Side side) {
@@ -137,8 +170,7 @@ public final class KeysFirstPlanner {
     private double saving(KeysFirstPlan plan) {
         double saved = sum(
                 side -> plan.tested().on(side) ? saving(side, plan.keptShares().on(side)) : 0);
-        double listing = sum(side ->
-                plan.lists(side) ? inputs.on(side).scanned().rows() * READ * keyBytes() + rows(side) * 3 * LOOKUP : 0);
+        double listing = sum(side -> plan.lists(side) ? listingCost(side) : 0);
         double blocks = plan.onDriver() ? 0 : sum(side -> plan.lists(side) ? 2.0 * tuning.cores() * plan.parts() : 0);
         double answers = switch (plan.form()) {
             // The cores wait while the driver gathers the filters and each worker fetches them.
@@ -150,18 +182,18 @@ public final class KeysFirstPlanner {
 
     private double saving(Side side, double keptShare) {
         double bytes = rows(side) * inputs.on(side).rowBytes();
-        double secondScan = DECODE * inputs.on(side).scanned().bytes()
-                + READ * inputs.on(side).bytesRead();
-        double test = rows(side) * (LOOKUP + HASH * keyBytes());
+        double test = testCost(side);
         double saved = (1 - keptShare) * bytes * byteCost() - test;
         if (UnroutedRows.arePaddedByMappers(spec, side)) {
             // The kept rows are copied out of their batches.
             return saved - keptShare * DECODE * bytes;
         }
-        return spec.type().keepsUnmatched(side) ? saved - secondScan - test : saved + (1 - keptShare) * DECODE * bytes;
+        return spec.type().keepsUnmatched(side)
+                ? saved - scanCost(side) - test
+                : saved + (1 - keptShare) * DECODE * bytes;
     }
 
-    private double byteCost() {
+    public double byteCost() {
         return tuning.workers() == 1 ? 1 : REMOTE;
     }
 

@@ -14,13 +14,13 @@ import java.util.Arrays;
  *
  * @param cellBits see {@link KeyedRows}
  */
-record MatchEstimate(int cellBits, Both<Double> keptShares) {
+public record MatchEstimate(int cellBits, Both<Double> keptShares) {
     /** With fewer cells than this over most of the rows, they reject too little for their second entries. */
     private static final int MIN_CELLS = 4;
 
     private static final int MAX_TIMED_ROWS = 1024;
 
-    static MatchEstimate of(Band band, Profile profile) {
+    public static MatchEstimate of(Band band, Profile profile) {
         int cellBits = band.bounds().size() == 2 ? cellBits(profile.band()) : KeyedRows.NO_CELLS;
         Both<LowKeys> samples = profile.lowKeys();
         long limit = Math.min(samples.left().limit(), samples.right().limit());

@@ -49,7 +49,7 @@ public final class Reach implements Serializable {
                 .toList();
     }
 
-    void add(KeyedRows rows) {
+    public void add(KeyedRows rows) {
         for (int bound = 0; bound < extremes.length; bound++) {
             extremes[bound] = extremeWith(rows, bound);
         }

@@ -2,6 +2,7 @@ package io.evenjoin.core.result;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -50,6 +51,12 @@ public interface OutputBatches {
                 return output;
             }
         };
+    }
+
+    default void forEach(Consumer<OutputBatch> taker) {
+        for (OutputBatch output = next(); output != null; output = next()) {
+            taker.accept(output);
+        }
     }
 
     default OutputBatches thenRun(Runnable action) {

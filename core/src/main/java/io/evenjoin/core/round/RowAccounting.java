@@ -4,7 +4,9 @@ import static io.evenjoin.core.error.CountCheck.require;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.UnroutedRows;
+import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.join.TileOutcome;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
@@ -12,9 +14,12 @@ import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.stream.StreamedRows;
+import io.evenjoin.core.stream.UnpairedTableRows;
 import io.evenjoin.core.task.WorkUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -148,6 +153,52 @@ public final class RowAccounting {
                 .collect(Collectors.groupingBy(UnroutedRows::side, Collectors.summingLong(UnroutedRows::keptRows)))
                 .forEach((side, kept) ->
                         require(kept - scan.rowsRead(side), side + " rows with a partner were not routed"));
+    }
+
+    /**
+     * Counts what the mappers of a streamed join have done besides routing. Each of their workers has
+     * also read the whole table. Call it once the first round has begun.
+     */
+    public void streamed(Side side, Volume table, Collection<StreamedRows> byMapper, List<Padded> written) {
+        Both<Long> read = Both.of(each ->
+                each == side ? byMapper.stream().mapToLong(StreamedRows::read).sum() : (long) table.rows());
+        for (Side each : Side.values()) {
+            long routed =
+                    byMapper.stream().mapToLong(rows -> rows.routed().on(each)).sum();
+            require(routed - rounds.get(0).rowsRead(each), each + " rows with many partners were not routed");
+            unroutedRows[each.ordinal()] = read.on(each) - routed;
+        }
+        long paired = byMapper.stream().mapToLong(StreamedRows::pairs).sum();
+        long unpaired = byMapper.stream().mapToLong(StreamedRows::unpaired).sum();
+        output = output.plus(RowCounts.ofJoin(0, 0, 0, 0, paired, unpaired, PackedRowCounts.NONE));
+        wrote(paired + unpaired, written);
+        List<ShuffleCounts.MapperInput> mappers = rounds.get(0).mapperLoads();
+        mappers.stream()
+                .map(ShuffleCounts.MapperInput::worker)
+                .distinct()
+                .forEach(worker -> loads.addInput(worker, table));
+        long allBytes = (long) table.bytes()
+                + mappers.stream().mapToLong(ShuffleCounts.MapperInput::bytes).sum();
+        unroutedBytes += Math.max(0, allBytes - rounds.get(0).bytesRouted());
+    }
+
+    /** Counts the unpaired rows of a streamed join's table. */
+    public void paddedTable(List<UnpairedTableRows> planned, List<Padded> written) {
+        long rows = planned.stream()
+                .mapToLong(split -> split.ids().getLongCardinality())
+                .sum();
+        output = output.plus(RowCounts.ofPadding(rows));
+        wrote(rows, written);
+    }
+
+    private void wrote(long rows, List<Padded> written) {
+        require(
+                rows
+                        - written.stream()
+                                .mapToLong(task -> (long) task.output().rows())
+                                .sum(),
+                "streamed rows were not written");
+        written.forEach(task -> loads.addOutput(task.worker(), task.output()));
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {

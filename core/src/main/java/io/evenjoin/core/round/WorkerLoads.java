@@ -80,7 +80,7 @@ public final class WorkerLoads {
         return largestScan;
     }
 
-    private void addInput(String worker, Volume input) {
+    void addInput(String worker, Volume input) {
         add(worker, new Load((long) input.rows(), 0, (long) input.bytes(), 0));
     }
 

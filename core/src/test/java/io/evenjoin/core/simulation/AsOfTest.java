@@ -257,7 +257,7 @@ class AsOfTest {
         return new KeySet(1, KeySet.plain(1, leftRows, rightRows).sides(), false, part, 0);
     }
 
-    private static Job job(JoinType type, int cores, boolean lazy, Random random) {
+    static Job job(JoinType type, int cores, boolean lazy, Random random) {
         return ExactnessTest.job(type, cores, lazy, random)
                 .asOf(pick(random, BEFORE, pick(random, BANDED), pick(random, BANDED)));
     }

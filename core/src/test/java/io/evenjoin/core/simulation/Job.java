@@ -98,7 +98,7 @@ record Job(
         return Profile.merge(parts);
     }
 
-    private List<Integer> bandColumns(Side side) {
+    List<Integer> bandColumns(Side side) {
         return condition.band().bounds().stream()
                 .map(bound -> bound.columns().on(side))
                 .toList();

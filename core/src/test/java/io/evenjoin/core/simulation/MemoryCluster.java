@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.broadcast.Partners;
 import io.evenjoin.core.broadcast.Scans;
+import io.evenjoin.core.broadcast.Scans.Columns;
 import io.evenjoin.core.join.DeferredRows;
 import io.evenjoin.core.join.SemiJoinReduction;
 import io.evenjoin.core.join.SpillableBuffer;
@@ -26,6 +28,8 @@ import io.evenjoin.core.round.LazyStages;
 import io.evenjoin.core.round.Rounds;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.round.Stages;
+import io.evenjoin.core.round.Stages.Finished;
+import io.evenjoin.core.round.Stages.Source;
 import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.core.shuffle.Mapper;
@@ -53,6 +57,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -74,6 +79,8 @@ final class MemoryCluster implements Stages, Scans {
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
     private final int workers;
     private List<Side> routed = List.of(Side.values());
+    private Function<Routes, ShuffleCounts> firstShuffle = this::routeTables;
+    private String mappingWorker;
     private int reductions;
     private final Map<Fetch, List<Frame>> deferredRows = new HashMap<>();
     private boolean keptDeferredRows;
@@ -117,6 +124,27 @@ final class MemoryCluster implements Stages, Scans {
 
     Optional<BroadcastPlan> planBroadcast(Profile profile) {
         return BroadcastPlanner.plan(new Planner(spec, Both.of(side -> 60.0)), profile, this, workers);
+    }
+
+    /** Has the first shuffle route what these mappers give, by their number and worker, in place of the tables. */
+    void routeOnly(List<TaskCost> costs, List<Volume> scanned, BiFunction<Integer, String, List<Mapper.Input>> inputs) {
+        firstShuffle = routes -> {
+            ShuffleCounts counts = route(routes, costs, (mapper, resources) -> inputs.apply(mapper, mappingWorker));
+            counts.scanned(scanned);
+            return counts;
+        };
+    }
+
+    RowAccounting accounting() {
+        return accounting;
+    }
+
+    Scheduler scheduler() {
+        return scheduler;
+    }
+
+    Consumer<OutputBatch> result() {
+        return result;
     }
 
     Set<CodePath> paths() {
@@ -173,6 +201,10 @@ final class MemoryCluster implements Stages, Scans {
 
     @Override
     public ShuffleCounts routeInput(Routes routes) {
+        return firstShuffle.apply(routes);
+    }
+
+    private ShuffleCounts routeTables(Routes routes) {
         cover(CodePath.RANGES_FROM_PROFILE, hasRanges(routes));
         List<TaskCost> costs = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
@@ -297,6 +329,7 @@ final class MemoryCluster implements Stages, Scans {
         ShuffleCounts counts = new ShuffleCounts(routes, costs.size(), !spec.isLazy());
         Map<Integer, List<Frame>> shuffle = new HashMap<>();
         scheduler.run(costs, (task, worker) -> {
+            mappingWorker = worker;
             List<Frame> frames = new ArrayList<>();
             do {
                 frames.clear();
@@ -360,7 +393,7 @@ final class MemoryCluster implements Stages, Scans {
                 () -> {});
     }
 
-    private static Mapper.Input input(Side side, Iterator<Batch> batches) {
+    static Mapper.Input input(Side side, Iterator<Batch> batches) {
         return new Mapper.Input(side, batches, (batch, row) -> "");
     }
 

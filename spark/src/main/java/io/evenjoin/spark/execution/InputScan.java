@@ -133,8 +133,7 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
         });
     }
 
-    private static RDD<BatchSource> sources(
-            Side side, JoinInput input, SideLayout layout, JoinSpec spec, Coverage coverage) {
+    static RDD<BatchSource> sources(Side side, JoinInput input, SideLayout layout, JoinSpec spec, Coverage coverage) {
         // The one partition of an input without rows has no source.
         return new MappedRdd<>(
                 input.sources(layout.scanned(), spec.dictionaries().on(side), spec.tuning(), coverage),

@@ -26,6 +26,7 @@ import io.evenjoin.core.size.TileSizeEstimator;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
+import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.spark.metrics.ApplicationMetrics;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -72,11 +74,13 @@ public final class JoinRun implements AutoCloseable {
     private final long reportedMatchBytes;
     private final ProfiledInputs inputs;
     private final String keysFirstMode;
+    private final String sharedTableMode;
     private final Resumption.Mode resumeMode;
     private final WaveProgress progress;
     private final WavePlanner waves;
     private final long startNanos = System.nanoTime();
     private Optional<KeysFirstPlan> keysFirstPlan = Optional.empty();
+    private Optional<StreamPlan> streamPlan = Optional.empty();
     private DoubleConsumer pairsListener = pairs -> {};
 
     /**
@@ -113,6 +117,10 @@ public final class JoinRun implements AutoCloseable {
         reportedMatchBytes = MatchShuffle.reportedBytes(spark, conf);
         accounting = new RowAccounting(spec);
         resumeMode = Resumption.Mode.of(conf);
+        boolean needsShuffle =
+                List.of("filter", "bits").contains(keysFirstMode) || resumeMode == Resumption.Mode.ALWAYS;
+        String wanted = Setting.SHARED_TABLE.choice(conf, "auto", "never", "left", "right");
+        sharedTableMode = wanted.equals("auto") && needsShuffle ? "never" : wanted;
         this.progress = new WaveProgress(progress);
         timeline = new Timeline(spark, spec, this.progress);
         runner = new StageRunner(spark, conf, workers, plannedWorkers, accounting.loads(), timeline);
@@ -129,15 +137,19 @@ public final class JoinRun implements AutoCloseable {
     public SizeForecast predict(Profile profile, TileSizeEstimator tileSizes) {
         return new SizePrediction(spark, runner, operands, inputs)
                 .forecast(profile, tileSizes, () -> workers.now().size())
-                .with(inputs.keysFirst(keysFirstMode, profile)
-                        .map(chosen -> chosen.plan().forecast(profile))
+                .with(toStream(profile)
+                        .map(chosen -> chosen.forecast(profile))
+                        .or(() -> inputs.keysFirst(keysFirstMode, profile)
+                                .map(chosen -> chosen.plan().forecast(profile)))
                         .orElse(KeysFirstReport.NONE));
     }
 
     /** Runs stages that ask the workers for their free space and sample some rows, to predict the size of the shuffle. */
     public DiskForecast predictDisks(Profile profile) {
-        Optional<Profile> kept = inputs.keysFirst(keysFirstMode, profile)
-                .map(chosen -> chosen.plan().kept(profile, Both.of(side -> null), spec.tuning()));
+        Optional<Profile> kept = toStream(profile)
+                .map(StreamedJoin.Choice::routed)
+                .or(() -> inputs.keysFirst(keysFirstMode, profile)
+                        .map(chosen -> chosen.plan().kept(profile, Both.of(side -> null), spec.tuning())));
         return waves.forecast(planner(profile), kept.orElse(profile), kept.isPresent());
     }
 
@@ -152,6 +164,15 @@ public final class JoinRun implements AutoCloseable {
     public <R extends Serializable> JoinOutcome<R> join(
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks, Optional<WorkRecord<R>> record) {
         Resumption<R> resumption = new Resumption<>(record, resumeMode, spec, profile, startNanos);
+        Optional<StreamedJoin> streamed = toStream(profile)
+                .filter(chosen -> !resumption.hasEarlierWork()
+                        && waves.plan(planner(profile), chosen.routed(), /* keysFirst= */ true, KeyRanges.ALL)
+                                        .size()
+                                == 1)
+                .flatMap(inputs::build);
+        if (streamed.isPresent()) {
+            return stream(streamed.get(), profile, projection, sinks);
+        }
         JoinSpec withIds = inputs.withDictionaries();
         SparkScans scans = inputs.scans(withIds);
         Optional<KeysFirst> keysFirst = resumption
@@ -196,20 +217,10 @@ public final class JoinRun implements AutoCloseable {
                                     planner(profile),
                                     routed.profile(),
                                     stages,
-                                    () -> ofMappers
-                                            .winners()
-                                            .values()
-                                            .forEach(task ->
-                                                    output.count(task.padded().worker(), task.result()))));
-            check.run();
+                                    () -> output.count(ofMappers)));
             List<Projected<R>> results = new ArrayList<>(stages.taskResults());
             ofMappers.winners().values().forEach(task -> results.add(task.result()));
-            return resumption.withEarlierWork(new JoinOutcome<>(
-                    results.stream().map(Projected::result).toList(),
-                    report(stages)
-                            .withProjected(results.stream()
-                                    .mapToLong(Projected::addedRows)
-                                    .sum())));
+            return resumption.withEarlierWork(checked(results, stages));
         } finally {
             stages.tables().close();
         }
@@ -272,6 +283,50 @@ public final class JoinRun implements AutoCloseable {
     public void close() {
         timeline.close();
         inputs.close();
+    }
+
+    private Optional<StreamedJoin.Choice> toStream(Profile profile) {
+        return inputs.toStream(
+                sharedTableMode,
+                profile,
+                Math.max(spec.tuning().workers(), workers.now().size()));
+    }
+
+    /** Runs a join whose table has been built. It has one wave, and records nothing from which it could be resumed. */
+    private <R extends Serializable> JoinOutcome<R> stream(
+            StreamedJoin join, Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
+        streamPlan = Optional.of(join.plan());
+        Supplier<MapperOutput<Projected<R>>> ownSinks = () -> new MapperOutput<>(
+                spark,
+                ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows()),
+                runner.clock(),
+                FinishedSplits.NONE);
+        MapperOutput<Projected<R>> ofMappers = ownSinks.get();
+        MapperOutput<Projected<R>> ofTable = ownSinks.get();
+        ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, /* mayRepack= */ true, accounting.loads());
+        KeysFirst.Routed routed = join.routed(ofMappers);
+        try (RoutedTables tables = routed.tables()) {
+            SparkStages<Projected<R>> stages = stages(tables, output);
+            List<Projected<R>> results = new ArrayList<>();
+            Rounds.run(planner(profile), routed.profile(), stages, accounting, () -> {
+                results.addAll(output.count(ofMappers));
+                join.account(ofMappers, accounting);
+                return List.of();
+            });
+            results.addAll(stages.taskResults());
+            join.padTable(ofTable, accounting);
+            results.addAll(output.count(ofTable));
+            return checked(results, stages);
+        }
+    }
+
+    private <R extends Serializable> JoinOutcome<R> checked(List<Projected<R>> results, SparkStages<?> stages) {
+        check.run();
+        return new JoinOutcome<>(
+                results.stream().map(Projected::result).toList(),
+                report(stages)
+                        .withProjected(
+                                results.stream().mapToLong(Projected::addedRows).sum()));
     }
 
     /** For a join whose mappers have no output. */
@@ -340,6 +395,7 @@ public final class JoinRun implements AutoCloseable {
                 accounting.loads().largestScan(),
                 keysFirstPlan
                         .map(plan -> plan.report(accounting.unroutedRows()))
+                        .or(() -> streamPlan.map(plan -> plan.report(accounting.unroutedRows())))
                         .orElse(KeysFirstReport.NONE));
     }
 }

@@ -56,9 +56,20 @@ record KeysFirst(
             Operands operands,
             Both<JoinInput> inputs) {
 
+        Optional<KeysFirstPlan> chosen = mode.equals("never")
+                ? Optional.empty()
+                : planner(spark, spec, profile, inputs)
+                        .flatMap(planner -> mode.equals("auto")
+                                ? planner.best()
+                                : planner.forced(Form.valueOf(mode.toUpperCase(Locale.ROOT))));
+        return chosen.map(plan -> of(spark, runner, spec, operands, inputs, plan));
+    }
+
+    /** Returns nothing unless evenjoin reads both sides itself. */
+    static Optional<KeysFirstPlanner> planner(
+            SparkContext spark, JoinSpec spec, Profile profile, Both<JoinInput> inputs) {
         Tuning tuning = spec.tuning();
-        if (mode.equals("never")
-                || inputs.left().sizesByPartition(tuning).isEmpty()
+        if (inputs.left().sizesByPartition(tuning).isEmpty()
                 || inputs.right().sizesByPartition(tuning).isEmpty()) {
             return Optional.empty();
         }
@@ -68,7 +79,7 @@ record KeysFirst(
                 || (!inputs.left().isFiltered() && !inputs.right().isFiltered());
         // A lazy join would scan its files again as its rows are read. Spark's overwrite may have deleted them by then.
         boolean mayPad = hasSplits && !spec.isLazy() && !spec.hasUnplannedOutput();
-        KeysFirstPlanner planner = new KeysFirstPlanner(
+        return Optional.of(new KeysFirstPlanner(
                 spec,
                 profile,
                 Both.of(side -> new KeysFirstPlanner.Input(
@@ -76,10 +87,7 @@ record KeysFirst(
                                 .reduce(Volume.NONE, Volume::plus),
                         inputs.on(side).storedBytes(),
                         mayPad && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores())))),
-                TaskResults.limitBytes(spark));
-        Optional<KeysFirstPlan> chosen =
-                mode.equals("auto") ? planner.best() : planner.forced(Form.valueOf(mode.toUpperCase(Locale.ROOT)));
-        return chosen.map(plan -> of(spark, runner, spec, operands, inputs, plan));
+                TaskResults.limitBytes(spark)));
     }
 
     static KeysFirst of(

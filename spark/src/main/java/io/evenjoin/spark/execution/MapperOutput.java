@@ -6,14 +6,15 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.join.PaddedBatches;
 import io.evenjoin.core.progress.FinishedSplits;
+import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
-import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.stage.TaskClock;
 import java.io.Serializable;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +24,7 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.util.CollectionAccumulator;
 
 /**
- * The sinks of the map tasks that pad their rows without a partner themselves. A map task has no result, so an
+ * The sinks of the map tasks that pad or join rows themselves. A map task has no result, so an
  * accumulator carries that of its sink. The first successful attempt of each task counts. One that runs again for its
  * shuffle blocks writes nothing, and whatever any other has written is never committed. Nor does a task write
  * whose split an earlier run has finished.
@@ -91,6 +92,10 @@ final class MapperOutput<R> implements Serializable {
         return winners().containsKey(task) ? winners().get(task).padded() : Padded.NONE;
     }
 
+    List<Padded> written() {
+        return winners().values().stream().map(Written::padded).toList();
+    }
+
     Attempt open(JoinSpec spec, Side side, TaskContext context) {
         return new Attempt(spec, side, context);
     }
@@ -112,7 +117,13 @@ final class MapperOutput<R> implements Serializable {
         }
 
         void pad(Batch batch, int[] positions, int count) {
-            if (isSettled || count == 0 || writtenEarlier.get(context.partitionId())) {
+            if (writes()) {
+                padding.of(batch, positions, count).forEach(this::accept);
+            }
+        }
+
+        void accept(OutputBatch output) {
+            if (!writes()) {
                 return;
             }
             long startNanos = System.nanoTime();
@@ -122,12 +133,9 @@ final class MapperOutput<R> implements Serializable {
                     close();
                 });
             }
-            OutputBatches outputs = padding.of(batch, positions, count);
-            for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
-                written = written.plus(new Volume(0, output.bytes()));
-                sink.accept(output);
-            }
-            written = written.plus(new Volume(count, 0));
+            written =
+                    written.plus(new Volume(output instanceof Candidates ? 0 : (double) output.rows(), output.bytes()));
+            sink.accept(output);
             clock.wroteSince(startNanos);
         }
 
@@ -143,6 +151,10 @@ final class MapperOutput<R> implements Serializable {
                         new Padded(ExecutorState.self().name(), written),
                         result));
             }
+        }
+
+        private boolean writes() {
+            return !isSettled && !writtenEarlier.get(context.partitionId());
         }
 
         private void close() {

@@ -43,6 +43,7 @@ final class ProfiledInputs implements AutoCloseable {
     private final FutureTask<JoinSpec> withDictionaries = new FutureTask<>(this::chooseDictionaries);
     private Both<JoinInput> inputs;
     private Optional<ProfileShuffle> profileShuffle = Optional.empty();
+    private Optional<StreamedJoin> streamed = Optional.empty();
     private Both<List<Long>> rowsByScanTask = InputScan.NOT_COUNTED;
 
     interface ScanPass<T> extends Serializable {
@@ -173,6 +174,17 @@ final class ProfiledInputs implements AutoCloseable {
         return KeysFirst.of(spark, runner, withDictionaries(), operands, inputs, plan);
     }
 
+    /** Runs no stage. See {@link StreamedJoin.Choice#of}. */
+    Optional<StreamedJoin.Choice> toStream(String mode, Profile profile, int workers) {
+        return StreamedJoin.Choice.of(spark, mode, spec, profile, inputs, workers);
+    }
+
+    /** Builds the table, which lasts until these inputs are closed. Returns nothing if the join must be shuffled after all. */
+    Optional<StreamedJoin> build(StreamedJoin.Choice choice) {
+        streamed = Optional.of(new StreamedJoin(spark, runner, withDictionaries(), operands, inputs, choice));
+        return streamed.filter(StreamedJoin::build);
+    }
+
     Planner planner(Profile profile) {
         return new Planner(spec, Both.of(side -> rowBytes(side, profile.rows().on(side))));
     }
@@ -189,5 +201,6 @@ final class ProfiledInputs implements AutoCloseable {
     @Override
     public void close() {
         profileShuffle.ifPresent(ProfileShuffle::remove);
+        streamed.ifPresent(StreamedJoin::close);
     }
 }

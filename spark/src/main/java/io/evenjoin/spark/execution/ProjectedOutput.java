@@ -3,11 +3,13 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.WorkUnit;
+import io.evenjoin.spark.execution.TaskOutput.Attempt;
 import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.stage.ClaimingTask;
 import io.evenjoin.spark.stage.MappedRdd;
+import java.util.List;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 
@@ -58,7 +60,15 @@ public final class ProjectedOutput<R> implements TaskOutput<Projected<R>> {
         count(winner.finished().worker(), winner.result());
     }
 
-    void count(String worker, Projected<R> task) {
+    /** Counts the winning attempts of tasks that had sinks of their own, and returns their results. */
+    List<Projected<R>> count(MapperOutput<Projected<R>> tasks) {
+        tasks.winners().values().forEach(task -> count(task.padded().worker(), task.result()));
+        return tasks.winners().values().stream()
+                .map(MapperOutput.Written::result)
+                .toList();
+    }
+
+    private void count(String worker, Projected<R> task) {
         loads.addOutput(worker, new Volume((double) task.addedRows(), task.addedBytes()));
     }
 

@@ -9,13 +9,13 @@ import io.evenjoin.core.filter.KeyedRows;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows;
+import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.ToIntBiFunction;
-import java.util.function.UnaryOperator;
 import org.apache.spark.TaskContext;
 
 /** One split in a task, of which either the rows that may have a partner can be read, or all the others. */
@@ -99,41 +99,25 @@ final class TestedRows {
         return Iterators.thenRun(InputScan.withComputed(scanned, layout, spec.tuning(), context), test::end);
     }
 
-    /** No row may go unseen if the answers go by position, or if a computed column may have an error to count. */
+    /** No row may go unseen if the answers go by position. */
     private List<RowSelector.Range> ranges() {
-        return plan.form() == KeysFirstPlan.Form.FILTER && layout.computed().isEmpty() ? test.ranges() : List.of();
+        return plan.form() == KeysFirstPlan.Form.FILTER ? test.ranges() : List.of();
     }
 
-    private final class Selector implements RowSelector {
-        private final SideLayout lead = layout.keysAndBand();
-        private final UnaryOperator<Batch> columnComputer =
-                lead.columnComputer(spec.tuning().batchRows());
+    private final class Selector extends KeySelector {
         private final ToIntBiFunction<KeyedRows, int[]> choice;
-        private final List<Range> ranges;
 
         Selector(ToIntBiFunction<KeyedRows, int[]> choice, List<Range> ranges) {
+            super(layout, spec.tuning(), ranges);
             this.choice = choice;
-            this.ranges = ranges;
         }
 
         @Override
-        public List<Integer> leadColumns() {
-            return lead.scanned().stream()
-                    .map(column -> SideLayout.indexOf(column, layout.scanned()))
-                    .toList();
-        }
-
-        @Override
-        public int select(Batch batch, int[] kept) {
-            int count = choice.applyAsInt(keyed.load(spec, side, lead.key(), columnComputer.apply(batch)), kept);
+        int select(Batch batch, Key key, int[] kept) {
+            int count = choice.applyAsInt(keyed.load(spec, side, key, batch), kept);
             seen += batch.rows();
             leftOut += batch.rows() - count;
             return count;
-        }
-
-        @Override
-        public List<Range> ranges() {
-            return ranges;
         }
 
         @Override

@@ -127,8 +127,12 @@ public record ReportPage(String name, Manifest manifest, boolean redacted) {
                 count(counts.padding()),
                 manifest.packed() ? " The other " + count(counts.packed().pairs()) + " are packed." : "",
                 keysFirst.exists()
-                        ? " Before the shuffle, %s left out %s left and %s right rows without a partner."
-                                .formatted(keysFirst.means(), count(keysFirst.leftRows()), count(keysFirst.rightRows()))
+                        ? " Before the shuffle, %s left out %s left and %s right %s."
+                                .formatted(
+                                        keysFirst.means(),
+                                        count(keysFirst.leftRows()),
+                                        count(keysFirst.rightRows()),
+                                        keysFirst.rows())
                         : "");
     }
 

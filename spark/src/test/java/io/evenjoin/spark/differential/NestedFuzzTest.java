@@ -88,6 +88,9 @@ class NestedFuzzTest {
         SqlFuzzTest.applySettings(sessions, dice);
         sessions.set(Setting.NESTED_LEAVES.key(), "true");
         sessions.set(Setting.KEYS_FIRST.key(), dice.pick("never", "filter", "bits"));
+        sessions.set(
+                Setting.SHARED_TABLE.key(),
+                List.of("auto", "left", "auto", "right").get(Math.floorMod(dice.seed(), 4)));
         sessions.set("spark.sql.parquet.outputTimestampType", dice.pick("TIMESTAMP_MICROS", "INT96"));
         Stream.of("datetime", "int96")
                 .forEach(kind -> sessions.set("spark.sql.parquet." + kind + "RebaseModeInRead", "CORRECTED"));

@@ -186,6 +186,9 @@ class SqlFuzzTest {
                 Setting.KEYS_FIRST.key(), List.of("auto", "filter", "bits").get(Math.floorMod(dice.seed() / 5, 3)));
         settings.put(Setting.RESUME.key(), dice.seed() % 7 < 2 ? "always" : "auto");
         settings.put(Setting.WAVES.key(), dice.seed() % 7 % 5 == 1 ? "2" : "auto");
+        settings.put(
+                Setting.SHARED_TABLE.key(),
+                List.of("auto", "left", "auto", "right").get(Math.floorMod(dice.seed() / 3, 4)));
         settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
         settings.put(Setting.CLAIM_UNITS.key(), dice.pick(true, true, false));
         return apply(sessions, settings);

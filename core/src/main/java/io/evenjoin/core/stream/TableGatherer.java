@@ -1,0 +1,176 @@
+package io.evenjoin.core.stream;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.BytesColumn;
+import io.evenjoin.core.batch.Column;
+import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.LongColumn;
+import io.evenjoin.core.batch.Words;
+import io.evenjoin.core.spec.Tuning;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.roaringbitmap.IntIterator;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Copies rows of a table into a batch, in arrays that it reuses. It belongs to one task. Each loop reads one array of
+ * one column and hardly branches, so that its cache misses overlap.
+ */
+public final class TableGatherer {
+    private static final int CACHES_PER_BATCH = 8;
+
+    private final TableRows table;
+    private final Target[] targets;
+    private int[] starts = {};
+    private long[] rowSizes = {};
+
+    /** The arrays of one column. Each is made when it is first needed. */
+    private static final class Target {
+        long[] numbers;
+        int[] ids;
+        int[] offsets;
+        boolean[] nulls;
+        byte[] text = new byte[BytesColumn.SLACK_BYTES];
+    }
+
+    public TableGatherer(SharedTable table) {
+        this(table.rows);
+    }
+
+    TableGatherer(TableRows table) {
+        this.table = table;
+        targets = new Target[table.columns.size()];
+        Arrays.setAll(targets, column -> new Target());
+    }
+
+    /** The size at which a batch of gathered rows ends. */
+    static long batchBytes(Tuning tuning) {
+        return CACHES_PER_BATCH * tuning.cacheBytes();
+    }
+
+    /** Returns the rows with the ids at {@code ids[from .. to)}, as a batch that is valid until the next call. */
+    public Batch gather(int[] ids, int from, int to) {
+        int count = to - from;
+        if (starts.length < count) {
+            starts = new int[Math.max(count, Math.min(2 * count, table.tuning.batchRows()))];
+            rowSizes = new long[starts.length];
+            Arrays.setAll(targets, column -> new Target());
+        }
+        for (int i = from; i < to; i++) {
+            rowSizes[i - from] = table.rowBytes(ids[i]);
+        }
+        Column[] columns = new Column[targets.length];
+        Arrays.setAll(columns, index -> gather(table.columns.get(index), targets[index], ids, from, to));
+        return new Batch(count, List.of(columns), rowSizes);
+    }
+
+    /** Returns these rows in batches of bounded size, each valid until the next is asked for. */
+    public Iterator<Batch> batches(RoaringBitmap rows) {
+        IntIterator remaining = rows.getIntIterator();
+        int[] ids =
+                new int[Math.min(rows.getCardinality(), Batch.rowsFitting(targets.length, table.tuning.batchRows()))];
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return remaining.hasNext();
+            }
+
+            @Override
+            public Batch next() {
+                int count = 0;
+                for (long room = batchBytes(table.tuning); room > 0 && count < ids.length && remaining.hasNext(); ) {
+                    ids[count] = remaining.next();
+                    room -= table.rowBytes(ids[count++]);
+                }
+                return gather(ids, 0, count);
+            }
+        };
+    }
+
+    private Column gather(TableRows.TableColumn column, Target target, int[] ids, int from, int to) {
+        if (column.hasNulls()) {
+            target.nulls = target.nulls == null ? new boolean[starts.length] : target.nulls;
+        }
+        boolean[] nulls =
+                column.hasNulls() && gatherNulls(column.chunks(), ids, from, to, target.nulls) ? target.nulls : null;
+        if (column.type() == ColumnType.LONG) {
+            target.numbers = target.numbers == null ? new long[starts.length] : target.numbers;
+            gatherNumbers(column.chunks(), ids, from, to, target.numbers);
+            return new LongColumn(target.numbers, nulls);
+        }
+        BytesColumn text = gatherText(column, target, ids, from, to, nulls);
+        if (column.dictionary() == null) {
+            return text;
+        }
+        target.ids = target.ids == null ? new int[starts.length] : target.ids;
+        gatherIds(column.chunks(), ids, from, to, target.ids);
+        return new DictionaryColumn(column.dictionary(), target.ids, text);
+    }
+
+    private BytesColumn gatherText(
+            TableRows.TableColumn column, Target target, int[] ids, int from, int to, boolean[] nulls) {
+        target.offsets = target.offsets == null ? new int[starts.length + 1] : target.offsets;
+        if (column.fixedLength() == 0) {
+            return new BytesColumn(target.offsets, target.text, nulls, 0);
+        }
+        int length = findTexts(column.chunks(), ids, from, to, starts, target.offsets);
+        if (target.text.length - BytesColumn.SLACK_BYTES < length) {
+            target.text = new byte[Math.addExact(length, Math.min(length / 2, 1 << 20) + BytesColumn.SLACK_BYTES)];
+        }
+        if (length > 0) {
+            copyTexts(column.chunks(), ids, from, to, starts, target.offsets, target.text);
+        }
+        return new BytesColumn(target.offsets, target.text, nulls, length == 0 ? 0 : column.fixedLength());
+    }
+
+    private static boolean gatherNulls(StoredColumn[] chunks, int[] ids, int from, int to, boolean[] nulls) {
+        boolean any = false;
+        for (int i = from; i < to; i++) {
+            boolean[] stored = chunks[ids[i] >>> TableChunk.ROW_BITS].nulls();
+            boolean isNull = false;
+            if (stored != null) {
+                isNull = stored[TableChunk.positionOf(ids[i])];
+            }
+            nulls[i - from] = isNull;
+            any |= isNull;
+        }
+        return any;
+    }
+
+    private static void gatherNumbers(StoredColumn[] chunks, int[] ids, int from, int to, long[] numbers) {
+        for (int i = from; i < to; i++) {
+            numbers[i - from] = chunks[ids[i] >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(ids[i]));
+        }
+    }
+
+    private static void gatherIds(StoredColumn[] chunks, int[] ids, int from, int to, int[] dictionaryIds) {
+        for (int i = from; i < to; i++) {
+            dictionaryIds[i - from] =
+                    (int) chunks[ids[i] >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(ids[i]));
+        }
+    }
+
+    /** Notes where each text starts in its chunk and in the batch, and returns the length of them all. */
+    private static int findTexts(StoredColumn[] chunks, int[] ids, int from, int to, int[] starts, int[] offsets) {
+        long end = 0;
+        for (int i = from; i < to; i++) {
+            StoredColumn chunk = chunks[ids[i] >>> TableChunk.ROW_BITS];
+            int row = TableChunk.positionOf(ids[i]);
+            int start = chunk.start(row);
+            end += chunk.start(row + 1) - start;
+            starts[i - from] = start;
+            offsets[i - from + 1] = (int) end;
+        }
+        return Math.toIntExact(end);
+    }
+
+    private static void copyTexts(
+            StoredColumn[] chunks, int[] ids, int from, int to, int[] starts, int[] offsets, byte[] text) {
+        for (int row = 0; row < to - from; row++) {
+            byte[] source = chunks[ids[from + row] >>> TableChunk.ROW_BITS].text();
+            Words.copyWithSlack(source, starts[row], text, offsets[row], offsets[row + 1] - offsets[row]);
+        }
+    }
+}
