@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.CoalescedMapperPartitionSpec;
 import org.apache.spark.sql.execution.CoalescedPartitionSpec;
@@ -15,11 +16,19 @@ import org.apache.spark.sql.execution.PartialReducerPartitionSpec;
 import org.apache.spark.sql.execution.ShufflePartitionSpec;
 import org.apache.spark.sql.execution.ShuffledRowRDD;
 import org.apache.spark.sql.execution.ShuffledRowRDDPartition;
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.execution.metric.SQLMetric;
+import org.apache.spark.sql.execution.metric.SQLShuffleReadMetricsReporter;
+import org.apache.spark.sql.types.StructType;
 import scala.collection.Iterator;
+import scala.collection.immutable.Map;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag$;
 
-/** The partitions of a shuffle of Spark's, each with its rows in the order of the map tasks. Spark's partition class is private. */
+/**
+ * The partitions of a shuffle of Spark's, each with its rows in the order of the map tasks. Small blocks are fetched together and
+ * sorted, and large ones streamed from one map task after another. Spark's partition class is private.
+ */
 public final class MapperOrderRdd extends RDD<InternalRow> {
     private static final long serialVersionUID = 1;
 
@@ -28,11 +37,15 @@ public final class MapperOrderRdd extends RDD<InternalRow> {
 
     private final ShuffledRowRDD shuffled;
     private final int mappers;
+    private final StructType schema;
+    private final Map<String, SQLMetric> readMetrics;
 
-    public MapperOrderRdd(ShuffledRowRDD shuffled) {
+    public MapperOrderRdd(ShuffledRowRDD shuffled, ShuffleExchangeExec exchange) {
         super(shuffled, ClassTag$.MODULE$.apply(InternalRow.class));
         this.shuffled = shuffled;
         mappers = shuffled.dependency().rdd().getNumPartitions();
+        schema = exchange.schema();
+        readMetrics = exchange.readMetrics();
     }
 
     @Override
@@ -42,7 +55,15 @@ public final class MapperOrderRdd extends RDD<InternalRow> {
 
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
-        List<PartialMapperPartitionSpec> outputs = byMapper(((ShuffledRowRDDPartition) partition).spec());
+        ShuffleBlocks blocks = blocksOf(((ShuffledRowRDDPartition) partition).spec());
+        if (blocks.areWorthSorting()) {
+            var metrics =
+                    new SQLShuffleReadMetricsReporter(task.taskMetrics().createTempShuffleReadMetrics(), readMetrics);
+            return blocks.sortedRows(schema, task, metrics);
+        }
+        List<PartialMapperPartitionSpec> outputs = IntStream.range(blocks.firstMapper(), blocks.endMapper())
+                .mapToObj(mapper -> new PartialMapperPartitionSpec(mapper, blocks.firstReducer(), blocks.endReducer()))
+                .toList();
         Queue<PartialMapperPartitionSpec> unopened = new ArrayDeque<>(outputs);
         Queue<Iterator<InternalRow>> open = new ArrayDeque<>();
         return CollectionConverters.asScala(outputs.iterator()).flatMap(next -> {
@@ -53,23 +74,20 @@ public final class MapperOrderRdd extends RDD<InternalRow> {
         });
     }
 
-    private List<PartialMapperPartitionSpec> byMapper(ShufflePartitionSpec blocks) {
+    private ShuffleBlocks blocksOf(ShufflePartitionSpec blocks) {
+        ShuffleHandle shuffle = shuffled.dependency().shuffleHandle();
         if (blocks instanceof CoalescedPartitionSpec some) {
-            return byMapper(0, mappers, some.startReducerIndex(), some.endReducerIndex());
+            return new ShuffleBlocks(shuffle, 0, mappers, some.startReducerIndex(), some.endReducerIndex());
         }
         if (blocks instanceof PartialReducerPartitionSpec some) {
-            return byMapper(some.startMapIndex(), some.endMapIndex(), some.reducerIndex(), some.reducerIndex() + 1);
+            return new ShuffleBlocks(
+                    shuffle, some.startMapIndex(), some.endMapIndex(), some.reducerIndex(), some.reducerIndex() + 1);
         }
         if (blocks instanceof CoalescedMapperPartitionSpec some) {
-            return byMapper(some.startMapIndex(), some.endMapIndex(), 0, some.numReducers());
+            return new ShuffleBlocks(shuffle, some.startMapIndex(), some.endMapIndex(), 0, some.numReducers());
         }
-        return List.of((PartialMapperPartitionSpec) blocks);
-    }
-
-    private static List<PartialMapperPartitionSpec> byMapper(
-            int firstMapper, int endMapper, int firstReducer, int endReducer) {
-        return IntStream.range(firstMapper, endMapper)
-                .mapToObj(mapper -> new PartialMapperPartitionSpec(mapper, firstReducer, endReducer))
-                .toList();
+        PartialMapperPartitionSpec one = (PartialMapperPartitionSpec) blocks;
+        return new ShuffleBlocks(
+                shuffle, one.mapIndex(), one.mapIndex() + 1, one.startReducerIndex(), one.endReducerIndex());
     }
 }

@@ -7,7 +7,7 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, ShuffledRowRDD, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, ShuffleQueryStageExec}
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.exchange.{ReusedExchangeExec, ShuffleExchangeExec}
 
 /**
  * Gives the uses of one operator their rows in the same order; see [[TagOrderedFetches]]. On a cluster, Spark hands a task
@@ -26,17 +26,19 @@ object FetchInOrder extends ColumnarRule {
   }
 
   private def read(shuffle: SparkPlan, isWanted: Boolean): SparkPlan =
-    if (isWanted && isSparks(shuffle) && !shuffle.session.sparkContext.isLocal) FetchInOrderExec(shuffle) else shuffle
+    if (isWanted && sparksExchange(shuffle).nonEmpty && !shuffle.session.sparkContext.isLocal) FetchInOrderExec(shuffle) else shuffle
 
-  private def isSparks(shuffle: SparkPlan): Boolean = shuffle match {
-    case read: AQEShuffleReadExec => isSparks(read.child)
-    case stage: ShuffleQueryStageExec => isSparks(stage.shuffle)
-    case _ => shuffle.isInstanceOf[ShuffleExchangeExec]
+  private[rerun] def sparksExchange(shuffle: SparkPlan): Option[ShuffleExchangeExec] = shuffle match {
+    case read: AQEShuffleReadExec => sparksExchange(read.child)
+    case reused: ReusedExchangeExec => sparksExchange(reused.child)
+    case stage: ShuffleQueryStageExec => sparksExchange(stage.shuffle)
+    case _ => Some(shuffle).collect { case exchange: ShuffleExchangeExec => exchange }
   }
 }
 
 final case class FetchInOrderExec(child: SparkPlan) extends RowCheckExec {
-  override protected def doExecute(): RDD[InternalRow] = new MapperOrderRdd(child.execute().asInstanceOf[ShuffledRowRDD])
+  override protected def doExecute(): RDD[InternalRow] =
+    new MapperOrderRdd(child.execute().asInstanceOf[ShuffledRowRDD], FetchInOrder.sparksExchange(child).get)
 
   override protected def withNewChildInternal(newChild: SparkPlan): FetchInOrderExec = copy(child = newChild)
 }

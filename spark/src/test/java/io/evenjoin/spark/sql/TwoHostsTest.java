@@ -67,6 +67,19 @@ class TwoHostsTest {
         assertThat(both.queryExecution().executedPlan().toString()).contains("EvenJoin", "FetchInOrder");
     }
 
+    /** The use that reads e has large blocks, which are streamed. The other's small ones are fetched together and sorted. */
+    @Test
+    void alsoIfOnlyOneUseHasLargeBlocks() {
+        Dataset<Row> both = spark.sql("""
+                WITH t AS (SELECT id, id % 100 k, transform(sequence(1, 20), i -> sha2(id || i, 512)) e FROM range(0, 6000, 1, 12)),
+                side AS (SELECT id, e, lag(id, 1, -1) OVER (PARTITION BY k ORDER BY k) d FROM t)
+                SELECT a.d, b.d, hash(a.e) FROM side a JOIN side b USING (id)""");
+
+        assertThat(both.collectAsList())
+                .hasSize(6000)
+                .allMatch(row -> row.get(0).equals(row.get(1)));
+    }
+
     @Test
     void alsoUnderAThirdAggregateOfTheSameTable() {
         Dataset<Row> total = spark.sql("""
