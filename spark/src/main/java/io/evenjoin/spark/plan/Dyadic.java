@@ -1,19 +1,11 @@
 package io.evenjoin.spark.plan;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 
-/** An integer times a power of two. Every finite double is one, and so are their sums and products, without rounding. */
+/** An integer times a power of two. Sums and products of such numbers need no rounding. */
 record Dyadic(BigInteger digits, int exponent) {
-    static final Dyadic ZERO = new Dyadic(BigInteger.ZERO, 0);
-    private static final int FRACTION_BITS = 52;
-
-    static Dyadic of(double finite) {
-        int exponent = Math.getExponent(finite) - FRACTION_BITS;
-        return finite == 0 ? ZERO : new Dyadic(BigInteger.valueOf((long) Math.scalb(finite, -exponent)), exponent);
+    static Dyadic of(long integer) {
+        return new Dyadic(BigInteger.valueOf(integer), 0);
     }
 
     Dyadic plus(Dyadic other) {
@@ -26,22 +18,12 @@ record Dyadic(BigInteger digits, int exponent) {
         return new Dyadic(digits.multiply(other.digits), exponent + other.exponent);
     }
 
-    BigDecimal toDecimal() {
-        return exponent >= 0
-                ? new BigDecimal(digits.shiftLeft(exponent))
-                : new BigDecimal(digits.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
+    Dyadic pow(int power) {
+        return new Dyadic(digits.pow(power), exponent * power);
     }
 
-    void write(DataOutput out) throws IOException {
-        byte[] bytes = digits.toByteArray();
-        out.writeShort(bytes.length);
-        out.write(bytes);
-        out.writeShort(exponent);
-    }
-
-    static Dyadic read(DataInput in) throws IOException {
-        byte[] bytes = new byte[in.readShort()];
-        in.readFully(bytes);
-        return new Dyadic(new BigInteger(bytes), in.readShort());
+    double dividedBy(double divisor) {
+        int excess = Math.max(digits.bitLength() - Double.MAX_EXPONENT, 0);
+        return Math.scalb(digits.shiftRight(excess).doubleValue() / divisor, exponent + excess);
     }
 }

@@ -1,139 +1,83 @@
 package io.evenjoin.spark.plan;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.function.Function;
+import static io.evenjoin.spark.plan.BinnedSum.BASE;
+import static io.evenjoin.spark.plan.BinnedSum.DIGIT_BITS;
+import static io.evenjoin.spark.plan.BinnedSum.NOT_FINITE;
 
-/** Exact sums of the powers of x and y, from which follows the state of each of Spark's aggregates that add doubles. */
+import java.math.BigInteger;
+import java.util.stream.IntStream;
+import org.apache.spark.sql.catalyst.util.ArrayData;
+
+/** Derives the state of Spark's aggregates that add doubles from sums of the powers of x and y. Each is the state of a {@link BinnedSum}. */
 public final class PowerSums {
-    private static final int X = 0;
-    private static final int XX = 1;
-    private static final int Y = 2;
-    private static final int XY = 3;
-    private static final int YY = 4;
-    private static final int XXX = 5;
-    private static final int XXXX = 6;
+    private PowerSums() {}
 
-    /** A field of Spark's state, which needs the sums up to {@code lastSum}. */
-    record Field(int lastSum, Function<PowerSums, Object> value) {}
-
-    /** By their names in Spark. */
-    static final Map<String, Field> FIELDS = Map.ofEntries(
-            field("count", X, all -> all.count),
-            field("n", X, all -> (double) all.count),
-            field("sum", X, all -> all.count == 0 ? null : all.total()),
-            field("avg", X, all -> all.perRow(all.sum(X), 1)),
-            field("xAvg", X, all -> all.perRow(all.sum(X), 1)),
-            field("yAvg", Y, all -> all.perRow(all.sum(Y), 1)),
-            field("m2", XX, all -> all.comoment(XX, X, X)),
-            field("xMk", XX, all -> all.comoment(XX, X, X)),
-            field("ck", XY, all -> all.comoment(XY, X, Y)),
-            field("yMk", YY, all -> all.comoment(YY, Y, Y)),
-            field("m3", XXX, all -> all.moment(new int[] {X, XX, XXX}, 2, -3, 1)),
-            field("m4", XXXX, all -> all.moment(new int[] {X, XX, XXX, XXXX}, -3, 6, -4, 1)));
-
-    private final Dyadic[] sums;
-    private long count;
-
-    /** The sum of the infinities and NaNs, which is the same in any order. */
-    private double notFinite;
-
-    PowerSums(int lastSum) {
-        sums = new Dyadic[lastSum + 1];
-        Arrays.fill(sums, Dyadic.ZERO);
-    }
-
-    void add(double x, double y) {
-        count++;
-        if (!Double.isFinite(x) || !Double.isFinite(y)) {
-            notFinite += x + y;
-            return;
+    /** It rounds only once, unless the sum is over a hundred times its largest term. */
+    public static double total(ArrayData x) {
+        if (!isFinite(x)) {
+            return (x.getLong(1) > 0 ? Double.POSITIVE_INFINITY : 0)
+                    - (x.getLong(2) > 0 ? Double.POSITIVE_INFINITY : 0);
         }
-        for (int sum = 0; sum < sums.length; sum++) {
-            sums[sum] = sums[sum].plus(term(sum, x, y));
-        }
+        long fourth = x.getLong(4);
+        long third = x.getLong(3) + fourth / BASE;
+        long second = x.getLong(2) + third / BASE;
+        long first = x.getLong(1) + second / BASE;
+        double high = (double) first * BASE + (double) (second % BASE);
+        double low = (double) (third % BASE * BASE + fourth % BASE);
+        return Math.scalb(high * BASE * BASE + low, exponent(x));
     }
 
-    void addAll(PowerSums other) {
-        count += other.count;
-        notFinite += other.notFinite;
-        Arrays.setAll(sums, sum -> sums[sum].plus(other.sums[sum]));
-    }
-
-    byte[] toBytes() throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        DataOutputStream out = new DataOutputStream(bytes);
-        out.writeLong(count);
-        out.writeFloat((float) notFinite);
-        for (Dyadic sum : sums) {
-            sum.write(out);
-        }
-        return bytes.toByteArray();
-    }
-
-    static PowerSums fromBytes(int lastSum, byte[] bytes) throws IOException {
-        DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
-        PowerSums all = new PowerSums(lastSum);
-        all.count = in.readLong();
-        all.notFinite = in.readFloat();
-        for (int sum = 0; sum <= lastSum; sum++) {
-            all.sums[sum] = Dyadic.read(in);
-        }
-        return all;
-    }
-
-    private static Dyadic term(int sum, double x, double y) {
-        return switch (sum) {
-            case X -> Dyadic.of(x);
-            case Y -> Dyadic.of(y);
-            case XX -> Dyadic.of(x).times(Dyadic.of(x));
-            case XY -> Dyadic.of(x).times(Dyadic.of(y));
-            case YY -> Dyadic.of(y).times(Dyadic.of(y));
-            case XXX -> Dyadic.of(x).times(term(XX, x, y));
-            case XXXX -> Dyadic.of(x).times(term(XXX, x, y));
-            default -> throw new IllegalArgumentException("No such sum: " + sum);
-        };
-    }
-
-    private double total() {
-        return notFinite == 0 ? sum(X).doubleValue() : notFinite;
+    public static double mean(long count, ArrayData x) {
+        return isFinite(x) ? value(x).dividedBy((double) count) : Double.NaN;
     }
 
     /** The sum of the products of two variables' distances from their means. */
-    private double comoment(int product, int one, int other) {
-        return perRow(sum(product).multiply(BigDecimal.valueOf(count)).subtract(sum(one).multiply(sum(other))), 1);
+    public static double comoment(long count, ArrayData x, ArrayData y, ArrayData xy) {
+        if (!isFinite(xy)) {
+            return Double.NaN;
+        }
+        Dyadic scaled =
+                value(xy).times(Dyadic.of(count)).plus(value(x).times(value(y)).times(Dyadic.of(-1)));
+        return scaled.dividedBy((double) Math.max(count, 1));
+    }
+
+    public static double thirdMoment(long count, ArrayData x, ArrayData xx, ArrayData xxx) {
+        return moment(count, new ArrayData[] {x, xx, xxx}, 2, -3, 1);
+    }
+
+    public static double fourthMoment(long count, ArrayData x, ArrayData xx, ArrayData xxx, ArrayData xxxx) {
+        return moment(count, new ArrayData[] {x, xx, xxx, xxxx}, -3, 6, -4, 1);
     }
 
     /** The sum of a power of x's distance from its mean, by the binomial theorem. */
-    private double moment(int[] powers, int... coefficients) {
-        BigDecimal scaled = BigDecimal.ZERO;
-        for (int i = 0; i < powers.length; i++) {
-            scaled = scaled.add(BigDecimal.valueOf(coefficients[i])
-                    .multiply(sum(powers[i]))
-                    .multiply(BigDecimal.valueOf(count).pow(i))
-                    .multiply(sum(X).pow(powers.length - 1 - i)));
+    private static double moment(long count, ArrayData[] powers, int... coefficients) {
+        if (!isFinite(powers[0])) {
+            return Double.NaN;
         }
-        return perRow(scaled, powers.length - 1);
+        return IntStream.range(0, powers.length)
+                .mapToObj(i -> Dyadic.of(coefficients[i])
+                        .times(value(powers[i]))
+                        .times(Dyadic.of(count).pow(i))
+                        .times(value(powers[0]).pow(powers.length - 1 - i)))
+                .reduce(Dyadic::plus)
+                .orElseThrow()
+                .dividedBy(StrictMath.pow((double) Math.max(count, 1), powers.length - 1));
     }
 
-    /** Divides by a power of the count. */
-    private double perRow(BigDecimal value, int power) {
-        BigDecimal divisor = BigDecimal.valueOf(Math.max(count, 1)).pow(power);
-        return notFinite == 0 ? value.divide(divisor, MathContext.DECIMAL128).doubleValue() : Double.NaN;
+    private static boolean isFinite(ArrayData sum) {
+        return sum.getLong(0) != NOT_FINITE;
     }
 
-    private BigDecimal sum(int sum) {
-        return sums[sum].toDecimal();
+    private static Dyadic value(ArrayData sum) {
+        BigInteger digits = BigInteger.ZERO;
+        for (int bin = 1; bin < sum.numElements(); bin++) {
+            digits = digits.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(sum.getLong(bin)));
+        }
+        return new Dyadic(digits, digits.signum() == 0 ? 0 : exponent(sum));
     }
 
-    private static Map.Entry<String, Field> field(String name, int lastSum, Function<PowerSums, Object> value) {
-        return Map.entry(name, new Field(lastSum, value));
+    /** That of the lowest bin. */
+    private static int exponent(ArrayData sum) {
+        return (int) (sum.getLong(0) - (sum.numElements() - 2)) * DIGIT_BITS;
     }
 }

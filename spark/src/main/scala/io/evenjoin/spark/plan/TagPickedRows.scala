@@ -86,7 +86,7 @@ object TagPickedRows extends Rule[LogicalPlan] with PredicateHelper {
 
   /** The last digits of a sum are left to [[MakeComparedSumsExact]]. */
   private def treatsRowsAlike(function: AggregateFunction): Boolean = function match {
-    case _: Sum | _: Average | _: ExactAggregate | _: BitAggregate | _: HyperLogLogPlusPlus | _: PercentileBase => true
+    case _: Sum | _: Average | _: BitAggregate | _: HyperLogLogPlusPlus | _: PercentileBase => true
     case _: PivotFirst | _: BloomFilterAggregate => true
     case _ => TagSharedSides.ignoresOrder(function) || ExactAggregate.addsDoubles(function)
   }

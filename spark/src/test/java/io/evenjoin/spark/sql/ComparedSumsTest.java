@@ -32,7 +32,9 @@ class ComparedSumsTest {
             "skewness(x)",
             "kurtosis(x)",
             "covar_samp(x, y)",
-            "corr(x, y)");
+            "corr(x, y)",
+            "regr_slope(y, x)",
+            "regr_intercept(y, x)");
 
     @AutoClose
     private static TestSessions sessions;
@@ -98,6 +100,20 @@ class ComparedSumsTest {
                 }
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CODEGEN_ONLY", "NO_CODEGEN"})
+    void anArgumentIsNotEvaluatedForRowsThatItsFilterDrops(String evaluation) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        spark.conf().set("spark.sql.codegen.factoryMode", evaluation);
+        spark.conf().set("spark.sql.codegen.wholeStage", evaluation.equals("CODEGEN_ONLY"));
+        String sums = "SELECT sum(6D / id) FILTER (WHERE id > 0), var_pop(id) FROM range(0, 4, 1, 2)";
+
+        assertThat(TestSessions.sorted(spark.sql(sums + " INTERSECT " + sums))).containsExactly("[11.0,1.25]");
+        assertThat(TestSessions.explain(spark, sums + " INTERSECT " + sums))
+                .contains("exact_sum")
+                .doesNotContain("ObjectHashAggregate", "SortAggregate");
     }
 
     @ParameterizedTest
