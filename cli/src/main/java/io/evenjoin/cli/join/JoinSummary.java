@@ -34,7 +34,7 @@ public record JoinSummary(Committed committed, String out) {
                         .filter(any -> report.loadWarning().isEmpty())
                         .map(" "::concat)
                         .orElse("");
-        return "Committed %s rows (%s) to %s.%s%s"
+        return "Committed %s rows (%s) to %s.%s%s%s"
                 .formatted(
                         Units.count(manifest.rows()),
                         (manifest.packed()
@@ -42,6 +42,10 @@ public record JoinSummary(Committed committed, String out) {
                                         : "")
                                 + Units.bytes((double) manifest.bytes()),
                         out,
+                        report.counts().resumed() > 0
+                                ? " An earlier run had written "
+                                        + Units.count(report.counts().resumed()) + " of them."
+                                : "",
                         report.workers().size() > 1 ? load : "",
                         warnings().stream()
                                 .map(warning -> "\nwarning: " + warning)
@@ -52,6 +56,7 @@ public record JoinSummary(Committed committed, String out) {
         JoinReport report = committed.manifest().report();
         return brief().withUptime()
                 .withRounded("sent_ratio", report.sentRatio())
+                .with("resumed_rows", report.counts().resumed())
                 .with("rounds", report.rounds())
                 .with("keys_first", json(report.keysFirst()))
                 .with("core_seconds", json(CoreTime.of(report.stages())))

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
  * packed products as packed.
  *
  * @param projected the rows that lookups after the join added, less those that they and filters removed
+ * @param resumed how many of the result's rows an earlier run has written. They are no worker's load.
  */
 public record RowCounts(
         long left,
@@ -17,8 +18,22 @@ public record RowCounts(
         long cold,
         long padding,
         PackedRowCounts packed,
-        long projected) {
+        long projected,
+        long resumed) {
     public static final RowCounts NONE = ofJoin(0, 0, 0, 0, 0, 0, PackedRowCounts.NONE);
+
+    /** The counts of a job that has written all its rows itself. */
+    public RowCounts(
+            long left,
+            long right,
+            long hotInBoth,
+            long hotInOne,
+            long cold,
+            long padding,
+            PackedRowCounts packed,
+            long projected) {
+        this(left, right, hotInBoth, hotInOne, cold, padding, packed, projected, 0);
+    }
 
     /** The counts of the join itself. */
     public static RowCounts ofJoin(
@@ -39,15 +54,20 @@ public record RowCounts(
                 Math.addExact(cold, other.cold),
                 padding + other.padding,
                 packed.plus(other.packed),
-                projected + other.projected);
+                projected + other.projected,
+                resumed + other.resumed);
     }
 
     public RowCounts withInput(long leftRows, long rightRows) {
-        return new RowCounts(leftRows, rightRows, hotInBoth, hotInOne, cold, padding, packed, projected);
+        return new RowCounts(leftRows, rightRows, hotInBoth, hotInOne, cold, padding, packed, projected, resumed);
     }
 
     public RowCounts withProjected(long addedRows) {
-        return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, addedRows);
+        return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, addedRows, resumed);
+    }
+
+    public RowCounts withResumed(long rows) {
+        return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed, projected, rows);
     }
 
     /** Returns the rows of the result, with packed products expanded. */

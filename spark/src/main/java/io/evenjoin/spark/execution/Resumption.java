@@ -86,7 +86,8 @@ public final class Resumption<R> {
                 .counts()
                 .plus(earlierKeys().rows().withInput(0, 0))
                 .plus(RowCounts.NONE.withProjected(earlierSplits().rows().projected()));
-        return new JoinOutcome<>(results, own.report().withCounts(all));
+        long resumed = earlierKeys().rows().plus(earlierSplits().rows()).stored();
+        return new JoinOutcome<>(results, own.report().withCounts(all.withResumed(resumed)));
     }
 
     FinishedSplits earlierSplits() {

@@ -11,7 +11,8 @@ import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.progress.FinishedKeys;
 import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.progress.FinishedWork;
-import io.evenjoin.storage.commit.StoredReport.Counts;
+import io.evenjoin.core.report.PackedRowCounts;
+import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.partitioned.ParkedRows.Piece;
 import java.io.IOException;
@@ -119,6 +120,24 @@ record StoredProgress(
                     parts,
                     sides.map(Filter::partWords),
                     onDriver);
+        }
+    }
+
+    /** A packed result is never resumed. */
+    record Counts(long left, long right, long hotInBoth, long hotInOne, long cold, long padding, long projected) {
+        static Counts of(RowCounts rows) {
+            return new Counts(
+                    rows.left(),
+                    rows.right(),
+                    rows.hotInBoth(),
+                    rows.hotInOne(),
+                    rows.cold(),
+                    rows.padding(),
+                    rows.projected());
+        }
+
+        RowCounts live() {
+            return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, PackedRowCounts.NONE, projected);
         }
     }
 

@@ -93,7 +93,8 @@ record StoredReport(
             long cold,
             long padding,
             Packed packed,
-            long projected) {
+            long projected,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long resumed) {
         Counts {
             requireNonNull(packed);
         }
@@ -107,11 +108,12 @@ record StoredReport(
                     counts.cold(),
                     counts.padding(),
                     Packed.of(counts.packed()),
-                    counts.projected());
+                    counts.projected(),
+                    counts.resumed());
         }
 
         RowCounts live() {
-            return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed.live(), projected);
+            return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, packed.live(), projected, resumed);
         }
     }
 

@@ -150,7 +150,8 @@ final class LoadChecks {
                 .mapToLong(worker -> worker.path("rows_out").asLong())
                 .sum();
         boolean packed = tested.job().request().options().contains("--packed");
-        long storedRows = summary.path(packed ? "stored_rows" : "rows").asLong();
+        long storedRows = summary.path(packed ? "stored_rows" : "rows").asLong()
+                - summary.path("resumed_rows").asLong();
         return tested.job().mode().detailed() && rowsOut != storedRows
                 ? Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows))
                 : Optional.empty();

@@ -59,6 +59,7 @@ record FaultGenerator(RandomChoices random, Setup setup, List<String> clients) {
                         random.oneOf(List.of(KILL, KILL, TERMINATE, FREEZE, PARTITION, DEAFEN)),
                         clients.get(0),
                         anyHold()));
+            case SECOND_DRIVER -> List.of(onWritingDriver());
             case COORDINATOR -> List.of(onCoordinator());
             case MAJORITY -> List.of(onMajority(minority, LASTING));
             case BRIEF_MAJORITY -> List.of(onMajority(minority, briefHold()));
@@ -115,6 +116,15 @@ record FaultGenerator(RandomChoices random, Setup setup, List<String> clients) {
     private PlannedFault nearCommit(FaultKind kind, String machine, Duration hold) {
         InjectionPoint point = random.oneOf(random.oneIn(4) ? WHILE_JOINING : WHILE_COMMITTING);
         return new PlannedFault(kind, List.of(machine), point, delayInto(point), hold);
+    }
+
+    private PlannedFault onWritingDriver() {
+        InjectionPoint point = random.oneOf(List.of(InjectionPoint.JOIN, InjectionPoint.JOIN, InjectionPoint.COMMIT));
+        Duration delay = point == InjectionPoint.JOIN ? Duration.ofMillis(random.between(500, 4000)) : Duration.ZERO;
+        // Its lease lasts a minute.
+        Duration hold = random.oneIn(2) ? Duration.ofSeconds(random.between(60, 90)) : LASTING;
+        return new PlannedFault(
+                random.oneOf(List.of(KILL, FREEZE, PARTITION)), clients.subList(0, 1), point, delay, hold);
     }
 
     private List<PlannedFault> blackout() {

@@ -50,7 +50,12 @@ public enum Scenario {
      * The first client runs a batch, whose jobs share a join if they can. A minority of the workers fails, or its
      * driver.
      */
-    SHARING(0);
+    SHARING(0),
+    /**
+     * Every client runs the same command. The first one's driver is killed, paused or cut off once it has written some
+     * rows. It wakes while the next one runs, or after that has committed.
+     */
+    SECOND_DRIVER(0);
 
     private final int weight;
 

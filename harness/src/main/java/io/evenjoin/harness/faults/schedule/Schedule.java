@@ -46,6 +46,12 @@ public final class Schedule {
                 clients.stream()
                         .map(client -> intoNew(client, SubmitMode.FOLDER, calmQuery()))
                         .toList();
+            case SECOND_DRIVER -> {
+                Submission first = intoNew(clients.get(0), SubmitMode.FOLDER, calmQuery());
+                yield clients.stream()
+                        .map(client -> new Submission(client, first.mode(), first.query(), first.out(), false))
+                        .toList();
+            }
             case OVERWRITE_RACE -> overwriters();
             case AS_OF ->
                 clients.stream()
