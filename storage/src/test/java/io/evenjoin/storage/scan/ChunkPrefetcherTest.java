@@ -105,6 +105,11 @@ class ChunkPrefetcherTest {
         }
 
         @Override
+        public int read(byte[] target, int offset, int length) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void seek(long position) {
             throw new UnsupportedOperationException();
         }
