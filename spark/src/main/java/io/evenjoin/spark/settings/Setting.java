@@ -34,6 +34,15 @@ public enum Setting {
             "Whether a last coalesce, or a repartition or REBALANCE by the partition columns,"
                     + " concatenates the join's files in place of a shuffle of its rows."),
     /**
+     * Auto spares a chain of joins Spark's rows and needless products. It is off until it has had an independent check. Turn it
+     * on for statements with several large joins, or with a union as a side. See journal/chains-of-joins.md.
+     */
+    CHAINS(
+            "chains",
+            "off",
+            "With auto, a join hands the next one columns, evenjoin's reader reads a union, and the join of a written chain that"
+                    + " multiplies rows goes last. With always, joins trade places wherever they may. The third value is off."),
+    /**
      * With fail, no statement loses promises 2 and 4 unnoticed. It is not the default because it refuses writes that work
      * in a stock Spark, such as those of CSV. Set it in jobs that rely on the commit. See journal/any-plan-under-the-write.md.
      */

@@ -18,6 +18,8 @@ private final class FileInput(side: FileSide, reader: ParquetScan) extends JoinI
   /** Before any filter. */
   def storedRows: Long = reader.rows
 
+  def origin(column: Attribute): Attribute = side.origin(column)
+
   def leavesOf(column: Attribute): java.util.List[Attribute] = reader.leavesOf(side.origin(column))
 
   override def scan(

@@ -6,14 +6,15 @@ import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.{JoinInput, Measurement}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.nested.LeafColumns
+import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
 
 /**
- * One child of the operator, read as column batches. It becomes a [[FileInput]] or a [[SparkInput]] when it is first used,
- * since only the footers tell whether our reader can take the files.
+ * One child of the operator, read as column batches. It becomes a [[FileInput]], a [[UnionInput]], a [[JoinOutputInput]] or a
+ * [[SparkInput]] when it is first used, since only the footers tell whether our reader can take the files.
  *
  * @param droppedIfNull keys whose null rows the join drops by itself
  */
@@ -21,11 +22,14 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
   private val side = FileSide.of(child, droppedIfNull)
   private val plainScan = side.filter(_.isPlain)
   private lazy val parquet = for (files <- side; reader <- files.open()) yield new FileInput(files.on(reader), reader)
-  private lazy val chosen: JoinInput = parquet.getOrElse(new SparkInput(child, plainScan))
+  private lazy val chained: Option[JoinInput] =
+    if (side.nonEmpty || !WholeStatements.chains(child.conf)) None
+    else UnionInput.open(child, droppedIfNull).orElse[JoinInput](JoinOutputInput.of(child, droppedIfNull))
+  private lazy val chosen: JoinInput = parquet.orElse(chained).getOrElse(new SparkInput(child, plainScan))
 
   /** Reads the footers now, and not when they are first needed. */
   def open(): PlanInput = {
-    val _ = parquet
+    val _ = chosen
     this
   }
 
@@ -55,11 +59,13 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def profiled(tuning: Tuning, rows: java.util.List[java.lang.Long]): Unit = chosen.profiled(tuning, rows)
 
-  override def isFiltered: Boolean = side.exists(!_.keepsRows)
+  override def isFiltered: Boolean = side.exists(!_.keepsRows) || chained.exists(_.isFiltered)
+
+  override def readsShuffle: Boolean = chained.exists(_.readsShuffle)
 
   override def isComputed: Boolean = plainScan.isEmpty && chosen.isComputed
 
-  override def storedBytes: Long = side.fold(0L)(_.storedBytes)
+  override def storedBytes: Long = side.fold(chained.fold(0L)(_.storedBytes))(_.storedBytes)
 
   /**
    * The size of the tables under this side, as far as it is known. Spark's estimates above its joins are far too high

@@ -5,6 +5,7 @@ import io.evenjoin.spark.settings.Setting
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LogicalPlan, Project, Union}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.internal.SQLConf
 
 /** The settings by which our write takes any plan over a join, and the tag on the joins under such a write. */
 object WholeStatements extends SQLConfHelper {
@@ -13,6 +14,12 @@ object WholeStatements extends SQLConfHelper {
   def areTaken: Boolean = Setting.WHOLE_STATEMENTS.choice(conf, "true", "false").toBoolean
 
   def mergesFiles: Boolean = Setting.MERGE_FILES.choice(conf, "true", "false").toBoolean
+
+  def chains(settings: SQLConf): Boolean = chainsMode(settings) != "off"
+
+  private[plan] def forcesChains(settings: SQLConf): Boolean = chainsMode(settings) == "always"
+
+  private def chainsMode(settings: SQLConf): String = Setting.CHAINS.choice(settings, "off", "auto", "always")
 
   /** Whether a write over a join must fail unless it has our commit. */
   def mustBeCommitted: Boolean = Setting.ON_WRITE_FALLBACK.choice(conf, "warn", "fail") == "fail"

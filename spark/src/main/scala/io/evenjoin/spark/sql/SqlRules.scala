@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.plan.UnlessOff
+import io.evenjoin.spark.plan.{OrderChains, UnlessOff}
 import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.spark.sql.SparkSessionExtensions
 
@@ -13,6 +13,7 @@ private[spark] object SqlRules {
     extensions.injectPlanNormalizationRule(_ => KeepJoinUnderWrite.Before)
     extensions.injectPreCBORule(_ => UnlessOff(FollowTableTimestamps))
     extensions.injectPreCBORule(_ => KeepJoinUnderWrite.After)
+    extensions.injectPreCBORule(_ => UnlessOff(OrderChains))
   }
 
   def settleWrite(extensions: SparkSessionExtensions): Unit = {

@@ -65,6 +65,47 @@ final class RandomQuery {
                 "SELECT a, b FROM " + pairs + " ORDER BY a, b " + dice.pick("LIMIT 9", "OFFSET 9", "LIMIT 9 OFFSET 2"));
     }
 
+    /** A query to be written, of a form that evenjoin plans in another way than Spark. */
+    String rewrittenStatement() {
+        return dice.<Supplier<String>>pick(this::chain, this::chain, this::ofUnions).get();
+    }
+
+    /** A third table, and perhaps a fourth, is joined to one side of a join. */
+    private String chain() {
+        String third = dice.pick("@.k = o.k", "@.id = o.id", "@.n <=> o.n AND @.id < o.t", "@.id = o.id AND l.n < r.n", "@.id = o.id AND o.b")
+                .replace("@", dice.pick("l", "l", "r"));
+        String type = dice.pick("INNER", "LEFT", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI");
+        boolean hasFourth = dice.oneIn(3);
+        return "SELECT %s, %s%s%s FROM %s l %s JOIN t1 r ON %s %s JOIN t%d o ON %s%s"
+                .formatted(
+                        columns("l"),
+                        columns("r"),
+                        type.matches("SEMI|ANTI") ? "" : ", " + columns("o"),
+                        hasFourth ? ", " + columns("p") : "",
+                        dice.oneIn(4) ? union() : "t0",
+                        dice.oneIn(2) ? "LEFT" : pairType(),
+                        dice.pick(conditions.plainClause(), conditions.onClause(), "l.k = r.id"),
+                        type,
+                        dice.pick(0, 1),
+                        third,
+                        hasFourth ? " LEFT JOIN t1 p ON l.n = p.id" : "");
+    }
+
+    private String ofUnions() {
+        return "SELECT %s, %s FROM %s l %s JOIN %s r ON %s"
+                .formatted(columns("l"), columns("r"), union(), pairType(), dice.oneIn(2) ? union() : "t1", conditions.onClause());
+    }
+
+    private String union() {
+        return IntStream.range(0, dice.pick(2, 2, 3))
+                .mapToObj(branch -> "SELECT %s FROM t%d%s"
+                        .formatted(
+                                dice.pick("*", "*", with("k", "n"), with("s", "v"), with("v", "lower(v)"), with("m", "NULL")),
+                                branch % 2,
+                                dice.pick("", "", " WHERE kind = 'n'", " WHERE id < 0")))
+                .collect(Collectors.joining(" UNION ALL ", "(", ")"));
+    }
+
     /** A form in which a bug was once found by reading, and which no other method makes. */
     String unusual() {
         String from = join(pairType());

@@ -31,6 +31,7 @@ class SqlFuzzTest {
     private static final int CASES = 22;
     private static final int QUERIES_PER_CASE = 9;
     private static final int STATEMENTS_PER_CASE = Integer.getInteger("statements", 2);
+    private static final int REWRITES_PER_CASE = Integer.getInteger("rewrites", 2);
     private static final String STOPPED_EARLY = "Spark stopped before the error";
     private static final String LOST_IN_READER = "Spark's own rows change with Parquet's filters";
 
@@ -72,7 +73,7 @@ class SqlFuzzTest {
             sessions.table("t" + number, query);
             tables.add("table t" + number + "\n" + query);
         }
-        assertAll(IntStream.range(0, QUERIES_PER_CASE + STATEMENTS_PER_CASE)
+        assertAll(IntStream.range(0, QUERIES_PER_CASE + STATEMENTS_PER_CASE + REWRITES_PER_CASE)
                 .mapToObj(number -> () -> runQuery(number, tables, sessions, dice)));
     }
 
@@ -98,13 +99,16 @@ class SqlFuzzTest {
         List<String> settings = new ArrayList<>(applySettings(sessions, dice));
         settings.addAll(apply(sessions, Map.of(Setting.WHOLE_STATEMENTS.key(), isStatement || number % 2 == 0)));
         settings.addAll(apply(sessions, Map.of(Setting.MERGE_FILES.key(), number % 4 > 0)));
+        boolean isRewrite = number >= QUERIES_PER_CASE + STATEMENTS_PER_CASE;
+        boolean rewrites = isRewrite || (dice.seed() + number) % 4 != 0;
+        settings.addAll(apply(sessions, Map.of(Setting.CHAINS.key(), rewrites ? "always" : "off")));
         if (unusual || isStatement) {
             settings.addAll(apply(sessions, unusualSettings(dice)));
         }
         boolean written = isStatement || dice.oneIn(unusual ? 3 : 5);
         RandomQuery queries = new RandomQuery(dice);
         String marked = isStatement
-                ? queries.statement()
+                ? isRewrite ? queries.rewrittenStatement() : queries.statement()
                 : unusual ? queries.unusual() : written ? queries.selection() : queries.any();
         String query = Fallible.RAISING.spell(marked);
         Outcome stock = sessions.ofStock(query);

@@ -93,6 +93,7 @@ class GoldenFilesSuite {
                 .config(Setting.MODE.key(), "always")
                 .config(Setting.WHOLE_STATEMENTS.key(), true)
                 .config(Setting.MERGE_FILES.key(), true)
+                .config(Setting.CHAINS.key(), "always")
                 .config(Setting.CORES.key(), 1)
                 .config(Setting.MIN_TASK_ROWS.key(), 1)
                 .config(Setting.BATCH_ROWS.key(), 3)
