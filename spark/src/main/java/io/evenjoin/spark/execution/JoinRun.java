@@ -248,7 +248,7 @@ public final class JoinRun implements AutoCloseable {
                             fetchedBytes ->
                                     complete.andThen(metrics::joinEnded).accept(report(stages, history, fetchedBytes)))
                     .of(stages.tables(), lazy.tasks());
-            return new LazyTasks(outputs, lazy.loads());
+            return new LazyTasks(stages.tables(), lazy.tasks(), lazy.loads(), outputs);
         }
     }
 

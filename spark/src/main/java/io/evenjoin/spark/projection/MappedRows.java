@@ -1,8 +1,12 @@
 package io.evenjoin.spark.projection;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.spark.rows.RowBatcher;
+import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.rows.ValueEncoding;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -22,6 +26,8 @@ final class MappedRows {
 
     private final long maxBytes;
     private final boolean copies;
+    private final int[] used;
+    private final Batch nulls;
     private final int[] sourceRows;
     private final int[] positions;
     private final Gatherer oldColumns = new Gatherer();
@@ -32,7 +38,12 @@ final class MappedRows {
     private boolean large;
     private int count;
 
-    MappedRows(List<Attribute> added, int maxRows, long maxBytes) {
+    MappedRows(List<Attribute> old, RowFunction function, int maxRows, long maxBytes) {
+        List<Attribute> added = function.output();
+        used = IntStream.range(0, old.size())
+                .filter(column -> SideLayout.indexOf(old.get(column), function.unused()) < 0)
+                .toArray();
+        nulls = Batch.ofNulls(ValueEncoding.columnTypes(old), used.length < old.size() ? maxRows : 0);
         this.maxBytes = maxBytes;
         copies = !added.isEmpty();
         sourceRows = new int[maxRows];
@@ -41,7 +52,7 @@ final class MappedRows {
     }
 
     void begin(Batch batch) {
-        source = batch;
+        source = usesAll() ? batch : new Batch(batch.rows(), IntStream.of(used).mapToObj(batch::column).toList());
         newColumns.begin();
         oldBytes = 0;
         measured = 0;
@@ -80,8 +91,19 @@ final class MappedRows {
         if (!copies) {
             return source;
         }
-        return oldColumns
-                .gather(source, sourceRows, 0, count)
-                .plus(newColumns.build().columns());
+        Batch old = oldColumns.gather(source, sourceRows, 0, count);
+        return (usesAll() ? old : withNulls(old)).plus(newColumns.build().columns());
+    }
+
+    private boolean usesAll() {
+        return !copies || used.length == nulls.columns().size();
+    }
+
+    private Batch withNulls(Batch ofUsed) {
+        List<Column> columns = new ArrayList<>(nulls.columns());
+        for (int index = 0; index < used.length; index++) {
+            columns.set(used[index], ofUsed.column(index));
+        }
+        return new Batch(count, columns);
     }
 }

@@ -8,13 +8,18 @@ import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BasePredicate;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 
-/** What a projection, a filter and a lookup have in common: each gives a row new columns, any number of times. */
+/** What a projection, a filter, a lookup and a generator have in common: each gives a row new columns, any number of times. */
 interface RowFunction extends Serializable {
     /** All that it evaluates. */
     List<Expression> expressions();
 
     /** The new columns. */
     List<Attribute> output();
+
+    /** The old columns that it turns into nulls, so that a long value is not copied for each of many results. */
+    default List<Attribute> unused() {
+        return List.of();
+    }
 
     /** Compiles it, with Spark's own code generation, for rows with the columns {@code input}. */
     Results open(List<Attribute> input, int taskIndex);

@@ -100,7 +100,7 @@ final class RowMapper implements Projection {
                 .open(Stream.concat(own.stream(), others.stream()).toList(), task.index);
         nullRow = Batch.ofNulls(ValueEncoding.columnTypes(own), 1);
         mapped = new MappedRows(
-                spec.function().output(), PIECE_BATCHES * task.batchRows, task.allowed(MappedRows.MAX_BYTES));
+                own, spec.function(), PIECE_BATCHES * task.batchRows, task.allowed(MappedRows.MAX_BYTES));
         listedRows = new int[task.batchRows];
         listedPartners = new int[task.batchRows];
     }

@@ -2,9 +2,9 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.packed.PackedRelation
-import io.evenjoin.spark.plan.TagSharedSides
-import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, SessionWindow}
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import io.evenjoin.spark.plan.{TagSharedSides, WholeStatements}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, RowOrdering, SessionWindow}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count}
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, DomainJoin, Filter, Join, LogicalPlan, Project, Subquery}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -13,7 +13,8 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation
 
 /**
  * Eager aggregation: an optimizer rule that computes COUNT, SUM, AVG, MIN and MAX over a join with a
- * large product, or a packed result, without producing the joined rows. Any other aggregate is left as it is.
+ * large product, or a packed result, without producing the joined rows. The arguments of COUNT(DISTINCT) become further
+ * grouping columns until the merge. Any other aggregate is left as it is.
  *
  * {{{
  *   aggregate functions
@@ -83,16 +84,28 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   private def isCorrelated(plan: LogicalPlan): Boolean =
     plan.containsPattern(OUTER_REFERENCE) || plan.exists(_.isInstanceOf[DomainJoin])
 
+  private def isDistinctCount(call: AggregateExpression): Boolean =
+    call.isDistinct && call.aggregateFunction.isInstanceOf[Count] && call.filter.isEmpty && WholeStatements.doesLessAfterJoin &&
+      call.aggregateFunction.children.forall(value => !value.foldable && RowOrdering.isOrderable(value.dataType))
+
   private def rewritten(aggregate: Aggregate): Option[LogicalPlan] = {
-    val calls = aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct
+    val (distinctCounts, calls) =
+      aggregate.aggregateExpressions.flatMap(_.collect { case call: AggregateExpression => call }).distinct.partition(isDistinctCount)
+    val (groups, counted) = (aggregate.groupingExpressions, distinctCounts.flatMap(_.aggregateFunction.children).distinct)
     val projections = calls.flatMap(call => FinalProjection.of(call).map(call -> _)).toMap
-    val spec = AggregateSpec(aggregate.groupingExpressions, calls.flatMap(projections.get).flatMap(_.aggregates).distinct)
+    val spec = AggregateSpec(groups ++ counted, calls.flatMap(projections.get).flatMap(_.aggregates).distinct)
     val partial = if (projections.size == calls.size) spec.pushedDown(aggregate.child) else None
-    partial.map(_.merge(spec.aggregates)).map { merged =>
+    partial.map { rows =>
+      val (by, values) = rows.groups.splitAt(groups.size)
+      val counts = distinctCounts.map { call =>
+        Alias(Count(call.aggregateFunction.children.map(each => values(counted.indexOf(each)))).toAggregateExpression(isDistinct = true), "distinct")()
+      }
+      val merged = rows.merge(spec.aggregates, by, counts)
       def value(expression: Expression): Expression = expression match {
+        case call: AggregateExpression if distinctCounts.contains(call) => counts(distinctCounts.indexOf(call)).toAttribute
         case call: AggregateExpression => projections(call)(merged.buffers)
         case _ =>
-          val group = spec.groups.indexWhere(_.semanticEquals(expression))
+          val group = groups.indexWhere(_.semanticEquals(expression))
           if (group >= 0 && !expression.foldable) merged.groups(group) else expression.mapChildren(value)
       }
       val columns = aggregate.aggregateExpressions.map {

@@ -11,12 +11,15 @@ import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Proj
 private final case class PartialResult(plan: LogicalPlan, groups: Seq[Attribute], weighted: Seq[WeightedBuffer]) {
   def union(other: PartialResult): PartialResult = PartialResult.reading(Union(plan, other.plan), groups, weighted)
 
-  def merge(aggregates: Seq[BasicAggregate]): MergedResult = {
+  def merge(aggregates: Seq[BasicAggregate]): MergedResult = merge(aggregates, groups, Nil)
+
+  /** @param more functions of the other grouping columns, to which it does not matter how often a row occurs */
+  def merge(aggregates: Seq[BasicAggregate], by: Seq[Attribute], more: Seq[Alias]): MergedResult = {
     val merged = aggregates.zip(weighted).map { case (aggregate, each) =>
       aggregate.kind.merge(each.buffer, each.weight).map(Alias(_, aggregate.kind.toString)())
     }
     val columns = merged.map(_.map(_.toAttribute))
-    MergedResult(Aggregate(groups, groups ++ merged.flatten, plan), groups, aggregates.zip(columns).toMap)
+    MergedResult(Aggregate(by, by ++ merged.flatten ++ more, plan), by, aggregates.zip(columns).toMap)
   }
 }
 

@@ -4,7 +4,7 @@ import io.evenjoin.spark.execution.LazyTasks
 import io.evenjoin.spark.rows.Operands
 import org.apache.spark.sql.execution.SparkPlan
 
-/** Our operator, as a join above it sees it. */
+/** Our operator, as our own operators above it see it. */
 trait LowerJoin extends SparkPlan {
   def operands: Operands
 

@@ -14,7 +14,7 @@ import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.execution.python.EvalPythonExec
 
 /**
- * Our operator under projections, filters, Python UDFs and broadcast hash joins, for a caller that takes output
+ * Our operator under projections, filters, generators, Python UDFs and broadcast hash joins, for a caller that takes output
  * batches. Spark has prepared those operators, with their subqueries and broadcasts, but does not run them: a
  * projection does their work.
  *
@@ -58,7 +58,7 @@ object ProjectedJoin {
     @tailrec
     def descend(node: SparkPlan, above: List[SparkPlan]): ProjectedJoin = node match {
       case operator: EvenJoinExec => new ProjectedJoin(plan, operator, above)
-      case _: ProjectExec | _: FilterExec | _: EvalPythonExec => descend(node.children.head, node :: above)
+      case _: ProjectExec | _: FilterExec | _: GenerateExec | _: EvalPythonExec => descend(node.children.head, node :: above)
       case join: BroadcastHashJoinExec => descend(if (join.buildSide == BuildRight) join.left else join.right, join :: above)
       case _: WholeStageCodegenExec | _: InputAdapter | _: ColumnarToRowTransition | _: RowToColumnarTransition =>
         descend(node.children.head, above)

@@ -15,6 +15,8 @@ object WholeStatements extends SQLConfHelper {
 
   def mergesFiles: Boolean = Setting.MERGE_FILES.choice(conf, "true", "false").toBoolean
 
+  def doesLessAfterJoin: Boolean = Setting.LESS_AFTER_JOIN.choice(conf, "true", "false").toBoolean
+
   def chains(settings: SQLConf): Boolean = chainsMode(settings) != "off"
 
   private[plan] def forcesChains(settings: SQLConf): Boolean = chainsMode(settings) == "always"

@@ -8,12 +8,12 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.plans
 import org.apache.spark.sql.execution.python.EvalPythonExec
-import org.apache.spark.sql.execution.{FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.{FilterExec, GenerateExec, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.joins.{BroadcastHashJoinExec, HashJoin}
 import org.apache.spark.sql.execution.metric.SQLMetric
 
 /**
- * Spark's projections, filters, Python UDFs and broadcast hash joins as a list of operations, in the order in which
+ * Spark's projections, filters, generators, Python UDFs and broadcast hash joins as a list of operations, in the order in which
  * Spark's generated code would run them. That order decides which rows an expression sees, and so which errors are
  * raised.
  *
@@ -26,6 +26,7 @@ private[spark] final case class Pipeline(operations: Seq[Pipeline.Operation], ou
     case Pipeline.Define(column) => Seq(column.child)
     case Pipeline.Keep(conjunct) => Seq(conjunct)
     case lookup: Pipeline.LookUp => lookup.keys :+ lookup.condition
+    case generate: Pipeline.Generate => generate.generator.children
     case python: Pipeline.CallPython => python.udfs
     case _: Pipeline.Count => Nil
   }
@@ -45,6 +46,9 @@ private[spark] object Pipeline extends PredicateHelper {
 
   /** @param udfs with their arguments in terms of the lowest node's columns */
   final case class CallPython(operator: EvalPythonExec, udfs: Seq[PythonUDF]) extends Operation
+
+  /** @param kept the earlier columns that it hands on */
+  final case class Generate(generator: Generator, outer: Boolean, columns: Seq[Attribute], kept: Seq[Expression]) extends Operation
 
   final case class Count(rows: SQLMetric) extends Operation
 
@@ -71,6 +75,9 @@ private[spark] object Pipeline extends PredicateHelper {
     val operations = nodes.flatMap {
       case project: ProjectExec => project.projectList.collect { case column: Alias => column }.flatMap(define)
       case filter: FilterExec => conjuncts(filter).map(conjunct => Keep(resolved(conjunct))) :+ count(filter)
+      case node: GenerateExec =>
+        val generator = node.generator.mapChildren(resolved).asInstanceOf[Generator]
+        Seq(Generate(generator, node.outer, node.generatorOutput, node.requiredChildOutput.map(resolved)), count(node))
       case python: EvalPythonExec => Seq(CallPython(python, python.udfs.map(resolved(_).asInstanceOf[PythonUDF])))
       case join: BroadcastHashJoinExec =>
         val (keys, table) = if (join.buildSide == BuildRight) (join.leftKeys, join.right) else (join.rightKeys, join.left)

@@ -6,7 +6,7 @@ import scala.collection.mutable
 import io.evenjoin.core.batch.{Both, Side}
 import io.evenjoin.core.result.ResultColumn
 import io.evenjoin.spark.nested.LeafColumns
-import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Keep, LookUp}
+import io.evenjoin.spark.projection.Pipeline.{CallPython, Count, Define, Generate, Keep, LookUp}
 import io.evenjoin.spark.rows.{Expressions, RepeatableValues, SideLayout, ValueEncoding}
 import io.evenjoin.spark.shim.{BroadcastTable, PythonFunctions}
 import org.apache.spark.sql.catalyst.expressions._
@@ -31,11 +31,12 @@ import org.apache.spark.sql.types.{StringType, StructField, StructType}
  * A value is computed as late as it can be, after the filters that do not need it. One that is not deterministic is
  * computed once for each pair.
  */
-final class ProjectionPlanner private (layouts: Both[SideLayout]) {
+final class ProjectionPlanner private (layouts: Both[SideLayout], leaves: LeafColumns) {
   private val columns = layouts.map[mutable.Buffer[Attribute]] { layout =>
     (Expressions.seq(layout.scanned) ++ Expressions.seq(layout.computed).map(Alias(_, "key")().toAttribute)).toBuffer
   }
   private val steps = mutable.Buffer.empty[ProjectionPlan.Step]
+  private val coalescedKeys = mutable.Buffer.empty[Attribute]
   private val pending = mutable.LinkedHashMap.empty[ExprId, Alias]
   private val withOneSidedParts = new OneSidedParts(part => sidesOf(Seq(part)), part => {
     val column = Alias(part, "part")()
@@ -53,6 +54,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
   private def addCoalescedKeys(keys: Seq[(Both[Attribute], Attribute)]): Unit = if (keys.nonEmpty) {
     steps += new CoalescedKeys(Expressions.list(keys.map(_._1.map[Integer](locate(_).get.index))), columnTypes(Side.LEFT))
     columns.left ++= keys.map(_._2)
+    coalescedKeys ++= keys.map(_._2)
   }
 
   private def add(operation: Pipeline.Operation): Unit = operation match {
@@ -65,6 +67,11 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
       computeInputs(udfs)
       val groups = udfs.zip(operator.resultAttrs).groupBy { case (udf, _) => sidesOf(Seq(udf)) }
       for ((_, group) <- inOrder(groups)) callPython(operator, group.map(_._1), group.map(_._2))
+    case Generate(generator, outer, added, kept) =>
+      computeInputs(generator +: kept)
+      val used = AttributeSet(kept.flatMap(_.references.toSeq).flatMap(leaves.expand) ++ coalescedKeys)
+      val unused = (columns.left ++ columns.right).filterNot(used.contains)
+      changeRows(new Generation(generator, outer, Expressions.list(added), Expressions.list(unused)))
     case LookUp(joinType, keys, condition, table, used) =>
       val all = Expressions.list(table.output)
       changeRows(new Lookup(joinType, Expressions.list(keys), condition, new BroadcastTable(table), all, Expressions.list(used)))
@@ -106,6 +113,7 @@ final class ProjectionPlanner private (layouts: Both[SideLayout]) {
       case _: RowFunction.Filter if step.ofPairs => new PairCondition(step)
       case _: RowFunction.Columns if expressions.forall(_.isInstanceOf[Literal]) => new Constants.Spec(step)
       case _: RowFunction.Columns if !step.ofPairs => new ColumnLoop.Spec(step)
+      case _: Generation => step
       case _ if !step.ofPairs => new CachedResults.Spec(step)
       case _ => step
     })
@@ -196,7 +204,7 @@ object ProjectionPlanner extends PredicateHelper {
       output: Seq[Attribute],
       indicator: Boolean,
       leaves: LeafColumns): ProjectionPlan = {
-    val planner = new ProjectionPlanner(layouts)
+    val planner = new ProjectionPlanner(layouts, leaves)
     def areKeys(left: Attribute, right: Attribute) =
       Seq(left, right).map(planner.locate(_).map(_.side)) == Seq(Some(Side.LEFT), Some(Side.RIGHT)) &&
         splitConjunctivePredicates(condition).exists(_.semanticEquals(EqualTo(left, right)))

@@ -26,6 +26,7 @@ object EvenJoinStrategy extends SparkStrategy {
         MatchesTogetherExec.over(join, DeferredColumns.around(join)(EvenJoinExec.forSpark(_, reason)))
       }.toSeq
     case RowsToWrite(rows) => Seq(RowsToWriteExec(planLater(rows)))
+    case shuffle: RangeShuffle => Seq(shuffle.planned(planLater(shuffle.child)))
     case other =>
       WritePolicy.plan(other) match {
         case Some(Right(direct)) => Seq(direct.asSubmitted(other).operator)

@@ -5,21 +5,22 @@ import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.FallbackCode.OPERATOR
-import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, UnbuiltScans, WholeStatements}
+import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, TagNumberedRows, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.projection.Pipeline
+import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
-import org.apache.spark.sql.catalyst.expressions.{Expression, NamedExpression}
+import org.apache.spark.sql.catalyst.expressions.{Explode, Expression, Inline, NamedExpression, PosExplode, UnsafeRow}
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, BuildRight, BuildSide}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
-import org.apache.spark.sql.catalyst.plans.logical.{ArrowEvalPython, BaseEvalPython, BatchEvalPython, Filter, Join, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{ArrowEvalPython, BaseEvalPython, BatchEvalPython, Filter, Generate, Join, LogicalPlan, Project}
 import org.apache.spark.sql.execution.python.{ArrowEvalPythonExec, BatchEvalPythonExec}
-import org.apache.spark.sql.execution.{FilterExec, PlanLater, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.{FilterExec, GenerateExec, PlanLater, ProjectExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
 import org.apache.spark.sql.types.StringType
 
 /**
- * A query that our write can run: one of our joins, under any projections, filters, Python UDFs and lookups in
+ * A query that our write can run: one of our joins, under any projections, filters, generators, Python UDFs and lookups in
  * broadcast tables.
  *
  * @param query has the written columns as its output
@@ -59,6 +60,8 @@ object WrittenJoin {
     case AsOfJoins(marked) => of(marked).map(_.under(query)(identity))
     case Project(list, child) => of(child).map(_.under(query)(ProjectExec(list, _)))
     case Filter(condition, child) => of(child).map(_.under(query)(FilterExec(condition, _)))
+    case node: Generate if isKnown(node) =>
+      of(node.child).map(_.under(query)(GenerateExec(node.generator, node.requiredChildOutput, node.outer, node.qualifiedGeneratorOutput, _)))
     case python: BaseEvalPython if python.udfs.exists(PythonFunctions.takesIterator) =>
       Left(OPERATOR.because("a Python UDF after the join takes an iterator"))
     case BatchEvalPython(udfs, results, child) => of(child).map(_.under(query)(BatchEvalPythonExec(udfs, results, _)))
@@ -70,6 +73,14 @@ object WrittenJoin {
       }
     case _ => Left(OPERATOR.because("it is not directly over the join"))
   }
+
+  /** We copy a row for each of its results, so one that keeps the generator's own array or text would take quadratic time. */
+  private def isKnown(node: Generate): Boolean = WholeStatements.doesLessAfterJoin && (node.generator match {
+    case _: Explode | _: PosExplode | _: Inline =>
+      node.generator.deterministic && !Expressions.callsUdf(node.generator) && !TagNumberedRows.isAnywhereBelow(node) &&
+        node.requiredChildOutput.filter(node.generator.references.contains).forall(column => UnsafeRow.isFixedLength(column.dataType))
+    case _ => false
+  })
 
   private def lookup(join: Join): Option[WrittenJoin] = join match {
     case ExtractEquiJoinKeys(joinType, leftKeys, rightKeys, condition, _, left, right, _)

@@ -41,7 +41,7 @@ final class WrittenRows private (columns: Seq[NamedExpression], val query: Logic
     WholeStatements.noteWriteAbove(query)
     RecordWrittenShuffles.in(query)
     val isAsItIs = columns.corresponds(query.output)(_.semanticEquals(_))
-    RowsToWrite(if (isAsItIs) query else WrittenRows.projection(columns, query))
+    RowsToWrite(RangeShuffle.in(if (isAsItIs) query else WrittenRows.projection(columns, query)))
   }
 }
 

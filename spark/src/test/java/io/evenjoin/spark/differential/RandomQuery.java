@@ -67,7 +67,7 @@ final class RandomQuery {
 
     /** A query to be written, of a form that evenjoin plans in another way than Spark. */
     String rewrittenStatement() {
-        return dice.<Supplier<String>>pick(this::chain, this::chain, this::ofUnions).get();
+        return dice.<Supplier<String>>pick(this::chain, this::chain, this::ofUnions, this::generated, this::distinctCounts, this::ordered).get();
     }
 
     /** A third table, and perhaps a fourth, is joined to one side of a join. */
@@ -89,6 +89,31 @@ final class RandomQuery {
                         dice.pick(0, 1),
                         third,
                         hasFourth ? " LEFT JOIN t1 p ON l.n = p.id" : "");
+    }
+
+    private String generated() {
+        String generator = dice.pick(
+                        "explode$(@.ar) x",
+                        "posexplode$(split(@.s, 'n')) AS (i, x)",
+                        "explode$(array(l.n, r.n)) x",
+                        "inline$(array(@.st, NULL))",
+                        "explode$(map('w', @.w, 'm', @.m))",
+                        "explode$(array_repeat(@.ar, @.n)) x")
+                .replace("@", dice.pick("l", "r"))
+                .replace("$", dice.pick("", "_outer"));
+        return "SELECT %s, %s, coalesce(l.k, r.k) k, %s FROM %s%s".formatted(columns("l"), columns("r"), generator, join(pairType()), where());
+    }
+
+    private String distinctCounts() {
+        Supplier<String> count = () -> "count(DISTINCT %s)"
+                .formatted(dice.pick("@.n", "@.d", "@.c", "@.st", "@.k, @.s", "coalesce(@.n, 1)", "l.b, r.b"))
+                .replace("@", dice.pick("l", "r"));
+        return "SELECT %s%s x, %s y FROM %s%s GROUP BY ALL"
+                .formatted(dice.pick("", "l.kind, ", "r.k, "), count.get(), dice.oneIn(3) ? count.get() : measure(), join(pairType()), where());
+    }
+
+    private String ordered() {
+        return selection() + " ORDER BY " + dice.pick("1", "l.d DESC", "l.c NULLS LAST, l.st", "l.s, l.n % 2");
     }
 
     private String ofUnions() {

@@ -102,6 +102,7 @@ class SqlFuzzTest {
         boolean isRewrite = number >= QUERIES_PER_CASE + STATEMENTS_PER_CASE;
         boolean rewrites = isRewrite || (dice.seed() + number) % 4 != 0;
         settings.addAll(apply(sessions, Map.of(Setting.CHAINS.key(), rewrites ? "always" : "off")));
+        settings.addAll(apply(sessions, Map.of(Setting.LESS_AFTER_JOIN.key(), rewrites)));
         if (unusual || isStatement) {
             settings.addAll(apply(sessions, unusualSettings(dice)));
         }

@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static io.evenjoin.spark.sql.TestSessions.tableFor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.input.PlanInput;
@@ -9,7 +10,6 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -59,7 +59,7 @@ class ChainsTest {
             """)
     void theJoinThatMultipliesGoesLastWhereTheOrderIsFree(String joins, String order) {
         String query = "SELECT a, r.b, s.k%s FROM l %s".formatted(joins.contains("range") ? ", id" : "", joins);
-        String table = tableFor(query);
+        String table = tableFor(spark, query);
 
         assertThat(keysOfJoins(table, query)).containsExactly(order.split(" "));
         spark.sql("INSERT INTO " + table + " " + query);
@@ -71,7 +71,7 @@ class ChainsTest {
     void aValueThatDependsOnPositionsKeepsTheOrder() {
         String query = "SELECT a, r.b, s.k, rand(1) x FROM l LEFT JOIN r ON l.k = r.k LEFT JOIN r s ON a = s.b";
 
-        assertThat(keysOfJoins(tableFor(query), query)).containsExactly("a", "k");
+        assertThat(keysOfJoins(tableFor(spark, query), query)).containsExactly("a", "k");
     }
 
     @Test
@@ -100,7 +100,7 @@ class ChainsTest {
         spark.conf().set(Setting.BATCH_ROWS.key(), 7);
         String union = "SELECT text, word FROM words UNION ALL " + branches;
         String query = "SELECT u.text, word, a FROM (%s) u FULL JOIN l ON u.text = l.text".formatted(union);
-        String table = tableFor(query);
+        String table = tableFor(spark, query);
 
         assertThat(inputOf(union).isComputed()).isFalse();
         spark.sql("INSERT INTO " + table + " " + query);
@@ -119,11 +119,5 @@ class ChainsTest {
                 .results()
                 .map(join -> join.group(1))
                 .toList();
-    }
-
-    private String tableFor(String query) {
-        String name = "t" + UUID.randomUUID().toString().replace("-", "");
-        spark.sql("CREATE TABLE %s (%s) USING parquet".formatted(name, spark.sql(query).schema().toDDL()));
-        return name;
     }
 }

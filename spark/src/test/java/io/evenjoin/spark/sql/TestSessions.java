@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -59,6 +60,13 @@ final class TestSessions implements AutoCloseable {
 
     static String explain(SparkSession session, String query) {
         return session.sql("EXPLAIN " + query).first().getString(0);
+    }
+
+    /** Creates an empty table with the query's columns, and returns its name. */
+    static String tableFor(SparkSession session, String query) {
+        String name = "t" + UUID.randomUUID().toString().replace("-", "");
+        session.sql("CREATE TABLE %s (%s) USING parquet".formatted(name, session.sql(query).schema().toDDL()));
+        return name;
     }
 
     @Override

@@ -94,6 +94,7 @@ class GoldenFilesSuite {
                 .config(Setting.WHOLE_STATEMENTS.key(), true)
                 .config(Setting.MERGE_FILES.key(), true)
                 .config(Setting.CHAINS.key(), "always")
+                .config(Setting.LESS_AFTER_JOIN.key(), true)
                 .config(Setting.CORES.key(), 1)
                 .config(Setting.MIN_TASK_ROWS.key(), 1)
                 .config(Setting.BATCH_ROWS.key(), 3)
