@@ -1,6 +1,7 @@
 package io.evenjoin.spark.delta
 
 import io.evenjoin.spark.plan.Fallback
+import io.evenjoin.spark.plan.Merges
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource}
 import io.evenjoin.spark.tableformat.StockPlan
@@ -9,11 +10,11 @@ import java.util.Optional
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan, ReplaceTableAsSelect, V2WriteCommand}
+import org.apache.spark.sql.catalyst.plans.logical.{CreateTableAsSelect, LogicalPlan, ReplaceTableAsSelect, ReturnAnswer, V2WriteCommand}
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.delta.{DeltaLog, OptimisticTransaction, TransactionExecutionObserver}
 import org.apache.spark.sql.delta.catalog.DeltaTableV2
-import org.apache.spark.sql.delta.commands.CreateDeltaTableCommand
+import org.apache.spark.sql.delta.commands.{CreateDeltaTableCommand, MergeIntoCommand}
 import org.apache.spark.sql.delta.sources.DeltaDataSource
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand
@@ -26,14 +27,23 @@ import scala.jdk.CollectionConverters._
  *
  * {{{
  *   EvenJoinDeltaExec                          makes the transactions of this thread ours
- *     Delta's command: INSERT, save(), CREATE or REPLACE TABLE AS
+ *     Delta's command: INSERT, MERGE, save(), CREATE or REPLACE TABLE AS
  *        |-- starts a transaction              a JoinTransaction
  *        |-- transaction.writeFiles(query)     our write, as a query of its own; or else Delta's writer
  *        `-- transaction.commit(actions)       forces each file before it renames it; then the log is forced to disk
  * }}}
  */
 final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
-  override def apply(plan: LogicalPlan): Seq[SparkPlan] =
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case ReturnAnswer(query) =>
+      if (Substitution.isMerging) Merges.noteJoinsIn(query)
+      Nil
+    case _: MergeIntoCommand if Merges.areTaken && !isSwitchedOff && DeltaPolicy.unsupportedVersion.isEmpty =>
+      Seq(EvenJoinDeltaExec(StockPlan.of(spark, plan), isMerge = true))
+    case _ => plannedWrite(plan)
+  }
+
+  private def plannedWrite(plan: LogicalPlan): Seq[SparkPlan] =
     if (fillsStagedTable(plan)) Seq(StockPlan.of(spark, plan))
     else if (!queryOf(plan).exists(_.containsPattern(JOIN)) || isSwitchedOff) Nil
     else DeltaPolicy.unsupportedVersion.orElse(knownReason(plan)) match {
@@ -84,14 +94,14 @@ final class DeltaStrategy(spark: SparkSession) extends SparkStrategy {
 }
 
 /** Runs one of Delta's commands, so that each transaction that it starts is a [[JoinTransaction]]. */
-final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with UnaryExecNode {
+final case class EvenJoinDeltaExec(child: SparkPlan, isMerge: Boolean = false) extends V2CommandExec with UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
   override def simpleString(maxFields: Int): String =
     s"$nodeName: the write and its joins are planned when the command runs, as a query of their own"
 
   override protected def run(): Seq[InternalRow] = {
-    val substitution = new Substitution
+    val substitution = new Substitution(isMerge)
     val rows =
       try TransactionExecutionObserver.withObserver(substitution)(child.executeCollect().toSeq)
       finally substitution.forced.foreach(_.close())
@@ -103,14 +113,14 @@ final case class EvenJoinDeltaExec(child: SparkPlan) extends V2CommandExec with 
 }
 
 /** Delta asks the thread's observer to start each transaction, and lets it return another. */
-private final class Substitution extends TransactionExecutionObserver {
+private final class Substitution(private val isMerge: Boolean) extends TransactionExecutionObserver {
   @volatile var logs: Set[DeltaLog] = Set.empty
 
   /** Open from the first commit to a local disk on, since checksums and checkpoints follow it. */
   @volatile var forced: List[ForcedWrites] = Nil
 
   override def startingTransaction(start: => OptimisticTransaction): OptimisticTransaction = {
-    val transaction = new JoinTransaction(start)
+    val transaction = new JoinTransaction(start, isMerge)
     logs += transaction.deltaLog
     transaction
   }
@@ -139,5 +149,9 @@ private final class Substitution extends TransactionExecutionObserver {
 }
 
 private object Substitution {
+
+  /** Whether this thread runs a `MERGE`, which plans several queries. */
+  def isMerging: Boolean = Some(TransactionExecutionObserver.getObserver).collect { case ours: Substitution => ours.isMerge }.contains(true)
+
   def filesOf(log: DeltaLog): UnforcedFiles = new UnforcedFiles(Seq(log.logPath).asJava, log.newDeltaHadoopConf())
 }

@@ -1,15 +1,17 @@
 package io.evenjoin.spark.delta
 
+import io.evenjoin.spark.plan.FallbackCode.TABLE_FEATURE
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource}
 import io.evenjoin.spark.tableformat.WriteDataFiles
 import io.evenjoin.storage.commit.StorageFailure
 import io.evenjoin.storage.tableformat.UnforcedFiles
 import java.net.URI
 import org.apache.hadoop.fs.Path
+import org.apache.spark.SparkException
 import org.apache.spark.sql.Dataset
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
-import org.apache.spark.sql.delta.{DeltaLog, DeltaOptions, OptimisticTransaction}
+import org.apache.spark.sql.delta.{DeltaLog, DeltaOptions, OptimisticTransaction, RowTracking}
 import org.apache.spark.sql.delta.actions.FileAction
 import org.apache.spark.sql.delta.commands.cdc.CDCReader
 import org.apache.spark.sql.delta.constraints.{Constraint, Constraints}
@@ -20,7 +22,7 @@ import org.apache.spark.sql.execution.metric.SQLMetrics
 import scala.jdk.CollectionConverters._
 
 /** Delta's transaction, which writes its data files with our writer if they are those of our join. */
-private final class JoinTransaction(started: OptimisticTransaction)
+private final class JoinTransaction(started: OptimisticTransaction, isMerge: Boolean)
     extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) {
 
   /**
@@ -43,6 +45,7 @@ private final class JoinTransaction(started: OptimisticTransaction)
         getOptionalStatsTrackerAndStatsCollection(stored, deltaLog.dataPath, metadata.physicalPartitionSchema, data.toDF())
       val planned = for {
         _ <- WriteSource.of(query.optimizedPlan.output, query.optimizedPlan)
+        _ <- Either.cond(!isMerge || !RowTracking.isSupported(protocol), (), TABLE_FEATURE.because("its rows must keep their ids"))
         fileOptions <- DeltaPolicy.fileOptions(query.sparkSession, deltaLog, protocol, metadata, options)
         files = new DeltaFiles(query.sparkSession, deltaLog, metadata, stored, constraints, statistics, fileOptions)
         write = query.sparkSession.sessionState.executePlan(WriteDataFiles(files, query.analyzed), CommandExecutionMode.SKIP)
@@ -69,12 +72,17 @@ private final class JoinTransaction(started: OptimisticTransaction)
     written
   }
 
+  /** At this error of Spark's, Delta copies the source of its `MERGE` again, and starts over. */
+  private def isLostSource(cause: Throwable): Boolean =
+    isMerge && cause.isInstanceOf[SparkException] && String.valueOf(cause.getMessage).contains("Checkpoint block rdd_")
+
   private def run(files: DeltaFiles, write: QueryExecution): Seq[FileAction] = {
     hasWritten = true
     try SQLExecution.withNewExecutionId(write, Some("deltaTransactionalWrite"))(write.executedPlan.executeCollect())
     catch {
       case failure: Exception =>
-        throw StorageFailure.chain(failure).iterator.asScala.find(_.isInstanceOf[InvariantViolationException]).getOrElse(failure)
+        val causes = StorageFailure.chain(failure).iterator.asScala.toList
+        throw causes.find(_.isInstanceOf[InvariantViolationException]).orElse(causes.reverse.find(isLostSource)).getOrElse(failure)
     }
     val added = files.added
     // These are shown in the table's history.

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.iceberg
 
-import io.evenjoin.spark.plan.{LateJoins, UnlessOff, WholeStatements}
+import io.evenjoin.spark.plan.{LateJoins, Merges, UnlessOff, WholeStatements}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.sql.{WriteFallbackReasons, WriteSource, WrittenJoin}
 import io.evenjoin.spark.tableformat.{StockPlan, WriteDataFiles}
@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
 import org.apache.spark.sql.connector.distributions.UnspecifiedDistribution
-import org.apache.spark.sql.connector.write.{RequiresDistributionAndOrdering, Write}
+import org.apache.spark.sql.connector.write.{RequiresDistributionAndOrdering, RowLevelOperation, Write}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, V2CommandExec, V2ExistingTableWriteExec}
 import scala.util.control.NonFatal
@@ -26,11 +26,18 @@ final class IcebergStrategy(spark: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case ReturnAnswer(query) =>
       UnlessOff(RestoreDeletes)(query): Unit
+      if (isMerge(query)) Merges.noteJoinsIn(query)
       Nil
     case append: AppendData => planned(append, append.write, append.writeOptions)
     case overwrite: OverwriteByExpression => planned(overwrite, overwrite.write, overwrite.writeOptions)
     case overwrite: OverwritePartitionsDynamic => planned(overwrite, overwrite.write, overwrite.writeOptions)
     case _ => Nil
+  }
+
+  private def isMerge(query: LogicalPlan): Boolean = query match {
+    case write: RowLevelWrite =>
+      write.operation.command == RowLevelOperation.Command.MERGE && write.operation.getClass.getName.startsWith("org.apache.iceberg.")
+    case _ => false
   }
 
   private def planned(command: V2WriteCommand, built: Option[Write], options: Map[String, String]): Seq[SparkPlan] =

@@ -37,7 +37,8 @@ private object Benefit extends SQLConfHelper {
 
   /** For a join whose rows go to Spark's operators. */
   def underSparksOperators(join: Join): Decision =
-    if (isLargeUnderWrite(join)) Right("it is large, and its statement ends in evenjoin's write")
+    if (Merges.isTagged(join) && gainsWithoutSkew(join)) Right("it is large, and its statement is a MERGE")
+    else if (isLargeUnderWrite(join)) Right("it is large, and its statement ends in evenjoin's write")
     else evidence(join)(found => heavyKey(join, found).map(Right(_)).orElse(productOnEveryCore(join, found)))
       .orElse(hotKeyUnderBand(join).map(Right(_)))
       .getOrElse(Left(broadcast(join).getOrElse(NO_SKEW.because("nothing shows a skewed key or a large product"))))
@@ -109,13 +110,13 @@ private object Benefit extends SQLConfHelper {
     else Option.when(!WholeStatements.areTaken && hasBucketedSide(join))(KEY_PARTITIONING.because("a side is already bucketed by the key"))
   }
 
-  /**
-   * A value that depends on a row's position must be the same in a query without the write. And if the rows are grouped by the key,
-   * their further shuffle costs all that our join saves, unless it is skewed.
-   */
+  /** A value that depends on a row's position must be the same in a query without the write. */
   private def isLargeUnderWrite(join: Join): Boolean =
-    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isAnywhereBelow(join) && !TagReusedPartitioning.isGroupedByKey(join) &&
-      alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
+    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isAnywhereBelow(join) && gainsWithoutSkew(join)
+
+  /** If the rows are grouped by the key, their further shuffle costs all that our join saves. */
+  private def gainsWithoutSkew(join: Join): Boolean =
+    !TagReusedPartitioning.isGroupedByKey(join) && alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
 
   /**
    * Whether a broadcast join keeps every row of its large side, so that there is much to write. An inner join may keep

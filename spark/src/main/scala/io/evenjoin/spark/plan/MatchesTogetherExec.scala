@@ -20,23 +20,35 @@ import org.roaringbitmap.longlong.Roaring64Bitmap
  * }}}
  *
  * A valid `MERGE` has no more joined rows than input rows, so this shuffle is no larger than the join's own. The first
- * check keeps the product of an invalid one out of it.
+ * check keeps the product of an invalid one out of it. A join without tiles needs neither.
  *
  * @param rowId Spark's number for each target row; null beside a source row that matched nothing
  */
 final case class MatchesTogetherExec(rowId: Attribute, child: SparkPlan) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
-  /** The shuffle is not in the plan, because adaptive execution refuses a new plan that has one more. */
   override protected def doExecute(): RDD[InternalRow] = {
+    val rows = child.execute()
+    if (Merges.areTaken && child.collectFirst { case join: TiledJoin => join.keepsKeysWhole }.contains(true)) rows else shuffled(rows)
+  }
+
+  /** The shuffle is not in the plan, because adaptive execution refuses a new plan that has one more. */
+  private def shuffled(joined: RDD[InternalRow]): RDD[InternalRow] = {
     val position = output.indexWhere(_.exprId == rowId.exprId)
-    val rows = child.execute().mapPartitions(MatchesTogetherExec.failingOnRepeat(_, position))
+    val rows = joined.mapPartitions(MatchesTogetherExec.failingOnRepeat(_, position))
     val content = new XxHash64(Literal(0) +: output.filter(column => RowOrdering.isOrderable(column.dataType)))
     val byRowId = HashPartitioning(Seq(Coalesce(Seq(rowId, content))), rows.getNumPartitions.max(1))
     ShuffleExchangeExec(byRowId, RDDScanExec(output, rows, "joined")).execute()
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): MatchesTogetherExec = copy(child = newChild)
+}
+
+/** Our operator, as [[MatchesTogetherExec]] sees it. */
+trait TiledJoin {
+
+  /** Whether all pairs of a key come from one task. Ask only once it has been executed. */
+  def keepsKeysWhole: Boolean
 }
 
 object MatchesTogetherExec {

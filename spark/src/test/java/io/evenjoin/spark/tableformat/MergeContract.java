@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.spark.property.Dice;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -42,12 +45,16 @@ abstract class MergeContract {
             Pattern.compile("MERGE_CARDINALITY_VIOLATION|MULTIPLE_SOURCE_ROW_MATCHING");
 
     private final AtomicLong hotKeys = new AtomicLong();
-    private Lake lake;
+    private final Queue<String> plans = new ConcurrentLinkedQueue<>();
+    Lake lake;
 
     abstract Format format();
 
     /** The table properties of each way in which the format can apply a MERGE. */
     abstract List<String> ways();
+
+    /** Checks what only this format has, after a large MERGE. */
+    void checkLargeMerge(Lake.Table table) throws IOException {}
 
     @BeforeAll
     void start(@TempDir Path folder) {
@@ -67,6 +74,7 @@ abstract class MergeContract {
         Dice.check(CASES, 2, dice -> {
             SparkSession session = newSession(dice.oneIn(3) ? "auto" : "always");
             session.conf().set(Setting.MIN_PAIRS.key(), 0);
+            session.conf().set(Setting.MERGE_STATEMENTS.key(), dice.seed() % 3 != 0);
             session.conf().set(Setting.CORES.key(), dice.pick(2, 4, 16));
             session.conf().set("spark.sql.adaptive.enabled", !dice.oneIn(3));
             String clauses = Stream.of(
@@ -98,6 +106,7 @@ abstract class MergeContract {
             Lake.Table table = table("twice" + ways().indexOf(way), way, 2000);
             SparkSession session = newSession("always");
             session.conf().set(Setting.CORES.key(), 64);
+            session.conf().set(Setting.MERGE_STATEMENTS.key(), true);
 
             assertThat(merge(session, table, 2000, "t.id + s.id * (1998 - s.id) = 4", UPSERT))
                     .isPresent();
@@ -114,6 +123,27 @@ abstract class MergeContract {
             assertThat(merge(newSession("auto"), table, 16_000, "t.n ^ s.n = 6", UPSERT))
                     .isEmpty();
             assertThat(hotKeys.get()).isGreaterThan(before);
+        }
+    }
+
+    @Test
+    void allLargeJoinsAreOursWithoutAnySkew() throws IOException, TimeoutException {
+        String rest = " t USING (SELECT a + 500 id, l.k, b n, text v, map('id', a) m FROM l LEFT JOIN r ON a = b) s ON t.id = %s" + UPSERT;
+        for (String way : ways()) {
+            Lake.Table table = table("even" + ways().indexOf(way), way, 1000);
+            SparkSession session = newSession("auto");
+            session.conf().set(Setting.MERGE_STATEMENTS.key(), true);
+            session.sparkContext().listenerBus().waitUntilEmpty();
+            plans.clear();
+
+            session.sql("MERGE INTO " + table.name + rest.formatted("s.id"));
+
+            session.sparkContext().listenerBus().waitUntilEmpty();
+            assertThat(String.join("", plans)).contains("its statement is a MERGE").doesNotContain("SortMergeJoin");
+            lake.stock.sql("MERGE INTO " + table.twin + rest.formatted("s.id"));
+            checkLargeMerge(table);
+            assertThat(errorOf(session, "MERGE INTO " + table.name + rest.formatted("s.id DIV 2"))).isPresent();
+            table.assertSameAsTwin();
         }
     }
 
@@ -155,6 +185,7 @@ abstract class MergeContract {
         session.listenerManager().register(new QueryExecutionListener() {
             @Override
             public void onSuccess(String action, QueryExecution query, long nanos) {
+                plans.add(query.executedPlan().toString());
                 hotKeys.addAndGet(Suites.total("keysHotInBoth", query.executedPlan()));
             }
 
