@@ -1,11 +1,14 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.SampledOutput;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
@@ -35,6 +38,11 @@ public final class LazyTasks {
     /** What each task is expected to read and emit. */
     public List<Volume> loads() {
         return loads;
+    }
+
+    /** The dictionaries of the sides' batches, by column. */
+    public Both<Map<Integer, Dictionary>> dictionaries() {
+        return tables.spec().dictionaries();
     }
 
     /** Whether no key has tiles, so that all pairs of a key come from one task. */

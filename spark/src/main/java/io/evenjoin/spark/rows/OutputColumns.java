@@ -3,13 +3,16 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchBuilder;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.core.result.RowPairs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
@@ -31,16 +34,21 @@ public final class OutputColumns implements Iterator<Batch> {
 
     private int done;
 
-    public OutputColumns(OutputBatches outputs, Both<List<Attribute>> sides, List<Attribute> columns, int batchRows) {
+    /** @param dictionaries for the columns, by index, that are to keep the ids which they have in the join */
+    public OutputColumns(OutputBatches outputs, Both<List<Attribute>> sides, List<Attribute> columns, Map<Integer, Dictionary> dictionaries, int batchRows) {
         lists = new ListedPairs(outputs);
         this.batchRows = Batch.rowsFitting(columns.size(), batchRows);
+        Both<Map<Integer, Dictionary>> kept = Both.of(side -> new HashMap<>());
         for (Attribute column : columns) {
             Side side = SideLayout.indexOf(column, sides.left()) >= 0 ? Side.LEFT : Side.RIGHT;
+            if (dictionaries.containsKey(places.size())) {
+                kept.on(side).put(read.on(side).size(), dictionaries.get(places.size()));
+            }
             places.add(new ResultColumn(side, read.on(side).size()));
             read.on(side).add(SideLayout.indexOf(column, sides.on(side)));
         }
         builders = Both.of(side -> new BatchBuilder(
-                ValueEncoding.columnTypes(read.on(side).stream().map(sides.on(side)::get).toList()), this.batchRows));
+                ValueEncoding.columnTypes(read.on(side).stream().map(sides.on(side)::get).toList()), kept.on(side), this.batchRows));
     }
 
     @Override

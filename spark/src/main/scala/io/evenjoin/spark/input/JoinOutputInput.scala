@@ -2,16 +2,24 @@ package io.evenjoin.spark.input
 
 import scala.jdk.CollectionConverters._
 
-import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Volume}
+import io.evenjoin.core.batch.{Batch, BatchSource, Dictionary, Side, Volume}
 import io.evenjoin.core.key.Key
 import io.evenjoin.core.spec.Tuning
 import io.evenjoin.spark.execution.{JoinInput, LazyTasks}
-import io.evenjoin.spark.rows.OutputColumns
+import io.evenjoin.spark.rows.{Expressions, OutputColumns, SideLayout}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, Expression}
 import org.apache.spark.sql.execution.SparkPlan
 
-/** A side that is our own join, under any filters and projections. Its output stays in columns, and Spark makes no row of it. */
+/**
+ * A side that is our own join, under any filters and projections. Its output stays in columns, and is never stored: the
+ * lower join's shuffle serves as the files of a table would.
+ *
+ * {{{
+ *   the lower join's route --+--> profile: its tasks, for the upper join's keys
+ *                            +--> route 1: its tasks, as the upper join's mappers
+ * }}}
+ */
 private final class JoinOutputInput private (child: SparkPlan, join: LowerJoin, pipeline: SidePipeline) extends JoinInput {
 
   /** Executing the side routes the lower join, and waits for all subqueries. No task reads those rows. */
@@ -29,14 +37,26 @@ private final class JoinOutputInput private (child: SparkPlan, join: LowerJoin, 
     case Some(ours) =>
       val (projection, batchRows) = (pipeline.projection(columns.asScala.toSeq), tuning.batchRows)
       val sides = join.operands.layouts.map[java.util.List[Attribute]](_.scanned)
+      val withIds = projection.byStoredColumn(dictionaries)
       ours.outputs.flatMap { outputs =>
-        val gathered: BatchSource = () => new OutputColumns(outputs, sides, projection.stored, batchRows)
+        val gathered: BatchSource = () => new OutputColumns(outputs, sides, projection.stored, withIds, batchRows)
         projection(gathered).all().asScala
       }
   }
 
-  override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] =
-    java.util.Map.of()
+  /** Those of the lower join. A column that is in the key under any name gets none. */
+  override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] = {
+    val origins = Expressions.seq(columns).map(pipeline.origin)
+    val ofKey = AttributeSet(key.parts.asScala.flatMap(part => origins.lift(part.column)))
+    val kept = new java.util.HashMap[Integer, Dictionary]
+    for {
+      ours <- tasks
+      (column, index) <- origins.zipWithIndex if !ofKey.contains(column)
+      side <- Side.values
+      dictionary <- Option(ours.dictionaries.on(side).get(SideLayout.indexOf(column, join.operands.layouts.on(side).scanned)))
+    } kept.put(index, dictionary)
+    kept
+  }
 
   /** The loads of the lower join's tasks, so that they are placed under the same cap as the upper join's own. */
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
@@ -47,7 +67,8 @@ private final class JoinOutputInput private (child: SparkPlan, join: LowerJoin, 
 
   override def readsShuffle: Boolean = true
 
-  override def isComputed: Boolean = true
+  /** A condition that tests every pair is too costly to evaluate twice, so such a join's output is copied. */
+  override def isComputed: Boolean = !join.operands.residual.isEmpty || tasks.isEmpty
 
   override def storedBytes: Long = 0L
 }

@@ -12,6 +12,7 @@ import io.evenjoin.core.result.Tile;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.spark.TaskContext$;
@@ -61,6 +62,7 @@ class OutputColumnsTest {
                         () -> remaining.hasNext() ? remaining.next() : null,
                         new Both<>(COLUMNS.subList(0, 1), COLUMNS.subList(1, 2)),
                         COLUMNS,
+                        Map.of(),
                         200)
                 .forEachRemaining(batch -> batches.add(BatchSerializer.serialize(batch)));
         return batches;
