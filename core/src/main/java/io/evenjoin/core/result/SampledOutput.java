@@ -44,8 +44,11 @@ public final class SampledOutput implements OutputBatches {
 
     private void pick(int index) {
         if (current instanceof Tile tile) {
-            leftRows[index] = tile.left().positions()[tile.left().from() + (int) (next / tile.right().rows())];
-            rightRows[index] = tile.right().positions()[tile.right().from() + (int) (next % tile.right().rows())];
+            leftRows[index] = tile.left()
+                    .positions()[tile.left().from() + (int) (next / tile.right().rows())];
+            rightRows[index] = tile.right()
+                    .positions()[
+                    tile.right().from() + (int) (next % tile.right().rows())];
         } else {
             RowPairs pairs = (RowPairs) current;
             leftRows[index] = pairs.leftRows()[(int) next];

@@ -70,8 +70,8 @@ public final class LazyTasks {
         TaskWork work = tables.work();
         return new MappedRdd<>(
                 tables.tasks(chosen.toList()),
-                (units, context) -> List.<OutputBatches>of(
-                                new SampledOutput(work.join(units, outcome -> {}, context), stride, context.partitionId()))
+                (units, context) -> List.<OutputBatches>of(new SampledOutput(
+                                work.join(units, outcome -> {}, context), stride, context.partitionId()))
                         .iterator());
     }
 

@@ -52,7 +52,10 @@ final class MappedRows {
     }
 
     void begin(Batch batch) {
-        source = usesAll() ? batch : new Batch(batch.rows(), IntStream.of(used).mapToObj(batch::column).toList());
+        source = usesAll()
+                ? batch
+                : new Batch(
+                        batch.rows(), IntStream.of(used).mapToObj(batch::column).toList());
         newColumns.begin();
         oldBytes = 0;
         measured = 0;

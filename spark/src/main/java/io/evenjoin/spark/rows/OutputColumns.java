@@ -35,7 +35,12 @@ public final class OutputColumns implements Iterator<Batch> {
     private int done;
 
     /** @param dictionaries for the columns, by index, that are to keep the ids which they have in the join */
-    public OutputColumns(OutputBatches outputs, Both<List<Attribute>> sides, List<Attribute> columns, Map<Integer, Dictionary> dictionaries, int batchRows) {
+    public OutputColumns(
+            OutputBatches outputs,
+            Both<List<Attribute>> sides,
+            List<Attribute> columns,
+            Map<Integer, Dictionary> dictionaries,
+            int batchRows) {
         lists = new ListedPairs(outputs);
         this.batchRows = Batch.rowsFitting(columns.size(), batchRows);
         Both<Map<Integer, Dictionary>> kept = Both.of(side -> new HashMap<>());
@@ -48,7 +53,10 @@ public final class OutputColumns implements Iterator<Batch> {
             read.on(side).add(SideLayout.indexOf(column, sides.on(side)));
         }
         builders = Both.of(side -> new BatchBuilder(
-                ValueEncoding.columnTypes(read.on(side).stream().map(sides.on(side)::get).toList()), kept.on(side), this.batchRows));
+                ValueEncoding.columnTypes(
+                        read.on(side).stream().map(sides.on(side)::get).toList()),
+                kept.on(side),
+                this.batchRows));
     }
 
     @Override
@@ -85,14 +93,22 @@ public final class OutputColumns implements Iterator<Batch> {
             done = end;
         }
         Both<Batch> built = builders.map(BatchBuilder::build);
-        return new Batch(rows, places.stream().map(place -> built.on(place.side()).column(place.index())).toList());
+        return new Batch(
+                rows,
+                places.stream()
+                        .map(place -> built.on(place.side()).column(place.index()))
+                        .toList());
     }
 
     private RowPairs narrowed(RowPairs all, Side side) {
         Batch batch = all.batch(side);
         return all.count() == 0 || all.isPadding(side)
                 ? all
-                : all.withBatch(side, new Batch(batch.rows(), read.on(side).stream().map(batch::column).toList()));
+                : all.withBatch(
+                        side,
+                        new Batch(
+                                batch.rows(),
+                                read.on(side).stream().map(batch::column).toList()));
     }
 
     private int endOfRowThatFills(long room) {

@@ -32,7 +32,10 @@ object Merges extends SQLConfHelper {
     case _: Command | _: MergeRows | _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Aggregate => true
     case _: Sort | _: RepartitionOperation | _: RebalancePartitions => true
     case window: Window => !window.partitionSpec.forall(_.foldable)
-    case _ => node.isInstanceOf[WindowGroupLimit]
+    // Delta writes its deletion vectors in such a step.
+    case step: MapPartitions => step.func.getClass.getName.startsWith("org.apache.spark.sql.delta.")
+    case _: WindowGroupLimit | _: SerializeFromObject | _: DeserializeToObject => true
+    case _ => false
   })
 
   private def isDrawn(value: Expression): Boolean = value.isInstanceOf[Nondeterministic] && !isCounter(value)

@@ -67,12 +67,19 @@ final class RandomQuery {
 
     /** A query to be written, of a form that evenjoin plans in another way than Spark. */
     String rewrittenStatement() {
-        return dice.<Supplier<String>>pick(this::chain, this::chain, this::ofUnions, this::generated, this::distinctCounts, this::ordered).get();
+        return dice.<Supplier<String>>pick(
+                        this::chain, this::chain, this::ofUnions, this::generated, this::distinctCounts, this::ordered)
+                .get();
     }
 
     /** A third table, and perhaps a fourth, is joined to one side of a join. */
     private String chain() {
-        String third = dice.pick("@.k = o.k", "@.id = o.id", "@.n <=> o.n AND @.id < o.t", "@.id = o.id AND l.n < r.n", "@.id = o.id AND o.b")
+        String third = dice.pick(
+                        "@.k = o.k",
+                        "@.id = o.id",
+                        "@.n <=> o.n AND @.id < o.t",
+                        "@.id = o.id AND l.n < r.n",
+                        "@.id = o.id AND o.b")
                 .replace("@", dice.pick("l", "l", "r"));
         String type = dice.pick("INNER", "LEFT", "LEFT", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI");
         boolean hasFourth = dice.oneIn(3);
@@ -101,7 +108,8 @@ final class RandomQuery {
                         "explode$(array_repeat(@.ar, @.n)) x")
                 .replace("@", dice.pick("l", "r"))
                 .replace("$", dice.pick("", "_outer"));
-        return "SELECT %s, %s, coalesce(l.k, r.k) k, %s FROM %s%s".formatted(columns("l"), columns("r"), generator, join(pairType()), where());
+        return "SELECT %s, %s, coalesce(l.k, r.k) k, %s FROM %s%s"
+                .formatted(columns("l"), columns("r"), generator, join(pairType()), where());
     }
 
     private String distinctCounts() {
@@ -109,7 +117,12 @@ final class RandomQuery {
                 .formatted(dice.pick("@.n", "@.d", "@.c", "@.st", "@.k, @.s", "coalesce(@.n, 1)", "l.b, r.b"))
                 .replace("@", dice.pick("l", "r"));
         return "SELECT %s%s x, %s y FROM %s%s GROUP BY ALL"
-                .formatted(dice.pick("", "l.kind, ", "r.k, "), count.get(), dice.oneIn(3) ? count.get() : measure(), join(pairType()), where());
+                .formatted(
+                        dice.pick("", "l.kind, ", "r.k, "),
+                        count.get(),
+                        dice.oneIn(3) ? count.get() : measure(),
+                        join(pairType()),
+                        where());
     }
 
     private String ordered() {
@@ -118,14 +131,26 @@ final class RandomQuery {
 
     private String ofUnions() {
         return "SELECT %s, %s FROM %s l %s JOIN %s r ON %s"
-                .formatted(columns("l"), columns("r"), union(), pairType(), dice.oneIn(2) ? union() : "t1", conditions.onClause());
+                .formatted(
+                        columns("l"),
+                        columns("r"),
+                        union(),
+                        pairType(),
+                        dice.oneIn(2) ? union() : "t1",
+                        conditions.onClause());
     }
 
     private String union() {
         return IntStream.range(0, dice.pick(2, 2, 3))
                 .mapToObj(branch -> "SELECT %s FROM t%d%s"
                         .formatted(
-                                dice.pick("*", "*", with("k", "n"), with("s", "v"), with("v", "lower(v)"), with("m", "NULL")),
+                                dice.pick(
+                                        "*",
+                                        "*",
+                                        with("k", "n"),
+                                        with("s", "v"),
+                                        with("v", "lower(v)"),
+                                        with("m", "NULL")),
                                 branch % 2,
                                 dice.pick("", "", " WHERE kind = 'n'", " WHERE id < 0")))
                 .collect(Collectors.joining(" UNION ALL ", "(", ")"));

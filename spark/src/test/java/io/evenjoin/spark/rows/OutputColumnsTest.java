@@ -40,9 +40,12 @@ class OutputColumnsTest {
 
     @Test
     void batchesAreBoundedAndTheSameHoweverThePairsWereListed() {
-        int[] offsets = IntStream.rangeClosed(0, ROWS).map(row -> 200 * row * row).toArray();
-        Batch left = new Batch(ROWS, List.of(new BytesColumn(offsets, new byte[offsets[ROWS] + BytesColumn.SLACK_BYTES], null)));
-        Batch right = new Batch(ROWS, List.of(new LongColumn(LongStream.range(0, ROWS).toArray(), null)));
+        int[] offsets =
+                IntStream.rangeClosed(0, ROWS).map(row -> 200 * row * row).toArray();
+        Batch left = new Batch(
+                ROWS, List.of(new BytesColumn(offsets, new byte[offsets[ROWS] + BytesColumn.SLACK_BYTES], null)));
+        Batch right =
+                new Batch(ROWS, List.of(new LongColumn(LongStream.range(0, ROWS).toArray(), null)));
         int[] all = IntStream.range(0, ROWS).toArray();
         Tile tile = new Tile(new Tile.Chunk(left, all, 0, ROWS), new Tile.Chunk(right, all, 0, ROWS));
         List<OutputBatch> bySevens = LongStream.iterate(0, first -> first < tile.rows(), first -> first + 7)
@@ -51,7 +54,9 @@ class OutputColumnsTest {
 
         List<byte[]> batches = serialized(List.of(tile));
 
-        assertThat(batches).hasSizeGreaterThan(10).allMatch(bytes -> bytes.length < RowBatcher.MAX_BATCH_BYTES + 20_000);
+        assertThat(batches)
+                .hasSizeGreaterThan(10)
+                .allMatch(bytes -> bytes.length < RowBatcher.MAX_BATCH_BYTES + 20_000);
         assertThat(serialized(bySevens)).containsExactlyElementsOf(batches);
     }
 

@@ -77,7 +77,8 @@ class ChainsTest {
     @Test
     void aLowerJoinHandsOnColumns() {
         spark.conf().set(Setting.MODE.key(), "always");
-        String lower = "SELECT a, upper(text) text, array(b) c, b FROM l FULL JOIN r ON a = b + 1000 WHERE a % 7 > 0 OR b > 9";
+        String lower =
+                "SELECT a, upper(text) text, array(b) c, b FROM l FULL JOIN r ON a = b + 1000 WHERE a % 7 > 0 OR b > 9";
         String query = "SELECT a, text, c, k FROM (%s) FULL JOIN r USING (b)".formatted(lower);
 
         assertThat(inputOf(lower).readsShuffle()).isTrue();
@@ -95,7 +96,9 @@ class ChainsTest {
             })
     void ourReaderReadsAUnion(String branches, @TempDir Path folder) {
         String words = folder.resolve("words").toString();
-        spark.sql("SELECT string(id) text, string(id % 5) word FROM range(0, 3000, 1, 1)").write().parquet(words);
+        spark.sql("SELECT string(id) text, string(id % 5) word FROM range(0, 3000, 1, 1)")
+                .write()
+                .parquet(words);
         spark.read().parquet(words).createOrReplaceTempView("words");
         spark.conf().set(Setting.BATCH_ROWS.key(), 7);
         String union = "SELECT text, word FROM words UNION ALL " + branches;

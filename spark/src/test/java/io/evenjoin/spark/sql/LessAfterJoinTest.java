@@ -60,7 +60,8 @@ class LessAfterJoinTest {
         String query = "SELECT " + columns + FROM;
         String table = tableFor(spark, query);
 
-        assertThat(explain(spark, "INSERT INTO " + table + " " + query)).containsSubsequence("EvenJoinWrite ", "Generate");
+        assertThat(explain(spark, "INSERT INTO " + table + " " + query))
+                .containsSubsequence("EvenJoinWrite ", "Generate");
         spark.sql("INSERT INTO " + table + " " + query);
 
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(query));
@@ -71,14 +72,16 @@ class LessAfterJoinTest {
     void otherGeneratorsStaySparks(String columns) {
         String query = "SELECT " + columns + FROM;
 
-        assertThat(explain(spark, "INSERT INTO " + tableFor(spark, query) + " " + query)).contains("EvenJoinWriteRows");
+        assertThat(explain(spark, "INSERT INTO " + tableFor(spark, query) + " " + query))
+                .contains("EvenJoinWriteRows");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT count(DISTINCT text) n" + FROM,
-                "SELECT day, day + 1, count(DISTINCT day + 1), count(DISTINCT a, text), count(*), sum(b)" + FROM + " GROUP BY day",
+                "SELECT day, day + 1, count(DISTINCT day + 1), count(DISTINCT a, text), count(*), sum(b)" + FROM
+                        + " GROUP BY day",
                 "SELECT day, count(DISTINCT coalesce(b > 500, true)), avg(a)" + FROM + " GROUP BY day",
                 "SELECT DISTINCT day, b > 500" + FROM
             })

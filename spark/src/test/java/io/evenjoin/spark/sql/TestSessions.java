@@ -65,7 +65,8 @@ final class TestSessions implements AutoCloseable {
     /** Creates an empty table with the query's columns, and returns its name. */
     static String tableFor(SparkSession session, String query) {
         String name = "t" + UUID.randomUUID().toString().replace("-", "");
-        session.sql("CREATE TABLE %s (%s) USING parquet".formatted(name, session.sql(query).schema().toDDL()));
+        session.sql("CREATE TABLE %s (%s) USING parquet"
+                .formatted(name, session.sql(query).schema().toDDL()));
         return name;
     }
 

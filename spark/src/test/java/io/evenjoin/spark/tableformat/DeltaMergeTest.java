@@ -23,7 +23,9 @@ class DeltaMergeTest extends MergeContract {
     void checkLargeMerge(Lake.Table table) throws IOException {
         assertThat(table.filesOfOurJobs()).isNotEmpty();
         table.assertNothingIsLeftBehind();
-        assertThat(rowCountsInHistory(table.name)).isEqualTo(rowCountsInHistory(table.twin)).containsEntry("numTargetRowsUpdated", "500");
+        assertThat(rowCountsInHistory(table.name))
+                .isEqualTo(rowCountsInHistory(table.twin))
+                .containsEntry("numTargetRowsUpdated", "500");
     }
 
     private Map<String, String> rowCountsInHistory(String table) {

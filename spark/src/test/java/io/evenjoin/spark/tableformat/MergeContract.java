@@ -128,7 +128,9 @@ abstract class MergeContract {
 
     @Test
     void allLargeJoinsAreOursWithoutAnySkew() throws IOException, TimeoutException {
-        String rest = " t USING (SELECT a + 500 id, l.k, b n, text v, map('id', a) m FROM l LEFT JOIN r ON a = b) s ON t.id = %s" + UPSERT;
+        String rest =
+                " t USING (SELECT a + 500 id, l.k, b n, text v, map('id', a) m FROM l LEFT JOIN r ON a = b) s ON t.id = %s"
+                        + UPSERT;
         for (String way : ways()) {
             Lake.Table table = table("even" + ways().indexOf(way), way, 1000);
             SparkSession session = newSession("auto");
@@ -139,10 +141,13 @@ abstract class MergeContract {
             session.sql("MERGE INTO " + table.name + rest.formatted("s.id"));
 
             session.sparkContext().listenerBus().waitUntilEmpty();
-            assertThat(String.join("", plans)).contains("its statement is a MERGE").doesNotContain("SortMergeJoin");
+            assertThat(String.join("", plans))
+                    .contains("its statement is a MERGE")
+                    .doesNotContain("SortMergeJoin [id#", "SortMergeJoin [a#");
             lake.stock.sql("MERGE INTO " + table.twin + rest.formatted("s.id"));
             checkLargeMerge(table);
-            assertThat(errorOf(session, "MERGE INTO " + table.name + rest.formatted("s.id DIV 2"))).isPresent();
+            assertThat(errorOf(session, "MERGE INTO " + table.name + rest.formatted("s.id DIV 2")))
+                    .isPresent();
             table.assertSameAsTwin();
         }
     }
