@@ -38,6 +38,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   once           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
+ *      |           OrderChains                           It makes joins anew, so it runs before they are tagged.
  *      |         3 CopySubquery, MakeComparedSumsExact,  Sums are exact before a rule splits them.
  *      |           and the Tag rules                     A strategy cannot see above its join. JoinPolicy needs these tags,
  *      |         4 FindAsOfJoins, AggregateBeforeJoin    and these two ask it. An as-of join may look like an aggregate.

@@ -1,12 +1,13 @@
 package io.evenjoin.spark.tableformat
 
 import io.evenjoin.spark.operator.EvenJoinExec
+import io.evenjoin.spark.plan.WholeStatements
 import io.evenjoin.spark.shim.SinceSpark40
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.types.DataTypeUtils
-import org.apache.spark.sql.execution.{ColumnarRule, FileSourceScanExec, FilterExec, ProjectExec, SparkPlan}
+import org.apache.spark.sql.execution.{ColumnarRule, FileSourceScanExec, FilterExec, ProjectExec, SparkPlan, UnionExec}
 import org.apache.spark.sql.execution.datasources.{FileIndex, PartitionDirectory}
 import org.apache.spark.sql.types.{DoubleType, FloatType, StructType}
 
@@ -59,6 +60,7 @@ abstract class PlainParquetInputs extends ColumnarRule with PredicateHelper {
       val needed = columns.filter(column => used.contains(column) || !column.deterministic)
       val ours = input(child, filters, AttributeSet(needed.flatMap(_.references)))
       if (ours eq child) plan else inPlaceOf(plan, ProjectExec(needed, ours))
+    case _: UnionExec if WholeStatements.chains(plan.conf) => plan.mapChildren(branch => input(branch, Nil, branch.outputSet))
     case _ => plain(plan, filters, used).getOrElse(plan)
   }
 
