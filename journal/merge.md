@@ -52,3 +52,15 @@ Iceberg's `MERGE` has not been timed.
 - **Delta.** `harness/run faults sql --sinks DELTA_MERGE`, seeds 917 and 4283: in twelve statements, one, two or all three executors were killed, or one was frozen. Each left DuckDB's rows.
   A kill often loses Delta's copy of the source too, and Delta then starts the statement over. Only two statements ran a stage again.
 - **Iceberg.** `IcebergMergeUnderFaultsSuite` kills an executor in the join, or after the shuffle by row id, in both ways of writing. The rows are Spark's, and a row that matches in two tiles is still an error.
+
+## Every large join of a MERGE
+
+With `spark.evenjoin.mergeStatements`, a large join of a `MERGE` is evenjoin's without any skew, unless a side may come out differently after a loss. A join without tiles has all matches of a row in one task, and skips the shuffle by row id.
+
+- **Delta's writer has a seam,** the same `writeFiles` as for an insert, so the new files are evenjoin's. That step took 1.4 CPU seconds against 5.0. A table with row tracking or a change feed keeps Delta's writer.
+  Delta copies a source with a join by itself, so that is computed once.
+- **Iceberg keeps its writer.** Copy-on-write has the seam of an overwrite. But since Spark 4.1 its commit also takes a summary of the merged rows, which a private method of Spark's operator reads from the plan. That writer takes
+  about 4 of stock Spark's 40 CPU seconds. Merge-on-read writes rows and deletes through one writer, and has no seam.
+- **Iceberg's copy-on-write still computes the source twice,** the first time with only the columns of the condition, to find the files to rewrite. Storing all its columns once was not built.
+
+The first version took only the source's joins. The formats' own row numbers, file names and counters are all called nondeterministic, and made the other joins look as if they could differ.
