@@ -9,7 +9,7 @@ the job filled them, started over, and failed. Both need the same thing, a run o
 
 `KeyRanges` is a set of keys: ranges of the hash, single hashes as exceptions, and a flag for the null keys. `Routes` carries one, and a mapper drops and counts all other rows.
 `WaveRun` runs the rounds once for each such set. A resumed job has the keys that its record lacks, and a job with small disks cuts those further.
-The number of buckets, the hot keys and the cluster may all differ between two runs. Only the seed and the plan of keys first must stay.
+The number of buckets, the hot keys and the cluster may all differ between two runs. Only the seed must stay, and the plan that says which rows the mappers write themselves.
 
 The counts check it. The rows that the last wave leaves out must be as many as all other waves and runs have routed, and the rows that a finished mapper no longer pads must be as many as its files have.
 Otherwise the record is discarded, and the job starts over.
@@ -29,7 +29,7 @@ A file holds several units, and a hot key lies in several files. `KeyTracker` fi
 Workers usually mix tiles and buckets in each file, which makes one group that closes at the very end. So a long job takes its units in steps: a few hot keys at a time, then the buckets, in smaller files.
 No step waits for the one before. A job that reaches `join 1` within ten seconds keeps its large files, and one that ends by then writes no record.
 
-Under keys first the mappers write the padded rows, which are often most of the result. A split is known by a digest of its files and row numbers. If all splits are finished, the next run may cut its input in any way.
+Under keys first the mappers write the padded rows, and in a streamed join the pairs too. That is often most of the result. A split is known by a digest of its files and row numbers. If all splits are finished, the next run may cut its input in any way.
 If only some are, and it has other splits, it starts over.
 
 ## The record

@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param areAll if so, it does not matter how a later run cuts its input, and there are no ids
  * @param ids each a digest of a split's side, files and row numbers
- * @param rows how many rows of each side those mappers have written themselves, and how many those have given
+ * @param rows how many rows the mappers of each side have written. Their sum counts as padding, even if they are pairs.
  */
 public record FinishedSplits(boolean areAll, Set<Long> ids, RowCounts rows) {
     public static final FinishedSplits NONE = new FinishedSplits(false, Set.of(), RowCounts.NONE);

@@ -198,7 +198,9 @@ public final class RowAccounting {
                                 .mapToLong(task -> (long) task.output().rows())
                                 .sum(),
                 "streamed rows were not written");
-        written.forEach(task -> loads.addOutput(task.worker(), task.output()));
+        written.stream()
+                .filter(task -> !task.isFromEarlierRun())
+                .forEach(task -> loads.addOutput(task.worker(), task.output()));
     }
 
     void tiled(HotKey key, BigInteger prunedPairs) {

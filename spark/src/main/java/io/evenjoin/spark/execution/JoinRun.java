@@ -11,6 +11,7 @@ import io.evenjoin.core.placement.WorkerHistory;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.FinishedSplits;
+import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.DiskForecast;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.JoinProgress;
@@ -41,7 +42,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -164,15 +165,18 @@ public final class JoinRun implements AutoCloseable {
     public <R extends Serializable> JoinOutcome<R> join(
             Profile profile, ProjectionPlan projection, SinkFactory<R> sinks, Optional<WorkRecord<R>> record) {
         Resumption<R> resumption = new Resumption<>(record, resumeMode, spec, profile, startNanos);
+        Optional<StreamPlan> earlierStream = resumption.earlier().flatMap(FinishedWork::stream);
         Optional<StreamedJoin> streamed = toStream(profile)
                 .filter(chosen -> !resumption.hasEarlierWork()
                         && waves.plan(planner(profile), chosen.routed(), /* keysFirst= */ true, KeyRanges.ALL)
                                         .size()
                                 == 1)
+                .or(() -> earlierStream.flatMap(plan -> inputs.toStream(plan, profile, streamingWorkers())))
                 .flatMap(inputs::build);
         if (streamed.isPresent()) {
-            return stream(streamed.get(), profile, projection, sinks);
+            return stream(streamed.get(), profile, projection, sinks, resumption);
         }
+        WrittenSplits.requireSame(earlierStream.isEmpty(), "workers");
         JoinSpec withIds = inputs.withDictionaries();
         SparkScans scans = inputs.scans(withIds);
         Optional<KeysFirst> keysFirst = resumption
@@ -212,8 +216,7 @@ public final class JoinRun implements AutoCloseable {
                                             planner(profile),
                                             routed.profile(),
                                             keysFirst.isPresent(),
-                                            KeyRanges.ALL.without(
-                                                    resumption.earlierKeys().ranges())),
+                                            resumption.unfinishedKeys()),
                                     planner(profile),
                                     routed.profile(),
                                     stages,
@@ -286,37 +289,43 @@ public final class JoinRun implements AutoCloseable {
     }
 
     private Optional<StreamedJoin.Choice> toStream(Profile profile) {
-        return inputs.toStream(
-                sharedTableMode,
-                profile,
-                Math.max(spec.tuning().workers(), workers.now().size()));
+        return inputs.toStream(sharedTableMode, profile, streamingWorkers());
+    }
+
+    private int streamingWorkers() {
+        return Math.max(spec.tuning().workers(), workers.now().size());
     }
 
     /** Runs a join whose table has been built. It has one wave, and records nothing from which it could be resumed. */
     private <R extends Serializable> JoinOutcome<R> stream(
-            StreamedJoin join, Profile profile, ProjectionPlan projection, SinkFactory<R> sinks) {
+            StreamedJoin join,
+            Profile profile,
+            ProjectionPlan projection,
+            SinkFactory<R> sinks,
+            Resumption<R> resumption) {
         streamPlan = Optional.of(join.plan());
-        Supplier<MapperOutput<Projected<R>>> ownSinks = () -> new MapperOutput<>(
+        resumption.follow(join.plan());
+        Function<FinishedSplits, MapperOutput<Projected<R>>> ownSinks = earlier -> new MapperOutput<>(
                 spark,
                 ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows()),
                 runner.clock(),
-                FinishedSplits.NONE);
-        MapperOutput<Projected<R>> ofMappers = ownSinks.get();
-        MapperOutput<Projected<R>> ofTable = ownSinks.get();
+                earlier);
+        MapperOutput<Projected<R>> ofMappers = ownSinks.apply(resumption.earlierSplits());
+        MapperOutput<Projected<R>> ofTable = ownSinks.apply(FinishedSplits.NONE);
         ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, /* mayRepack= */ true, accounting.loads());
         KeysFirst.Routed routed = join.routed(ofMappers);
         try (RoutedTables tables = routed.tables()) {
             SparkStages<Projected<R>> stages = stages(tables, output);
             List<Projected<R>> results = new ArrayList<>();
-            Rounds.run(planner(profile), routed.profile(), stages, accounting, () -> {
-                results.addAll(output.count(ofMappers));
-                join.account(ofMappers, accounting);
-                return List.of();
-            });
+            new WaveRun<>(accounting, resumption, ofMappers, progress)
+                    .run(List.of(resumption.unfinishedKeys()), planner(profile), routed.profile(), stages, () -> {
+                        results.addAll(output.count(ofMappers));
+                        join.account(ofMappers, accounting);
+                    });
             results.addAll(stages.taskResults());
             join.padTable(ofTable, accounting);
             results.addAll(output.count(ofTable));
-            return checked(results, stages);
+            return resumption.withEarlierWork(checked(results, stages));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.UnroutedRows.Padded;
@@ -39,6 +40,7 @@ final class MapperOutput<R> implements Serializable {
 
     private final transient FinishedSplits earlier;
     private final BitSet writtenEarlier = new BitSet();
+    private final transient Both<Map<Integer, Long>> unwritten = Both.of(side -> new TreeMap<>());
     private transient Map<Integer, Long> splitIds = Map.of();
     /** Spark serialises a stage anew whenever it submits it again. */
     private volatile boolean isSettled;
@@ -84,12 +86,18 @@ final class MapperOutput<R> implements Serializable {
         return Optional.ofNullable(splitIds.get(task));
     }
 
-    /** What has become of the rows that a task has not routed. */
-    Padded padded(int task, long rows) {
+    /** What has become of the rows that a task had to write. */
+    Padded padded(int task, Side side, long rows) {
         if (writtenEarlier.get(task)) {
+            unwritten.on(side).put(task, rows);
             return Padded.byEarlierRun(rows);
         }
         return winners().containsKey(task) ? winners().get(task).padded() : Padded.NONE;
+    }
+
+    /** How many rows {@link #padded} has found to be an earlier run's. */
+    long unwrittenRows(Side side) {
+        return unwritten.on(side).values().stream().mapToLong(Long::longValue).sum();
     }
 
     List<Padded> written() {

@@ -9,6 +9,7 @@ import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
@@ -177,6 +178,10 @@ final class ProfiledInputs implements AutoCloseable {
     /** Runs no stage. See {@link StreamedJoin.Choice#of}. */
     Optional<StreamedJoin.Choice> toStream(String mode, Profile profile, int workers) {
         return StreamedJoin.Choice.of(spark, mode, spec, profile, inputs, workers);
+    }
+
+    Optional<StreamedJoin.Choice> toStream(StreamPlan plan, Profile profile, int workers) {
+        return StreamedJoin.Choice.of(spark, plan, spec, profile, inputs, workers);
     }
 
     /** Builds the table, which lasts until these inputs are closed. Returns nothing if the join must be shuffled after all. */

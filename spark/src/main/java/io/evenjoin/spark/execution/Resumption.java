@@ -1,12 +1,14 @@
 package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.filter.KeysFirstPlan;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.progress.FinishedKeys;
 import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.spark.settings.Setting;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ public final class Resumption<R> {
     private final long rows;
     private final List<R> unrecorded = new ArrayList<>();
     private Optional<KeysFirstPlan> keysFirst = Optional.empty();
+    private Optional<StreamPlan> stream = Optional.empty();
     private Supplier<FinishedSplits> splits = this::earlierSplits;
     private Supplier<FinishedKeys> keys = this::earlierKeys;
     private long recordedNanos;
@@ -75,7 +78,7 @@ public final class Resumption<R> {
         return earlier().isPresent();
     }
 
-    /** Adds the earlier runs' files and rows. This run has already counted their input, and what their mappers padded. */
+    /** Adds the earlier runs' files and rows. This run has already counted their input, and what their mappers wrote. */
     JoinOutcome<R> withEarlierWork(JoinOutcome<R> own) {
         if (!hasEarlierWork()) {
             return own;
@@ -98,6 +101,10 @@ public final class Resumption<R> {
         return earlier().map(FinishedWork::keys).orElse(FinishedKeys.NONE);
     }
 
+    KeyRanges unfinishedKeys() {
+        return KeyRanges.ALL.without(earlierKeys().ranges());
+    }
+
     boolean mayRecord() {
         return record.isPresent() && (mode == Mode.ALWAYS || rows >= MIN_ROWS);
     }
@@ -118,6 +125,10 @@ public final class Resumption<R> {
         keysFirst = plan;
     }
 
+    void follow(StreamPlan plan) {
+        stream = Optional.of(plan);
+    }
+
     /** @param all says what these results hold together with the earlier ones. It is asked only for an entry. */
     void addSplits(List<R> results, Supplier<FinishedSplits> all) {
         splits = all;
@@ -135,7 +146,7 @@ public final class Resumption<R> {
         long now = System.nanoTime();
         long pause = Math.max(LEAST_PAUSE.toNanos(), (now - startNanos) / TIME_PER_PAUSE);
         if (!unrecorded.isEmpty() && (mode == Mode.ALWAYS || (isLong() && now - recordedNanos >= pause))) {
-            FinishedWork all = new FinishedWork(spec.hash().seed(), keysFirst, splits.get(), keys.get());
+            FinishedWork all = new FinishedWork(spec.hash().seed(), keysFirst, stream, splits.get(), keys.get());
             record.orElseThrow().add(all, List.copyOf(unrecorded), mode == Mode.ALWAYS);
             unrecorded.clear();
             recordedNanos = now;

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.PartnerTest;
+import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.KeysFirstReport;
 import io.evenjoin.core.round.RowAccounting;
@@ -30,6 +31,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.slf4j.Logger;
@@ -86,6 +89,19 @@ final class StreamedJoin implements AutoCloseable {
             });
         }
 
+        /** The choice of an earlier run. */
+        static Optional<Choice> of(
+                SparkContext spark,
+                StreamPlan plan,
+                JoinSpec spec,
+                Profile profile,
+                Both<JoinInput> inputs,
+                int workers) {
+            return KeysFirst.planner(spark, spec, profile, inputs)
+                    .map(shuffle -> new Choice(
+                            plan, new StreamPlanner(spec, profile, shuffle.inputs(), workers).routed(plan), workers));
+        }
+
         KeysFirstReport forecast(Profile all) {
             return plan.report(
                     Both.of(side -> all.rows().on(side) - routed.rows().on(side)));
@@ -140,6 +156,9 @@ final class StreamedJoin implements AutoCloseable {
         InputScan all = scanOf(operands.layouts().on(streamed));
         RDD<BatchSource> splits = InputScan.sources(
                 streamed, inputs.on(streamed), operands.layouts().on(streamed), scanSpec, Coverage.ALL);
+        List<Long> ids = inputs.on(streamed).splitIds(scanSpec.tuning());
+        output.identify(
+                costs.size(), IntStream.range(0, ids.size()).boxed().collect(Collectors.toMap(task -> task, ids::get)));
         InputScan toRoute = new InputScan(
                 scan.toRoute(spark, splits, tableMappers(), output), all.leftTasks(), all.knownSizes(), all.filtered());
         List<TaskCost> ofMappers = new ArrayList<>(costs);
@@ -159,7 +178,10 @@ final class StreamedJoin implements AutoCloseable {
         byMapper.headMap(costs.size())
                 .forEach((mapper, rows) -> CountCheck.require(
                         all.sampledRows(mapper).orElse(rows.read()) - rows.read(), "rows were not streamed"));
-        accounting.streamed(streamed, LoadedSplit.total(scan.found()), byMapper.values(), output.written());
+        List<Padded> written = byMapper.values().stream()
+                .map(rows -> output.padded(rows.mapper(), streamed, rows.pairs() + rows.unpaired()))
+                .toList();
+        accounting.streamed(streamed, LoadedSplit.total(scan.found()), byMapper.values(), written);
     }
 
     /** Runs the stage that emits the table's unpaired rows, if there are any. */

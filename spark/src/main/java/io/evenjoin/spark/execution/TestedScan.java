@@ -132,8 +132,9 @@ final class TestedScan {
             keptChecksums[task] = tally.keptChecksum();
             Split split = new SparkScans.ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
-            UnroutedRows.Padded padded =
-                    mappersPad.on(sideOf(task)) ? output.padded(task, tally.rejected()) : UnroutedRows.Padded.NONE;
+            UnroutedRows.Padded padded = mappersPad.on(sideOf(task))
+                    ? output.padded(task, sideOf(task), tally.rejected())
+                    : UnroutedRows.Padded.NONE;
             unrouted.add(
                     new UnroutedRows(sideOf(task), split, tally.rejected(), tally.rows() - tally.rejected(), padded));
         });

@@ -79,7 +79,7 @@ final class WaveRun<R> implements SparkStages.KeyListener<Projected<R>> {
                 List<UnroutedRows> unrouted = stages.tables().withoutPartner();
                 if (number == 0) {
                     mappersEnded.run();
-                    splits.addAll(unrouted);
+                    splits.addAll();
                 }
                 if (number == waves.size() - 1) {
                     requireAllRouted(planner.spec());

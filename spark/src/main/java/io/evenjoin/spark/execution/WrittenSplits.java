@@ -3,7 +3,6 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
-import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
@@ -41,14 +40,10 @@ final class WrittenSplits<R> {
     }
 
     /** Adds the rest once all mappers have run, and checks that those which wrote nothing left out what is in the files. */
-    void addAll(List<UnroutedRows> bySplit) {
+    void addAll() {
         RowCounts earlier = resumption.earlierSplits().rows();
         for (Side side : Side.values()) {
-            long leftOut = bySplit.stream()
-                    .filter(split -> split.side() == side && split.padded().isFromEarlierRun())
-                    .mapToLong(split -> (long) split.padded().output().rows())
-                    .sum();
-            requireSame(side.of(earlier.left(), earlier.right()) == leftOut, "rows without a partner");
+            requireSame(side.of(earlier.left(), earlier.right()) == output.unwrittenRows(side), "rows in its splits");
         }
         addFinished();
         List<R> rest = output.winners().values().stream()

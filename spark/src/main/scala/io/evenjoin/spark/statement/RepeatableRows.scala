@@ -36,10 +36,10 @@ object RepeatableRows {
     case _ => false
   }
 
-  /** Readers and expressions consult many of Spark's settings. A resumed join could not follow a change of the other two. */
+  /** Readers and expressions consult many of Spark's settings. A resumed join could not follow a change of the other three. */
   private def settings(spark: SparkSession): Seq[(String, String)] = {
     val conf = spark.sessionState.conf
-    val own = Seq(Setting.SEED, Setting.KEYS_FIRST).map(setting => setting.key -> setting.text(conf))
+    val own = Seq(Setting.SEED, Setting.KEYS_FIRST, Setting.SHARED_TABLE).map(setting => setting.key -> setting.text(conf))
     val zones = Seq("session" -> conf.sessionLocalTimeZone, "system" -> java.util.TimeZone.getDefault.getID)
     conf.getAllConfs.toSeq.filter { case (key, _) => key.startsWith("spark.sql.") && conf.isModifiable(key) }.sorted ++ own ++ zones
   }

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join that runs in waves, or finishes the work of an earlier run, gives DuckDB's result. */
@@ -90,16 +91,21 @@ class ResumeTest {
             assertThat(new UnfinishedWrite(trial.out()).hasLeftovers()).isFalse();
             inPart.addAndGet(written(report) > 0 && written(report) < 1 ? 1 : 0);
         });
-        System.out.println("Resumed in part: " + inPart);
         if (Dice.runsAllCases()) {
             assertThat(inPart).hasValueGreaterThan(CASES / 8);
         }
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"never", "filter", "bits"})
-    void aRerunOnOtherCoresWritesOnlyTheRest(String keysFirst) {
-        Trial trial = trial("*").with(Setting.KEYS_FIRST, keysFirst);
+    @CsvSource({
+        "KEYS_FIRST, never",
+        "KEYS_FIRST, filter",
+        "KEYS_FIRST, bits",
+        "SHARED_TABLE, left",
+        "SHARED_TABLE, right"
+    })
+    void aRerunOnOtherCoresWritesOnlyTheRest(Setting path, String value) {
+        Trial trial = trial("*").with(path, value);
         stopAt(trial, "commit: staged", ErrorCode.WORKERS_BUSY);
         new UnfinishedWrite(trial.out()).keep(0.85);
 
@@ -110,9 +116,9 @@ class ResumeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void finishedSplitsCountIfTheRerunHasTheSame(int cores) {
-        Trial trial = trial("*").with(Setting.KEYS_FIRST, "filter");
+    @CsvSource({"KEYS_FIRST, filter, 3", "KEYS_FIRST, filter, 5", "SHARED_TABLE, left, 3", "SHARED_TABLE, left, 5"})
+    void finishedSplitsCountIfTheRerunHasTheSame(Setting path, String value, int cores) {
+        Trial trial = trial("*").with(path, value);
         stopAt(trial, "join 1", ErrorCode.INTERRUPTED);
         assertThat(new UnfinishedWrite(trial.out()).keep(0.5)).isGreaterThan(1);
 
@@ -219,6 +225,7 @@ class ResumeTest {
                 .with(Setting.SEED, "0")
                 .with(Setting.CLAIM_UNITS, "true")
                 .with(Setting.KEYS_FIRST, "never")
+                .with(Setting.SHARED_TABLE, "never")
                 .with(Setting.SHUFFLE_COMPRESSION, "none")
                 .with(Setting.RESUME, "always");
     }

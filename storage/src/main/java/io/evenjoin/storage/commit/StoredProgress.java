@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.progress.FinishedKeys;
@@ -13,6 +15,7 @@ import io.evenjoin.core.progress.FinishedSplits;
 import io.evenjoin.core.progress.FinishedWork;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
+import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.partitioned.ParkedRows.Piece;
 import java.io.IOException;
@@ -26,7 +29,7 @@ import java.util.Set;
  *
  * @param resultRevision see {@link Manifest#REVISION}
  * @param previous the checksum of the entry before, or empty
- * @param keysFirst null if the join routes all its rows
+ * @param keysFirst null unless the join has such a plan, like the next
  * @param splits all that are finished, like the keys
  * @param files only those that no earlier entry has, like the parked rows
  */
@@ -36,6 +39,7 @@ record StoredProgress(
         String previous,
         long seed,
         KeysFirst keysFirst,
+        Stream stream,
         Splits splits,
         Keys keys,
         List<File> files,
@@ -62,6 +66,7 @@ record StoredProgress(
                 previous,
                 work.seed(),
                 work.keysFirst().map(KeysFirst::of).orElse(null),
+                work.stream().map(Stream::of).orElse(null),
                 Splits.of(work.splits()),
                 Keys.of(work.keys()),
                 progress.files().stream().map(File::of).toList(),
@@ -86,7 +91,12 @@ record StoredProgress(
 
     private Progress live() {
         return new Progress(
-                new FinishedWork(seed, Optional.ofNullable(keysFirst).map(KeysFirst::live), splits.live(), keys.live()),
+                new FinishedWork(
+                        seed,
+                        Optional.ofNullable(keysFirst).map(KeysFirst::live),
+                        Optional.ofNullable(stream).map(Stream::live),
+                        splits.live(),
+                        keys.live()),
                 files.stream().map(File::live).toList(),
                 parked.stream().map(Parked::live).toList());
     }
@@ -138,6 +148,40 @@ record StoredProgress(
 
         RowCounts live() {
             return new RowCounts(left, right, hotInBoth, hotInOne, cold, padding, PackedRowCounts.NONE, projected);
+        }
+    }
+
+    record Stream(
+            boolean buildsLeft,
+            int parts,
+            long maxTableBytes,
+            double maxPartnerRows,
+            double maxPartnerBytes,
+            long[] hotHashes,
+            double matchedShare) {
+        Stream {
+            requireNonNull(hotHashes);
+        }
+
+        static Stream of(StreamPlan plan) {
+            return new Stream(
+                    plan.built() == Side.LEFT,
+                    plan.parts(),
+                    plan.maxTableBytes(),
+                    plan.maxPartners().rows(),
+                    plan.maxPartners().bytes(),
+                    plan.hotHashes(),
+                    plan.matchedShare());
+        }
+
+        StreamPlan live() {
+            return new StreamPlan(
+                    buildsLeft ? Side.LEFT : Side.RIGHT,
+                    parts,
+                    maxTableBytes,
+                    new Volume(maxPartnerRows, maxPartnerBytes),
+                    hotHashes,
+                    matchedShare);
         }
     }
 

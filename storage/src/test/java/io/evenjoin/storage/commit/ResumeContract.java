@@ -189,7 +189,9 @@ abstract class ResumeContract extends PartitionContract {
                         KeyRanges.ofBuckets(IntStream.rangeClosed(0, bucket), BUCKETS, false),
                         CommitFixture.report(bucket + 1L).counts());
                 log.add(new Progress(
-                        new FinishedWork(1, Optional.empty(), FinishedSplits.NONE, keys), List.of(file), List.of()));
+                        new FinishedWork(1, Optional.empty(), Optional.empty(), FinishedSplits.NONE, keys),
+                        List.of(file),
+                        List.of()));
             }
             if (steps > BUCKETS) {
                 commit.publish(log.adopt(files), CommitFixture.report(BUCKETS), step -> {});
