@@ -6,6 +6,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LeafNode, LogicalPlan, Project, ResolvedHint, SubqueryAlias, Union, View}
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CURRENT_LIKE, PLAN_EXPRESSION}
 
+import io.evenjoin.spark.plan.ConditionMarker
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
@@ -24,11 +25,17 @@ object RepeatableRows {
       case view: View => view.child
       case alias: SubqueryAlias => alias.child
     }
-    if (whole.exists(!isAllowed(_)) || whole.containsAnyPattern(CURRENT_LIKE, PLAN_EXPRESSION)) Optional.empty[WorkId]
+    if (whole.exists(!isAllowed(_)) || picksAmongTies(whole) || whole.containsAnyPattern(CURRENT_LIKE, PLAN_EXPRESSION)) Optional.empty[WorkId]
     else {
       val ofRun = Seq(settings(spark), spark.version, spark.sparkContext.sparkUser)
       Optional.ofNullable(StatementDigest.ofRepeatable(spark, whole, ofRun ++ Expressions.seq(parts)).orNull)
     }
+  }
+
+  /** Another run's as-of join may pick another of two equally near rows, which would then have another key in the next join. */
+  private def picksAmongTies(query: LogicalPlan): Boolean = {
+    val conditions = query.collect { case join: Join => join.condition }
+    conditions.size > 1 && conditions.flatten.exists(_.exists(_.isInstanceOf[ConditionMarker]))
   }
 
   private def isAllowed(node: LogicalPlan): Boolean = node match {
