@@ -17,6 +17,7 @@ import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRela
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.execution.JoinOutcome
 import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.spark.statement.{RunningStatement, StatementDigest}
 import io.evenjoin.storage.commit.{Committed, InPlaceOutput, InputDescription, JobDescription, Manifest, Statement}
 import io.evenjoin.storage.parquet.DataFile
@@ -31,7 +32,7 @@ private final class RunReceipt(spark: SparkSession, runId: String, query: Logica
   import RunReceipt._
 
   private val written = RunningStatement.query(spark)
-  private val digest = spark.withActive(StatementDigest.of(spark, query, written, runId +: change, ignored = _ => false))
+  private val digest = SessionScope.run(spark)(StatementDigest.of(spark, query, written, runId +: change, ignored = _ => false))
 
   private val ofAnyConstants = Prefix + digest.shape.take(HexDigits)
 
