@@ -40,7 +40,7 @@ private final class UnionInput private (branches: Seq[UnionInput.Branch]) extend
   /** Those of the largest branch serve all. A column gets none if any branch has it twice, since it is read only once. */
   override def dictionaries(columns: java.util.List[Attribute], key: Key, tuning: Tuning): java.util.Map[Integer, Dictionary] = {
     val largest = branches.maxBy(_.input.storedRows)
-    val chosen = new java.util.HashMap(largest.input.dictionaries(largest.own(columns), key, tuning))
+    val chosen = new java.util.HashMap[Integer, Dictionary](largest.input.dictionaries(largest.own(columns), key, tuning))
     chosen.keySet.removeIf(index => branches.exists(_.hasTwice(columns, index)))
     chosen
   }
