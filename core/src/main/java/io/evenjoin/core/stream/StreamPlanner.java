@@ -43,6 +43,9 @@ public final class StreamPlanner {
     /** A table usually takes this part of its rows' size as batches. */
     private static final double PACKED = 0.6;
 
+    /** A shuffle of fewer bytes takes a CPU second or two, so a table has nothing worth gaining. */
+    private static final double MIN_BYTES = 256 << 20;
+
     private static final double NEARLY_UNIQUE = 1.25;
     private static final int MAX_PARTNERS = 16;
     private static final int BATCHES_PER_PART = 8;
@@ -70,7 +73,7 @@ public final class StreamPlanner {
 
     /** Returns the cheapest plan, if it is cheaper than the best shuffle. */
     public Optional<StreamPlan> best(KeysFirstPlanner shuffle) {
-        if (shuffle.isTooSmallForAStage()) {
+        if (shuffle.isTooSmallForAStage() || bytes(Side.LEFT) + bytes(Side.RIGHT) < MIN_BYTES) {
             return Optional.empty();
         }
         MatchEstimate estimate = MatchEstimate.of(spec.band(), profile);
