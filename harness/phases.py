@@ -25,6 +25,7 @@ PHASES = {
     "route, pack": r"shuffle/(Mapper|Router|PartitionBuffer)",
     "fetch": r"ShuffleBlockReader|ShuffleBlockFetcherIterator|Frame\.readFrom",
     "partition": r"(Radix|Grace)Partitioner",
+    "build, look up": r"core/stream/",
     "spill": r"join/SpillFile",
     "compress": r"parquet/PageCompressor",
     "file write": r"parquet/FileWriter|storage/(store|commit)/",

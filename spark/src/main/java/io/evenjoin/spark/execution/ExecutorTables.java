@@ -1,5 +1,8 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.spark.rows.Expressions;
+import org.apache.spark.Dependency;
+import org.apache.spark.ShuffleDependency;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.LoadedSplit;
@@ -29,9 +32,9 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Gives a task its executor's table of a streamed join. Nothing is sent: an executor reads those splits of the built
- * side that it lacks from their files.
+ * side that it lacks from their files, or from the copy of a side that Spark computes.
  *
- * @param builtSide depends on no shuffle, so a task of any stage can compute its partitions
+ * @param builtSide a task of any stage that depends on its {@link #shuffles} can compute its partitions
  * @param partitions are deserialised only by a task that needs them
  */
 record ExecutorTables(
@@ -62,6 +65,16 @@ record ExecutorTables(
             TaskHelper helper = new TaskHelper(builder, charges, any -> rows.next(), context);
             return builder.tryToLoad(context.partitionId(), helper).stream().iterator();
         });
+    }
+
+    /** Returns the shuffles that the built side reads. Call it on the driver. */
+    List<Dependency<?>> shuffles() {
+        return shufflesOf(builtSide).toList();
+    }
+
+    private static Stream<Dependency<?>> shufflesOf(RDD<?> rdd) {
+        return Expressions.list(rdd.dependencies()).stream()
+                .flatMap(input -> input instanceof ShuffleDependency<?, ?, ?> ? Stream.<Dependency<?>>of(input) : shufflesOf(input.rdd()));
     }
 
     SharedTable whole(List<LoadedSplit> found, TaskContext context) {
