@@ -1,8 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.rows.Expressions;
-import org.apache.spark.Dependency;
-import org.apache.spark.ShuffleDependency;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.LoadedSplit;
@@ -10,6 +7,7 @@ import io.evenjoin.core.stream.SharedTable;
 import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.core.stream.TableBuilder;
 import io.evenjoin.spark.execution.TaskWork.Rows;
+import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.JavaSerialized;
 import io.evenjoin.spark.shim.StorageCharges;
 import io.evenjoin.spark.shim.TaskKill;
@@ -25,7 +23,9 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.roaringbitmap.RoaringBitmap;
@@ -74,7 +74,9 @@ record ExecutorTables(
 
     private static Stream<Dependency<?>> shufflesOf(RDD<?> rdd) {
         return Expressions.list(rdd.dependencies()).stream()
-                .flatMap(input -> input instanceof ShuffleDependency<?, ?, ?> ? Stream.<Dependency<?>>of(input) : shufflesOf(input.rdd()));
+                .flatMap(input -> input instanceof ShuffleDependency<?, ?, ?>
+                        ? Stream.<Dependency<?>>of(input)
+                        : shufflesOf(input.rdd()));
     }
 
     SharedTable whole(List<LoadedSplit> found, TaskContext context) {

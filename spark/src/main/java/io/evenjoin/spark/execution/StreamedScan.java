@@ -1,6 +1,5 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
@@ -17,6 +16,7 @@ import io.evenjoin.spark.execution.TaskWork.Rows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.stage.DependentRdd;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -45,16 +45,27 @@ record StreamedScan(
 
     /** @param key the streamed side's, as its columns lie in the scan's batches */
     RDD<PartnerCounts> counting(RDD<Rows> scan, Key key) {
-        return new DependentRdd<>(scan, tables.shuffles(), (split, rows, context) ->
-                PartnerCounts.of(spec, tables.whole(found, context), key, rows.batches()));
+        return new DependentRdd<>(
+                scan,
+                tables.shuffles(),
+                (split, rows, context) -> PartnerCounts.of(spec, tables.whole(found, context), key, rows.batches()));
     }
 
     /** Returns the rows to route: first those of each streamed split, and then equal shares of the table's. */
     RDD<Rows> toRoute(SparkContext spark, RDD<BatchSource> splits, int shares, MapperOutput<?> output) {
-        RDD<Integer> numbers = new ListRdd<>(spark, tables.shuffles(), IntStream.range(0, shares).mapToObj(List::of).toList());
-        return InputScan.union(spark, new Both<>(
-                new DependentRdd<>(splits, tables.shuffles(), (split, source, context) -> join(source, output, context)),
-                new MappedRdd<>(numbers, (share, context) -> List.of(share(share.next(), shares, context)).iterator())));
+        RDD<Integer> numbers = new ListRdd<>(
+                spark,
+                tables.shuffles(),
+                IntStream.range(0, shares).mapToObj(List::of).toList());
+        return InputScan.union(
+                spark,
+                new Both<>(
+                        new DependentRdd<>(
+                                splits, tables.shuffles(), (split, source, context) -> join(source, output, context)),
+                        new MappedRdd<>(
+                                numbers,
+                                (share, context) -> List.of(share(share.next(), shares, context))
+                                        .iterator())));
     }
 
     private Rows join(BatchSource source, MapperOutput<?> output, TaskContext context) {
@@ -80,8 +91,8 @@ record StreamedScan(
 
     /** Returns tasks that each emit some unpaired rows of the table, and have the number of their split as a value. */
     RDD<Integer> padding(SparkContext spark, List<UnpairedTableRows> bySplit, MapperOutput<?> output) {
-        RDD<UnpairedTableRows> lists =
-                new ListRdd<>(spark, tables.shuffles(), bySplit.stream().map(List::of).toList());
+        RDD<UnpairedTableRows> lists = new ListRdd<>(
+                spark, tables.shuffles(), bySplit.stream().map(List::of).toList());
         return new MappedRdd<>(lists, (own, context) -> {
             UnpairedTableRows rows = own.next();
             MapperOutput<?>.Attempt sink = output.open(spec, tables.plan().built(), context);
