@@ -17,7 +17,7 @@ With 600 map tasks and 100 reducers, a self-join of sums [took 2.4 times as long
 | One reader, and Spark's spilling radix sort by block and position | Chosen: `ShuffleBlocks`. The reader names each block when it asks for the block's stream. |
 
 Both ways give the same order, which matters because one use may have large blocks and the other small ones (`TwoHostsTest.alsoIfOnlyOneUseHasLargeBlocks`).
-The limit of 32 KiB is an estimate, and was not tuned. A shuffle manager that is not Spark's own keeps one reader for each map task.
+The limit of 32 KiB is an estimate, and was not tuned. Any other shuffle manager than Spark's own keeps one reader for each map task. That includes the one of the plugin for quick recovery, whose hedged fetches would otherwise be bypassed.
 
 ## Numbers
 

@@ -40,4 +40,6 @@ The query does little but add, so these ratios are near the worst.
 | `stddev`, 2,000 groups | 3.4, 2.4, 3.4 | 14.2, 13.9 | 4.7, 5.3, 5.3 |
 | `stddev`, 400,000 groups | 19.1, 17.5, 17.8 | not run | 22.7, 22.7, 24.9 |
 
+A multiplication in one pass, which the code now has, showed no gain: 5.6 and 6.3 s for 2,000 groups, against 5.6 and 2.6 with evenjoin off, on a still busier machine.
+
 **What is left.** A `stddev` has 13 fields where Spark's has 3, and a `corr` 32. Spark generates no code for a whole stage beyond 100 fields, which 20 compared sums reach. That case was not timed.
