@@ -45,6 +45,18 @@ If only some are, and it has other splits, it starts over.
 The files' sizes predict the shuffle badly, and a wrong guess is costly both ways. So if a rough size comes within a quarter of the free space, the stage `sizes` packs the first rows of some splits as a mapper would.
 The smallest disk decides, unless that takes over eight waves. A job is refused only if one key, or a 64th of the shuffle, exceeds all the free space.
 
+## Runs
+
+Each is one run of a full join of 6 and 1.8 million rows, on six executors of one core each, with a slow function in the scan and in the projection. The machine was busy, so the times are rough. Every result had DuckDB's rows.
+
+| what happened | outcome |
+| --- | --- |
+| The driver was killed when finished tasks had written 45% of the rows. | The same command wrote 55%. So did a statement, after 46%. |
+| Likewise at 87%, after 64 s. | The same command wrote 18%, in 41 s. It still read all the input. |
+| Each disk had room for six tenths of its part of the shuffle. | The statement committed in waves, after 106 s, and read 32 million rows in place of 16 million. |
+
+What the record and the smaller files cost a long job without faults was not measured.
+
 ## Limits
 
 - A hot key that needs the stage `spread` or `pad`, and a bucket that defers rows, are finished only with their wave. One hot key is never finished in part.
