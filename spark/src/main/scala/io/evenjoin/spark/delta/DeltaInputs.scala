@@ -37,8 +37,10 @@ final class DeltaInputs extends PlainParquetInputs {
       .partition(column => format.referenceSchema.fieldNames.contains(column.name))
     val mark = others.find(column => column.name == IS_ROW_DELETED_COLUMN_NAME && filters.exists(_.semanticEquals(EqualTo(column, Kept))))
     val position = others.find(column => mark.nonEmpty && column.name == PlainSnapshot.Position)
-    val isKnown = others.size == mark.size + position.size && mark.nonEmpty == format.hasTablePath &&
-      (if (mark.isEmpty) ofFile.isEmpty else PlainSnapshot.isDirect(scan.session) && !ofFile.exists(used.contains))
+    // With deletion vectors, Delta asks for all of a row's metadata, whether or not anything reads it.
+    val metadata = AttributeSet(others ++ ofFile) -- AttributeSet(mark.toSeq ++ position)
+    val isKnown = mark.nonEmpty == format.hasTablePath &&
+      (if (mark.isEmpty) metadata.isEmpty else PlainSnapshot.isDirect(scan.session) && metadata.intersect(used).isEmpty)
     for {
       snapshot <- if (isKnown) snapshotOf(scan, format, columns) else None
       if snapshot.files.partitions.flatMap(_.files).forall(file => mark.isEmpty || dropsMarkedRows(file))
@@ -47,7 +49,8 @@ final class DeltaInputs extends PlainParquetInputs {
         snapshot.without(_.metadata.get(FILE_ROW_INDEX_FILTER_ID_ENCODED).map(vector => DeletionVector(table, vector.toString)))
       }
       val stored = columns.zip(snapshot.stored).map { case (column, field) => column.withName(field.name) }
-      val output = own.map(column => if (mark.exists(_.semanticEquals(column))) Alias(Kept, column.name)(column.exprId) else column)
+      val output = own.filterNot(metadata.contains)
+        .map(column => if (mark.exists(_.semanticEquals(column))) Alias(Kept, column.name)(column.exprId) else column)
       scanOf(scan, live, stored ++ position, partitionColumns, output)
     }
   }
