@@ -1,0 +1,57 @@
+# Reading and writing on an object store
+
+**Decision.** With `spark.evenjoin.wholeChunks`, a reader announces the column chunks that it will need, and `ChunkPrefetcher` fetches them whole, several at once.
+A table's write only tries to tidy up. Parquet's vectored reads stay off for Spark's own scans.
+
+## The problem
+
+Our reader asked for at most 1 MiB at a time, and for 8 KiB after a skipped page. On S3 each of those is a request, and they went one after another.
+A write to a table deleted a marker and listed its folder, and failed after the whole join if the store refused either.
+
+## Reads
+
+A window is as many row groups as fit in a quarter of a task's memory, and at most 160 MiB. Chunks within 2 MiB of each other share a request, and a request has at most 32 MiB.
+A larger row group is read in steps. S3A gets one vectored read, and the status that we have just checked, which also saves a HEAD. Other clients get positioned reads from a pool of threads.
+Tasks prefer whole row groups, since two that share one both fetch all of it.
+
+The log `labels` (660 MB in 7 files, from DuckDB) lay on MinIO, behind a proxy that waits 30 ms and refuses a tenth of the requests with 503. Spark 4.3 had four cores and S3A's classic stream, and wrote to a local disk.
+The machine was shared, so the times are rough. All runs gave the same count and checksum.
+
+| | GET | HEAD | MB | on the store | on a local disk |
+| --- | --- | --- | --- | --- | --- |
+| Spark, with vectored reads | 84 | 14 | 660 | 50.2 s | 44.2 s |
+| `wholeChunks=off` | 2,284 | 67 | 901 | 76.2 s | |
+| `wholeChunks=auto` | 416, 410 | 66, 67 | 991 | 17.5, 14.8 s | 5.5, 5.1 s |
+
+**Both goals are missed on this log.** We send 4.9 times Spark's requests, and wanted twice. We keep two fifths of our lead, and wanted four fifths.
+By the proxy's log, most of the GETs come before the routing. They are small, and we take them for those of `PageSizes`, which looks at the dictionary page of each of 26 columns of text in every row group, because DuckDB's footers give no sizes.
+The profile also takes a request for the key of each row group. And each task of each stage asks again for a file's status and footer.
+
+On two files of numbers, each one row group, at 30 ms and without throttling, we send 26 GETs and take 4.1 to 7.4 s. Before, that was 1,287 GETs. Spark without vectored reads sends 31, and takes 12.9 to 16.4 s.
+
+| option | why not |
+| --- | --- |
+| Join the dictionary pages of a row group into one request | It would fetch the whole table once more. That lowers the count, and by our estimate costs time. |
+| Keep footers on the executors | It saves a GET in each task. Not built. |
+| Fetch the next window while this one is decoded | It halves the window or doubles the memory. Not built; it is the next thing to try for time. |
+| Open by length, without a HEAD | A file that may change must be pinned to its etag. |
+
+Hadoop 3.3 has no vectored reads, and its stream serves one positioned read at a time. So on Spark 3.5, S3A's requests are large, but not concurrent.
+
+## What Spark's scans lose without vectored reads
+
+The jar [turns them off](bug-new-sparks-reader-and-sliced-pages.md). These are Spark's scans of the log's left side, on the same store.
+
+| columns | on | off |
+| --- | --- | --- |
+| all 40 | 10.6, 9.1 s; 27, 28 GETs | 9.5, 8.6 s; 83, 82 GETs |
+| 6 | 4.2, 5.3 s; 121, 123 GETs | 3.4, 6.3 s; 114, 122 GETs |
+
+A full scan sends three times the GETs, and no difference in time shows through the noise. Loopback does not limit a connection's bandwidth as S3 does, so the real cost may be higher.
+Parquet's setting knows no paths. To narrow it we would have to change the options of each of Spark's scans, and know for each file system whether it returns slices. We left it.
+
+## Writes
+
+- No snapshot lists a losing attempt's file, so a refused listing or delete is now a warning in the log. A role that may not delete leaves one empty marker for each job.
+- S3 answers 403 for an absent object if the role may not list. So a new file is not checked for absence, and the probe of the store asks for the job's marker.
+- With Iceberg's hashed prefixes, a job has 64 folders, each with its own hash. A prefix for each file would match Iceberg exactly, but no listing could then find the files of losing attempts.
