@@ -4,19 +4,15 @@ import io.evenjoin.cluster.layout.ClassArchive;
 import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.shim.BlockFolders;
 import io.evenjoin.cluster.shim.FirstUses;
+import io.evenjoin.spark.warmup.ClassLinker;
 import io.evenjoin.spark.warmup.WarmUp;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.ObjectName;
 import org.apache.spark.SparkConf;
@@ -45,8 +41,6 @@ public final class ClassPreloader {
     /** Optional preloading needs this many cores. With fewer, it would slow the start itself. */
     private static final int MIN_CORES = 4;
 
-    private static final int LINKING_THREADS = 4;
-
     private static final AtomicBoolean ENABLED = new AtomicBoolean();
 
     private static final CompletableFuture<Void> CORE = CompletableFuture.runAsync(
@@ -59,6 +53,7 @@ public final class ClassPreloader {
     /** Starts preloading. A new process calls this first, if its command needs Spark. */
     public static void begin() {
         ENABLED.set(Runtime.getRuntime().availableProcessors() >= MIN_CORES);
+        ClassLinker.begin(() -> new ClassArchive(Installation.current()).classNames());
         preload(() -> {
             initialize("org.apache.hadoop.security.SecurityUtil", "org.sparkproject.jetty.http.MimeTypes");
             return ManagementFactory.getPlatformMBeanServer();
@@ -69,28 +64,9 @@ public final class ClassPreloader {
         preload(() -> Class.forName("com.ibm.icu.text.Collator")
                 .getMethod("getAvailableULocales")
                 .invoke(null));
-        if (Runtime.getRuntime().availableProcessors() >= MIN_CORES + LINKING_THREADS) {
-            preload(ClassPreloader::linkArchivedClasses);
-        }
-    }
-
-    /** Loads and links the libraries' classes, in the order of their first use. That runs no static initialiser. */
-    private static Object linkArchivedClasses() throws IOException {
-        Queue<String> names = new ConcurrentLinkedQueue<>(new ClassArchive(Installation.current()).classNames());
-        for (int thread = 0; thread < LINKING_THREADS; thread++) {
-            startThread(() ->
-                    Stream.generate(names::poll).takeWhile(Objects::nonNull).forEach(ClassPreloader::link));
-        }
-        return names;
-    }
-
-    private static void link(String name) {
-        try {
-            // The JVM links a class before it lists its fields.
-            var unused = Class.forName(name, false, ClassPreloader.class.getClassLoader())
-                    .getFields();
-        } catch (ClassNotFoundException | LinkageError absent) {
-            // A list that is out of date costs only time.
+        if (ClassLinker.hasIdleCores()) {
+            preload(FirstUses::parseCondition);
+            preload(FirstUses::compileClass);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.session;
 
+import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.resilience.FaultSettings;
 import io.evenjoin.spark.operator.PlannedJoin;
@@ -14,9 +15,12 @@ import org.apache.commons.csv.CSVParser;
 final class ShippedJars {
     private ShippedJars() {}
 
-    /** For YARN, whose machines need no Spark: all that the driver has. */
+    /** For YARN, whose machines need no Spark: all that the driver has, but for what only serves its archive of classes. */
     static String all() {
-        return classPath().map(jar -> jar.toUri().toString()).collect(Collectors.joining(","));
+        return classPath()
+                .filter(jar -> !jar.endsWith(Installation.LAMBDA_JAR))
+                .map(jar -> jar.toUri().toString())
+                .collect(Collectors.joining(","));
     }
 
     /** For the executors of a stock Spark: our own, the parser of CSV, and those that the user has added. */

@@ -3,20 +3,26 @@ package io.evenjoin.cluster.layout;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.fs.FileUtil;
 
 /**
@@ -28,6 +34,9 @@ import org.apache.hadoop.fs.FileUtil;
  * again after each build.
  */
 public record ClassArchive(Installation installation) {
+    /** {@code cli/list-classes} sets this property, to see which lambdas of the listed classes are used. */
+    private static final String EVERY_LAMBDA = "evenjoin.everyLambda";
+
     /** The archive is mapped at its own address. At a random one, every page of it would be copied and rewritten. */
     public List<String> options() {
         return Files.exists(file())
@@ -39,11 +48,10 @@ public record ClassArchive(Installation installation) {
                 : List.of();
     }
 
-    /** The archived classes, in the order in which a join first uses them. */
+    /** The archived classes, with slashes, in the order in which a join first uses them. */
     public List<String> classNames() throws IOException {
         return Files.readAllLines(list()).stream()
                 .filter(line -> !line.startsWith("@"))
-                .map(line -> line.replace('/', '.'))
                 .toList();
     }
 
@@ -83,6 +91,8 @@ public record ClassArchive(Installation installation) {
                                 work + "/right",
                                 "--on=device_id",
                                 "--how=full",
+                                "--where=left.clicked_at BETWEEN right.shown_at AND right.shown_at + INTERVAL 1 DAY",
+                                "--conf=" + Setting.KEYS_FIRST.key() + "=filter",
                                 "--out=" + work + "/out")) {
                     AtomicFiles.publish(work.resolve("archive"), own);
                 }
@@ -113,6 +123,7 @@ public record ClassArchive(Installation installation) {
     private boolean isValid(byte[] names) throws IOException, InterruptedException {
         return Files.exists(file())
                 && Files.exists(list())
+                && Files.exists(installation.lambdaSources())
                 && Arrays.equals(Files.readAllBytes(list()), names)
                 && java("-Xshare:on", "-XX:SharedArchiveFile=" + file(), "-version");
     }
@@ -122,6 +133,7 @@ public record ClassArchive(Installation installation) {
         Files.deleteIfExists(file());
         Files.write(list(), names);
         try {
+            createLambdaJar(staged);
             if (!java("-Xshare:dump", "-XX:SharedClassListFile=" + list(), "-XX:SharedArchiveFile=" + staged)) {
                 throw new IOException("this JVM could not write one");
             }
@@ -131,9 +143,26 @@ public record ClassArchive(Installation installation) {
         }
     }
 
+    private void createLambdaJar(Path staged) throws IOException {
+        Files.deleteIfExists(installation.lambdaSources());
+        String libraries = installation.libraries();
+        Set<String> listed = new LinkedHashSet<>(classNames());
+        URL[] jars = FileUtils.toURLs(
+                Stream.of(libraries.split(File.pathSeparator)).map(File::new).toArray(File[]::new));
+        try (URLClassLoader originals = new URLClassLoader(jars, null)) {
+            if (Boolean.getBoolean(EVERY_LAMBDA)) {
+                LambdaJar.write(staged, originals, listed, any -> true);
+            } else {
+                LambdaJar.write(staged, originals, LambdaJar.ownersOf(listed), listed::contains);
+            }
+        }
+        AtomicFiles.publish(staged, installation.lambdaJar());
+        Files.writeString(installation.lambdaSources(), libraries);
+    }
+
     private boolean java(String... options) throws IOException, InterruptedException {
-        List<String> command = new ArrayList<>(
-                List.of(installation.java().toString(), "-XX:+UseG1GC", "-Xmx512m", "-cp", installation.libraries()));
+        List<String> command = new ArrayList<>(List.of(
+                installation.java().toString(), "-XX:+UseG1GC", "-Xmx512m", "-cp", installation.archivedJars()));
         command.addAll(List.of(options));
         return succeeds(new ProcessBuilder(command));
     }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 
 /** The self-contained folder that this process runs from. The HDFS daemons' jar is kept off the jobs' class path. */
 public record Installation(Path home) {
+    public static final String LAMBDA_JAR = "classes.jar";
+
     private static final Predicate<Path> OWN_JAR =
             jar -> jar.getFileName().toString().startsWith("evenjoin-");
 
@@ -31,11 +33,34 @@ public record Installation(Path home) {
     }
 
     /**
-     * The class path in the launcher's order, on which the {@link ClassArchive} depends: the
-     * libraries, then our own jars.
+     * The class path in the launcher's order, on which the {@link ClassArchive} depends: the {@link LambdaJar} if there
+     * is one, the libraries, then our own jars.
      */
     public String jars() throws IOException {
-        return libraries() + File.pathSeparator + jars(OWN_JAR);
+        return archivedJars() + File.pathSeparator + jars(OWN_JAR);
+    }
+
+    String archivedJars() throws IOException {
+        return hasLambdaJar() ? lambdaJar() + File.pathSeparator + libraries() : libraries();
+    }
+
+    /** A jar that was made from other or older libraries does not count, since its classes would hide those of these. */
+    boolean hasLambdaJar() throws IOException {
+        return Files.isReadable(lambdaSources())
+                && Files.readString(lambdaSources()).equals(libraries())
+                && jars(OWN_JAR.negate()
+                                .and(jar -> jar.toFile().lastModified()
+                                        > lambdaJar().toFile().lastModified()))
+                        .isEmpty();
+    }
+
+    Path lambdaJar() {
+        return home.resolve(LAMBDA_JAR);
+    }
+
+    /** Has the class path from which the {@link #lambdaJar} was made. */
+    Path lambdaSources() {
+        return home.resolve("classes.path");
     }
 
     String libraries() throws IOException {

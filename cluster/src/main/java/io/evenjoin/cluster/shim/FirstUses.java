@@ -3,6 +3,9 @@ package io.evenjoin.cluster.shim;
 import io.evenjoin.cluster.layout.PollTimer;
 import java.time.Duration;
 import java.util.List;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.atn.PredictionMode;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
@@ -14,6 +17,8 @@ import org.apache.spark.sql.catalyst.analysis.UnresolvedStar;
 import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.JoinHint;
@@ -24,6 +29,8 @@ import org.apache.spark.sql.connector.catalog.CatalogManager;
 import org.apache.spark.sql.execution.SparkOptimizer;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.codehaus.commons.compiler.CompileException;
+import org.codehaus.janino.ClassBodyEvaluator;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -68,6 +75,39 @@ public final class FirstUses {
         SimpleAnalyzer$.MODULE$.checkAnalysis(query);
         CatalogManager catalogs = SimpleAnalyzer$.MODULE$.catalogManager();
         return new SparkOptimizer(catalogs, catalogs.v1SessionCatalog(), new ExperimentalMethods()).execute(query);
+    }
+
+    /** Compiles a class as Spark compiles its generated code. It uses none of Spark's own classes. */
+    public static Object compileClass() throws CompileException {
+        ClassBodyEvaluator compiler = new ClassBodyEvaluator();
+        compiler.cook("""
+                public Object generate(Object[] references) { return new Loop(references); }
+                class Loop {
+                    private final Object[] references;
+                    Loop(Object[] references) { this.references = references; }
+                    public int run(long[] values, boolean[] nulls, int count) {
+                        for (int row = 0; row < count; row++) {
+                            boolean isNull = nulls != null && nulls[row];
+                            try {
+                                values[row] = isNull ? -1L : Math.addExact(values[row], (long) count);
+                            } catch (ArithmeticException overflow) {
+                                if (!isNull) { return ((String) references[0]).length(); }
+                            }
+                        }
+                        return count;
+                    }
+                }""");
+        return compiler.getClazz();
+    }
+
+    /** Loads SQL's grammar, and has the parser learn its way through a usual condition. It builds no expression. */
+    public static Object parseCondition() {
+        SqlBaseLexer lexer =
+                new SqlBaseLexer(CharStreams.fromString("LEFT.A BETWEEN RIGHT.B AND RIGHT.B + INTERVAL 1 DAY"));
+        SqlBaseParser parser = new SqlBaseParser(new CommonTokenStream(lexer));
+        parser.removeErrorListeners();
+        parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+        return parser.singleExpression();
     }
 
     /** Writes and reads the JSON with which every RDD is labelled. */

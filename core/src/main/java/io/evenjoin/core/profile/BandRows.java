@@ -1,8 +1,10 @@
 package io.evenjoin.core.profile;
 
 import java.io.Serializable;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -34,17 +36,24 @@ public record BandRows(long[] hashes, long[][] values) implements Serializable {
     static BandRows concat(List<BandRows> parts) {
         List<BandRows> filled = parts.stream().filter(part -> part.size() > 0).toList();
         return new BandRows(
-                filled.stream()
-                        .flatMapToLong(part -> Arrays.stream(part.hashes))
-                        .toArray(),
+                concat(filled, BandRows::hashes),
                 IntStream.range(0, filled.isEmpty() ? 0 : filled.get(0).values.length)
-                        .mapToObj(bound -> filled.stream()
-                                .flatMapToLong(part -> Arrays.stream(part.values[bound]))
-                                .toArray())
+                        .mapToObj(bound -> concat(filled, part -> part.values[bound]))
                         .toArray(long[][]::new));
     }
 
+    private static long[] concat(List<BandRows> parts, Function<BandRows, long[]> column) {
+        LongBuffer all =
+                LongBuffer.allocate(parts.stream().mapToInt(BandRows::size).sum());
+        parts.stream().map(column).forEach(all::put);
+        return all.array();
+    }
+
     private static long[] gather(long[] all, int[] rows) {
-        return Arrays.stream(rows).mapToLong(row -> all[row]).toArray();
+        long[] gathered = new long[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            gathered[i] = all[rows[i]];
+        }
+        return gathered;
     }
 }

@@ -53,10 +53,10 @@ record FileProfile(Profile profile, List<Long> rowsByTask) implements Serializab
     private static Map<Integer, Profile> collectAll(
             StageRunner runner, InputScan scan, RDD<Profile> tasks, List<Measurement<?>> beside) {
         Map<Integer, Profile> sampled = new HashMap<>();
-        List<Measurement<?>> all = new ArrayList<>();
+        // The others go first. They are less even, and the longest would otherwise end the stage alone.
+        List<Measurement<?>> all = new ArrayList<>(beside);
         all.add(new Measurement<>(
                 tasks, scan.costs(), parts -> parts.forEach(part -> sampled.put(sampled.size(), part))));
-        all.addAll(beside);
         Measurement.run(runner, STAGE, all);
         return sampled;
     }
