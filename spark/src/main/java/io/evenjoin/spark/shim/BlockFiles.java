@@ -1,18 +1,35 @@
 package io.evenjoin.spark.shim;
 
 import java.io.File;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.shuffle.ExecutorDiskUtils;
 import org.apache.spark.security.CryptoStreamUtils;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManager;
+import org.apache.spark.storage.BlockManagerMaster;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** The files of cached blocks. Spark records each one's size when it writes it, but reads to wherever the file ends. */
 public final class BlockFiles {
+    private static final String ENDPOINT = "evenjoin-block-sizes";
+    private static final Set<SparkContext> ANSWERING = Collections.newSetFromMap(new WeakHashMap<>());
+
     private BlockFiles() {}
+
+    /** Call it on the driver before a task looks at a block. Spark cannot send a task the sizes of a block's copies. */
+    public static synchronized void answerTasks(SparkContext spark) {
+        if (ANSWERING.add(spark)) {
+            BlockManagerMaster master = spark.env().blockManager().master();
+            var unused = new DriverCalls(spark, ENDPOINT, call -> leastSizeOnHost(master, (List<?>) call));
+        }
+    }
 
     public static boolean mayHold(InMemoryRelation cache) {
         return cache.cacheBuilder().storageLevel().useDisk();
@@ -55,14 +72,18 @@ public final class BlockFiles {
             return isShorter(file, found.get().status().diskSize());
         }
         // Copies that were computed apart may have different sizes, and the driver does not say whose file this is.
-        return isShorter(
-                file,
-                CollectionConverters.asJava(store.master().getBlockStatus(block, false)).entrySet().stream()
-                        .filter(copy -> copy.getKey().host().equals(host))
-                        .mapToLong(copy -> copy.getValue().diskSize())
-                        .filter(size -> size > 0)
-                        .min()
-                        .orElse(0));
+        Object leastSize = DriverCalls.connect(ENDPOINT, DriverCalls.patience()).apply(List.of(block.name(), host));
+        return isShorter(file, (Long) leastSize);
+    }
+
+    private static long leastSizeOnHost(BlockManagerMaster master, List<?> blockAndHost) {
+        var copies = master.getBlockStatus(BlockId.apply((String) blockAndHost.get(0)), false);
+        return CollectionConverters.asJava(copies).entrySet().stream()
+                .filter(copy -> copy.getKey().host().equals(blockAndHost.get(1)))
+                .mapToLong(copy -> copy.getValue().diskSize())
+                .filter(size -> size > 0)
+                .min()
+                .orElse(0);
     }
 
     /** Spark notices a missing file by itself. */

@@ -87,6 +87,7 @@ final case class CheckCachedBlocksExec(child: SparkPlan) extends RowCheckExec wi
   private[rerun] def checkUnderShuffles(): Unit = if (scanned != null) BlocksUnderShuffles.requireWhole(scanned)
 
   private def checked[T: ClassTag](scan: RDD[T]): RDD[T] = {
+    BlockFiles.answerTasks(scan.context)
     // The plan that fills a cache has checks of its own.
     if (child.isInstanceOf[RDDScanExec] || child.isInstanceOf[ExternalRDDScanExec[_]]) scanned = scan
     checkUnderShuffles()
