@@ -60,6 +60,9 @@ public final class ExplainCommand implements Callable<Integer> {
     @Option(names = "--validate", hidden = true)
     void ignoreValidate(String cardinality) {}
 
+    @Option(names = "--run-id", hidden = true)
+    void ignoreRunId(String id) {}
+
     @Override
     public Integer call() throws Exception {
         Console console = Console.of(command);
