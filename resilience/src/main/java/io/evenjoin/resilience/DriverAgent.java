@@ -97,15 +97,27 @@ final class DriverAgent implements DriverPlugin {
         Set<String> nowExcluded = scheduler.exclude(coordinator.excluded());
         Set<String> nowDead =
                 coordinator.dead().stream().filter(nowExcluded::contains).collect(toSet());
-        scheduler.unregisterMapOutput(nowDead);
+        Set<String> lost = withLostOutput(nowDead, scheduler);
+        scheduler.unregisterMapOutput(lost);
         if (!nowExcluded.equals(excluded) || !nowDead.equals(dead)) {
             LOG.warn("Executors now excluded: {}; of these, dead: {}", nowExcluded, nowDead);
         }
         excluded = nowExcluded;
         dead = nowDead;
         withoutOutput = hasShuffleService
-                ? nowDead
-                : Stream.concat(nowDead.stream(), coordinator.removed().stream())
-                        .collect(toSet());
+                ? lost
+                : Stream.concat(lost.stream(), coordinator.removed().stream()).collect(toSet());
+    }
+
+    /** A shuffle service outlives an executor, and one that is not on the executor's machine outlives that too. */
+    private Set<String> withLostOutput(Set<String> executors, SchedulerControl scheduler) {
+        if (scheduler.storesShuffleReliably()) {
+            return Set.of();
+        }
+        return hasShuffleService
+                ? coordinator.deadWithTheirServers().stream()
+                        .filter(executors::contains)
+                        .collect(toSet())
+                : executors;
     }
 }

@@ -148,6 +148,15 @@ final class FailureDetector {
         return whereOrBadDisk(state -> state.isExcluded() && state.unreachableTicks >= ticks);
     }
 
+    /** The dead, but for those whose disk is sound and whose shuffle server a healthy executor has just reached. */
+    Set<String> deadWithTheirServers() {
+        Map<String, List<String>> witnesses = witnesses();
+        return dead().stream()
+                .filter(executor -> executors.get(executor).badDiskTicks > 0
+                        || witnesses.getOrDefault(executor, List.of()).isEmpty())
+                .collect(toSet());
+    }
+
     Set<String> suspects() {
         return whereOrBadDisk(state -> state.suspectTicks > 0);
     }

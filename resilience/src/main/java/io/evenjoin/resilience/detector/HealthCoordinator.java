@@ -84,6 +84,10 @@ public final class HealthCoordinator {
         return detector.dead();
     }
 
+    public synchronized Set<String> deadWithTheirServers() {
+        return detector.deadWithTheirServers();
+    }
+
     /**
      * The executors that Spark once had and has removed. The port of one whose disk hangs may stay open, and never
      * answer.

@@ -6,7 +6,14 @@ import java.io.IOException;
 public final class DeadExecutorException extends IOException {
     private static final long serialVersionUID = 1;
 
+    private final String executor;
+
     DeadExecutorException(String executor) {
         super("The failure detector has declared executor " + executor + " dead");
+        this.executor = executor;
+    }
+
+    public String executor() {
+        return executor;
     }
 }

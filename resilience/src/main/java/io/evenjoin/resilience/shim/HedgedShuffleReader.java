@@ -157,10 +157,15 @@ record HedgedShuffleReader<K, C>(
         /**
          * A fetch failure that names an excluded executor makes Spark end it, and its replacement would get tasks on
          * the same bad machine. The driver has already unregistered a dead executor's output, so the failure need name
-         * nobody.
+         * nobody. One that Spark has removed is named, so that Spark can excuse the stage if it was decommissioned.
          */
         private Exception withoutAddressIfDead(Exception failure) {
             return failure.getCause() instanceof DeadExecutorException dead
+                            && executor.spark
+                                    .blockManager()
+                                    .master()
+                                    .getExecutorEndpointRef(dead.executor())
+                                    .isDefined()
                     ? new MetadataFetchFailedException(shuffle.shuffleId(), task.partitionId(), dead.getMessage())
                     : failure;
         }

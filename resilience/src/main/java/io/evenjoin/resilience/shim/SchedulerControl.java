@@ -26,7 +26,7 @@ import scala.reflect.ClassTag;
  *
  * <pre>
  *   excluded  --&gt; gets no tasks; its running attempts end as killed, which Spark does not count as failures
- *   dead      --&gt; its map output is unregistered too, so that Spark runs those map tasks again
+ *   dead      --&gt; its map output is unregistered too, unless a service has it, so that Spark runs those map tasks again
  * </pre>
  */
 public final class SchedulerControl {
@@ -52,6 +52,11 @@ public final class SchedulerControl {
         stopOffers(excluded);
         abandonTasks(excluded);
         return excluded;
+    }
+
+    /** Whether a remote shuffle service has told Spark that no map output is lost with its executor. */
+    public boolean storesShuffleReliably() {
+        return spark.shuffleDriverComponents().supportsReliableStorage();
     }
 
     /**

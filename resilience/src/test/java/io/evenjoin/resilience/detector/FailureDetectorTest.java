@@ -32,6 +32,15 @@ class FailureDetectorTest {
     }
 
     @Test
+    void aShuffleServiceThatAnswersOutlivesItsExecutor() {
+        pass(1, Set.of());
+        pass(8, Set.of("A", "B"), (from, to) -> to.equals("B"));
+
+        assertThat(detector.dead()).containsOnly("A", "B");
+        assertThat(detector.deadWithTheirServers()).containsOnly("B");
+    }
+
+    @Test
     void excludesOneEndOfASingleBrokenLink() {
         pass(4, Set.of(), (from, to) -> from.equals("B") && to.equals("C"));
 
