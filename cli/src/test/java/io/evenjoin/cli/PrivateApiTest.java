@@ -14,18 +14,25 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.Test;
 
-/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes one change. */
+/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes two changes. */
 class PrivateApiTest {
     private static final SparkVisibility SPARK = new SparkVisibility();
     private static final String SCHEDULING_STATE =
             "org\\.apache\\.spark\\.(scheduler\\..*(Scheduler|Backend|Tracker|Manager|Coordinator)|MapOutputTracker|ExecutorAllocation).*";
 
     /**
-     * The one change that the drop-in jar makes. It drops a shuffle's outputs if they may mix two computations of a side,
+     * The drop-in jar drops a shuffle's outputs if they may mix two computations of a side,
      * as Spark's scheduler does for a stage that it knows to be indeterminate. See journal/bug-q01-mixed-copy.md.
      */
     private static final String DISCARD =
             "io.evenjoin.spark.shim.MapOutputs.discard(org.apache.spark.ShuffleDependency) unregisterAllMapAndMergeOutput";
+
+    /**
+     * Under a remote shuffle service, it takes a declined attempt of its own mappers off its task's list. See
+     * journal/remote-shuffle.md.
+     */
+    private static final String GIVE_NUMBER_BACK =
+            "io.evenjoin.spark.shim.LaunchedAttempt.giveNumberBack() taskAttempts";
 
     @Test
     void onlyTheShimsUsePrivateApi() {
@@ -97,7 +104,8 @@ class PrivateApiTest {
                 .filter(type -> type.getPackageName().matches("io\\.evenjoin\\.(" + modules + ")\\b.*"))
                 .flatMap(type -> type.getAccessesFromSelf().stream())
                 .filter(access -> access.getTargetOwner().getName().matches(SCHEDULING_STATE))
-                .filter(access -> !(access.getOrigin().getFullName() + " " + access.getName()).equals(DISCARD))
+                .filter(access -> !List.of(DISCARD, GIVE_NUMBER_BACK)
+                        .contains(access.getOrigin().getFullName() + " " + access.getName()))
                 .map(access -> access.getName());
     }
 

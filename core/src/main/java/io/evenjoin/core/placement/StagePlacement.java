@@ -34,12 +34,7 @@ public final class StagePlacement extends CappedStage {
      */
     private static final int OFFERS_TO_PREFERRED_HOST = 4;
 
-    /** The wait of an attempt that is not declined, but kept from running until its stage is submitted again. */
-    private static final Duration UNTIL_CANCELLED = Duration.ofDays(365);
-
     private final List<TaskCost> costs;
-    private final int lastAttemptNumber;
-    private final List<TaskAttempt> parked = new ArrayList<>();
     private final Map<Worker, List<TaskAttempt>> admitted = new HashMap<>();
     private final Map<Integer, List<TaskAttempt>> admittedByTask = new HashMap<>();
     private final Map<Integer, Map<Worker, Integer>> declinesByTask = new HashMap<>();
@@ -48,16 +43,7 @@ public final class StagePlacement extends CappedStage {
     private boolean relaunched;
 
     public StagePlacement(List<TaskCost> costs, WorkerPool pool) {
-        this(costs, pool, Integer.MAX_VALUE);
-    }
-
-    /**
-     * @param lastAttemptNumber declines never raise a task's attempt number above this. Such an attempt is <i>parked</i>
-     *     instead, and the numbers start again with the stage's next submission.
-     */
-    public StagePlacement(List<TaskCost> costs, WorkerPool pool, int lastAttemptNumber) {
         super(costs, pool);
-        this.lastAttemptNumber = lastAttemptNumber;
         this.costs = costs;
         update();
     }
@@ -95,17 +81,6 @@ public final class StagePlacement extends CappedStage {
         return running.stream()
                 .anyMatch(attempt -> attempt.isRunning()
                         && admittedByTask.get(attempt.task()).stream().noneMatch(TaskAttempt::hasSucceeded));
-    }
-
-    /** Whether an attempt waits for its stage to be submitted again. */
-    public synchronized boolean hasParkedAttempts() {
-        parked.removeIf(attempt -> !attempt.isRunning());
-        return !parked.isEmpty();
-    }
-
-    /** Those that have been cancelled may take long to end, on a frozen executor. */
-    public synchronized void forgetParkedAttempts() {
-        parked.clear();
     }
 
     /** Whether a task has been declined, and not admitted since. */
@@ -157,21 +132,25 @@ public final class StagePlacement extends CappedStage {
      */
     private boolean isUrgent(TaskAttempt attempt) {
         return attempt.isSpeculative()
-                || attempt.number() >= lastAttemptNumber
-                || (attempt.isOnPreferredHost() && attempt.number() >= OFFERS_TO_PREFERRED_HOST);
+                || (attempt.isOnPreferredHost() && earlierOffers(attempt) >= OFFERS_TO_PREFERRED_HOST);
+    }
+
+    /** The scheduler's count lacks the declined attempts whose numbers were given back. */
+    private int earlierOffers(TaskAttempt attempt) {
+        int declines = declinesByTask.getOrDefault(attempt.task(), Map.of()).values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+        return Math.max(attempt.number(), declines);
     }
 
     private Duration delay(TaskAttempt attempt, Worker worker) {
         declining.removeIf(other -> !other.isRunning());
         declining.add(attempt);
+        int offers = earlierOffers(attempt);
         int declines = declinesByTask
                 .computeIfAbsent(attempt.task(), any -> new HashMap<>())
                 .merge(worker, 1, Integer::sum);
-        if (attempt.number() >= lastAttemptNumber) {
-            parked.add(attempt);
-            return UNTIL_CANCELLED;
-        }
-        double steps = (declining.size() + attempt.number()) * Math.pow(DELAY_GROWTH, declines - 1);
+        double steps = (declining.size() + offers) * Math.pow(DELAY_GROWTH, declines - 1);
         return Duration.ofMillis((long) Math.min((double) DELAY.toMillis() * steps, (double) MAX_DELAY.toMillis()));
     }
 

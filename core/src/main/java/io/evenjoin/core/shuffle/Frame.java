@@ -12,8 +12,8 @@ import java.util.Comparator;
 import java.util.zip.CRC32C;
 
 /**
- * Some serialised rows that one mapper wrote for one partition. A shuffle block is a sequence of frames, then an end
- * marker.
+ * Some serialised rows that one mapper wrote for one partition. A shuffle block has frames, and an end marker
+ * that counts them. A remote shuffle service may deliver them in any order.
  *
  * <pre>
  *   frame  = header crc:4 payload
@@ -40,6 +40,15 @@ public record Frame(Header header, SerializedRows payload) {
         }
     }
 
+    /** The bytes that arrived are no frame. Any other IOException is that of the stream. */
+    public static final class DamagedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        public DamagedException(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
     /** How a payload is stored. Its checksum is that of the bytes before this and after it. */
     public interface Codec {
         Codec PLAIN = new Codec() {
@@ -56,7 +65,7 @@ public record Frame(Header header, SerializedRows payload) {
 
         void write(SerializedRows payload, DataOutput output) throws IOException;
 
-        /** Fills the start of the array. Damaged input may give any bytes, but no other exception than this one. */
+        /** Fills the start of the array. Damaged input may give any bytes, or a {@link DamagedException}. */
         void read(DataInput input, byte[] payload, int length) throws IOException;
     }
 
@@ -67,9 +76,9 @@ public record Frame(Header header, SerializedRows payload) {
         return new Frame(new Header(side, partition, mapper, firstRow, stats), payload);
     }
 
-    /** Returns the end marker of a shuffle block: a frame without rows. If it arrives, so has the whole block. */
-    public static Frame endOfBlock(int partition, int mapper) {
-        return new Frame(new Header(Side.LEFT, partition, mapper, 0, RowStats.NONE), NO_ROWS);
+    /** Returns the end marker of a shuffle block: a frame without rows, whose position is the block's number of frames. */
+    public static Frame endOfBlock(int partition, int mapper, int frames) {
+        return new Frame(new Header(Side.LEFT, partition, mapper, frames, RowStats.NONE), NO_ROWS);
     }
 
     /** Returns a checksum of every byte of a payload, of its block and of its position there. */
@@ -130,7 +139,7 @@ public record Frame(Header header, SerializedRows payload) {
 
     private static void requireIntact(boolean matches) throws IOException {
         if (!matches) {
-            throw new IOException("A shuffle block has a wrong checksum");
+            throw new DamagedException("A shuffle block has a wrong checksum", null);
         }
     }
 

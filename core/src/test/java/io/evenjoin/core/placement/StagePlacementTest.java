@@ -70,19 +70,17 @@ class StagePlacementTest {
     }
 
     @Test
-    void theLastAttemptThatAShuffleServiceAllowsIsParkedAndNotDeclined() {
+    void thatHoldsAlsoIfItsAttemptsAllHaveTheSameNumber() {
         start(Map.of(), FOUR);
-        placement = new StagePlacement(Collections.nCopies(80, new TaskCost(100, 0, List.of())), pool, 2);
+        Stream.of("1@b", "2@c", "3@d").forEach(this::launch);
         runAllItMay("0@a");
         Attempt attempt = new Attempt(79, "0@a", false);
-        attempt.number = 1;
-        assertThat(placement.decline(attempt).orElseThrow()).isLessThan(Duration.ofSeconds(1));
-        assertThat(placement.hasParkedAttempts()).isFalse();
+        attempt.preferred = true;
+        for (int offer = 0; offer < 4; offer++) {
+            assertThat(placement.decline(attempt)).isPresent();
+        }
 
-        attempt.number = 2;
-
-        assertThat(placement.decline(attempt).orElseThrow()).isGreaterThan(Duration.ofDays(1));
-        assertThat(placement.hasParkedAttempts()).isTrue();
+        assertThat(placement.decline(attempt)).isEmpty();
     }
 
     @Test

@@ -79,12 +79,14 @@ final class KeyListing {
         Lister shipped = lister;
         RDD<Product2<Integer, Frame>> mappers = new MappedRdd<>(scan.partitions(), (input, context) -> {
             Rows rows = input.next();
+            long[] chunksByPart = new long[shipped.plan().parts()];
             return records(
                     Iterators.map(shipped.list(rows, context), chunk -> {
                         int[] entries = chunk.fingerprints();
                         return frame(
                                 rows.side(),
                                 chunk.part(),
+                                chunksByPart[chunk.part()]++,
                                 entries.length * Integer.BYTES,
                                 payload -> payload.asIntBuffer().put(entries),
                                 context);
@@ -155,11 +157,13 @@ final class KeyListing {
                 .next();
     }
 
-    static Frame frame(Side side, int partition, int bytes, Consumer<ByteBuffer> writer, TaskContext context) {
+    /** @param position how many frames come before it in its block */
+    static Frame frame(
+            Side side, int partition, long position, int bytes, Consumer<ByteBuffer> writer, TaskContext context) {
         ByteBuffer payload = ByteBuffer.allocate(bytes + BytesColumn.SLACK_BYTES);
         writer.accept(payload.order(ByteOrder.LITTLE_ENDIAN));
         SerializedRows content = SerializedRows.of(payload.array());
-        return Frame.of(side, partition, context.partitionId(), 0, 1, content.length(), content);
+        return Frame.of(side, partition, context.partitionId(), position, 1, content.length(), content);
     }
 
     static int[] entriesOf(Frame chunk) {

@@ -155,7 +155,7 @@ final class ProfileShuffle {
 
     /** Stale shuffles are left by a loss during Spark's own stages, or during an earlier attempt. */
     private ShuffleDependency<Integer, Frame, Frame> withoutStaleInput(RDD<Product2<Integer, Frame>> mapTasks) {
-        ShuffleDependency<Integer, Frame, Frame> made = Shuffles.of(mapTasks, SideCopy.BLOCKS + merges);
+        ShuffleDependency<Integer, Frame, Frame> made = Shuffles.of(mapTasks, SideCopy.partitions(mappers) + merges);
         StaleShuffles.discard(made);
         return made;
     }
@@ -163,7 +163,8 @@ final class ProfileShuffle {
     private RDD<Merged> merging() {
         ShuffleHandle handle = shuffle.shuffleHandle();
         int mostKeys = FileProfile.mostKeys(spark) / merges;
-        List<List<Span>> spans = IntStream.range(SideCopy.BLOCKS, SideCopy.BLOCKS + merges)
+        int first = SideCopy.partitions(mappers);
+        List<List<Span>> spans = IntStream.range(first, first + merges)
                 .mapToObj(partition -> List.of(new Span(partition, 0, mappers)))
                 .toList();
         return new MappedRdd<>(new ListRdd<>(spark, List.of(shuffle), spans), (span, context) -> {
@@ -176,7 +177,7 @@ final class ProfileShuffle {
                     .forEachRemaining(frame -> tasks.add(
                             (Sampled) JavaSerialized.deserialize(frame.payload().bytes())));
             tasks.sort(Comparator.comparingInt(task -> task.keys().task()));
-            List<Sampled> listed = part.partition() == SideCopy.BLOCKS ? tasks : List.of();
+            List<Sampled> listed = part.partition() == first ? tasks : List.of();
             return List.of(new Merged(
                             KeySample.count(tasks.stream().map(Sampled::keys).toList(), mostKeys),
                             listed.stream().map(task -> task.keys().rows()).toList(),
@@ -217,7 +218,7 @@ final class ProfileShuffle {
                 return IntStream.range(0, merges)
                         .mapToObj(part -> frame(
                                 side,
-                                SideCopy.BLOCKS + part,
+                                SideCopy.partitions(knownRows.size()) + part,
                                 task,
                                 withSlack(new JavaSerialized<>(new Sampled(parts.get(part), written)).bytes())))
                         .iterator();

@@ -20,8 +20,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
@@ -32,7 +35,7 @@ import scala.Product2;
 /**
  * A shuffle with a partition for each scan task, which has a bit for each entry that the task has listed. The stage
  * "partners" writes it. Each of its tasks reads one part of the entries twice: to build that part of both sides' filters,
- * and to look each entry up in the other side's. Its answers do not depend on the order in which blocks arrive.
+ * and to look each entry up in the other side's. Its answers do not depend on the order in which frames arrive.
  */
 final class ShuffledBits implements PartnerSource {
     private static final long serialVersionUID = 1;
@@ -72,9 +75,11 @@ final class ShuffledBits implements PartnerSource {
             IntStream.range(0, plan.parts()).forEach(part -> byPart.add(new ArrayList<>()));
             TaskMemory memory = TaskMemory.reserve(context, 0);
             long bytes = 0;
-            Iterator<Frame> frames = KeyListing.read(handle, new Span(scanTask, 0, plan.parts()), context);
-            while (frames.hasNext()) {
-                Frame frame = frames.next();
+            Queue<Frame> frames = new PriorityQueue<>(Comparator.comparing(Frame::header, Frame.Header.STABLE_ORDER));
+            KeyListing.read(handle, new Span(scanTask, 0, plan.parts()), context)
+                    .forEachRemaining(frames::add);
+            while (!frames.isEmpty()) {
+                Frame frame = frames.remove();
                 ByteBuffer content = KeyListing.contentOf(frame);
                 bytes += content.remaining();
                 byPart.get(frame.header().mapper()).add(new Answers(content.getInt(), BitSet.valueOf(content)));
@@ -107,6 +112,7 @@ final class ShuffledBits implements PartnerSource {
             return List.of(KeyListing.frame(
                             side,
                             chunk.header().mapper(),
+                            chunk.header().firstRow(),
                             Integer.BYTES + found.length,
                             payload -> payload.putInt(entries.length).put(found),
                             context))

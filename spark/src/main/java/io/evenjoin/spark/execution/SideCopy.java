@@ -20,6 +20,7 @@ import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.SideLayout;
 import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shuffle.Shuffles;
+import io.evenjoin.spark.shuffle.WrittenOrder;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.io.Serializable;
@@ -50,7 +51,7 @@ final class SideCopy implements JoinInput {
      * More would not help: the worker that computes a partition of over twice the average load has broken the bound
      * already, and an eighth of a smaller one is easy to place.
      */
-    static final int BLOCKS = 8;
+    private static final int BLOCKS = 8;
 
     /** A run is this many times the smallest task. */
     private static final int RUN_IN_TASKS = 4;
@@ -85,14 +86,20 @@ final class SideCopy implements JoinInput {
             fullRun = tuning.minTask().times(RUN_IN_TASKS);
         }
 
-        /** A block is read whole and in order, so its frames need no position. */
         Frame frameOf(Batch batch) {
             if (run.over(fullRun) >= 1) {
                 block = (block + 1) % BLOCKS;
                 run = Volume.NONE;
             }
             SerializedRows payload = SerializedRows.of(BatchSerializer.serialize(batch));
-            Frame frame = Frame.of(side, block, mapper, 0, batch.rows(), batch.sizeBytes(0, batch.rows()), payload);
+            Frame frame = Frame.of(
+                    side,
+                    partition(mapper, block),
+                    mapper,
+                    blocks.get(block).rows(),
+                    batch.rows(),
+                    batch.sizeBytes(0, batch.rows()),
+                    payload);
             blocks.set(block, blocks.get(block).plus(frame.header().stats()));
             run = run.plus(frame.header().stats().volume());
             return frame;
@@ -119,6 +126,16 @@ final class SideCopy implements JoinInput {
         for (int task = 0; task < tasks.size(); task++) {
             addPieces(tasks.get(task), counts.get(task));
         }
+    }
+
+    /** How many partitions of the shuffle the copies of so many map tasks take. */
+    static int partitions(int mappers) {
+        return partition(Math.max(0, mappers - 1), BLOCKS);
+    }
+
+    /** A remote shuffle service serves whole partitions best, so there each block has a partition of its own. */
+    private static int partition(int mapper, int block) {
+        return MapStage.isShuffleRemote() ? mapper * BLOCKS + block : block;
     }
 
     @Override
@@ -179,7 +196,7 @@ final class SideCopy implements JoinInput {
                 .filter(block -> task.blocks().get(block).rows() > 0)
                 .mapToObj(block -> new Fetch(
                         1,
-                        List.of(new Span(block, task.mapper(), task.mapper() + 1)),
+                        List.of(new Span(partition(task.mapper(), block), task.mapper(), task.mapper() + 1)),
                         1,
                         Both.of(each -> each == side ? task.blocks().get(block) : RowStats.NONE)))
                 .toList();
@@ -197,7 +214,7 @@ final class SideCopy implements JoinInput {
                 .read(List.of(block), context)
                 .next();
         return Iterators.thenRun(
-                Iterators.map(frames, frame -> {
+                Iterators.map(WrittenOrder.of(frames, context), frame -> {
                     received[0] = received[0].plus(frame.header().stats());
                     return frame;
                 }),

@@ -45,13 +45,13 @@ public final class TuningSettings {
                         ? Tuning.usualMaxBuckets(plannedCores)
                         : (int) within(1, MAX_ALLOCATED_FOR, Setting.MAX_BUCKETS, conf),
                 fixedOrder,
-                workers == 0 || !MapStage.keepsShuffleOnWorkers(spark) ? plannedCores : workers,
+                workers == 0 || MapStage.isShuffleRemote() ? plannedCores : workers,
                 Setting.MAX_TASK_ROWS.number(conf) == 0
                         ? Long.MAX_VALUE
                         : within(1, Long.MAX_VALUE, Setting.MAX_TASK_ROWS, conf));
         HostShuffle.Mode mode = HostShuffle.Mode.valueOf(
                 Setting.HOST_SHUFFLE.choice(conf, "off", "auto", "always").toUpperCase(Locale.ROOT));
-        if (!MapStage.keepsShuffleOnWorkers(spark)) {
+        if (MapStage.isShuffleRemote()) {
             return tuning;
         }
         int hosts = cluster.hosts() == 0 ? plannedCores : cluster.hosts();

@@ -19,10 +19,10 @@ import scala.Option;
 public final class LaunchedAttempt implements TaskAttempt {
     private final int partition;
     private final TaskInfo info;
-    private final int stageAttempt;
+    private final TaskSetManager stage;
 
-    private LaunchedAttempt(int partition, TaskInfo info, int stageAttempt) {
-        this.stageAttempt = stageAttempt;
+    private LaunchedAttempt(int partition, TaskInfo info, TaskSetManager stage) {
+        this.stage = stage;
         this.partition = partition;
         this.info = info;
     }
@@ -31,14 +31,13 @@ public final class LaunchedAttempt implements TaskAttempt {
      * Returns the attempt that the scheduler is launching on this thread, if its job has this local property. Several
      * stages of such a job may have that partition, and the attempt is then the newest.
      */
-    public static Optional<TaskAttempt> of(SparkContext spark, String property, int partition) {
+    public static Optional<LaunchedAttempt> of(SparkContext spark, String property, int partition) {
         if (!Thread.holdsLock(spark.taskScheduler())) {
             return Optional.empty();
         }
         return RunningAttempts.stagesWith(spark, property)
                 .flatMap(stage -> newest(stage, partition))
-                .max(Comparator.comparingLong(attempt -> attempt.info.taskId()))
-                .map(TaskAttempt.class::cast);
+                .max(Comparator.comparingLong(attempt -> attempt.info.taskId()));
     }
 
     /** Returns the attempt with this id, unless it has ended. */
@@ -48,8 +47,7 @@ public final class LaunchedAttempt implements TaskAttempt {
             return Optional.ofNullable(scheduler.taskIdToTaskSetManager().get(id))
                     .map(stage -> {
                         TaskInfo info = stage.taskInfos().apply(id);
-                        return new LaunchedAttempt(
-                                info.partitionId(), info, stage.taskSet().stageAttemptId());
+                        return new LaunchedAttempt(info.partitionId(), info, stage);
                     });
         }
     }
@@ -58,10 +56,17 @@ public final class LaunchedAttempt implements TaskAttempt {
         Option<Object> index = stage.partitionToIndex().get(partition);
         return index.isEmpty() || stage.taskAttempts()[(Integer) index.get()].isEmpty()
                 ? Stream.empty()
-                : Stream.of(new LaunchedAttempt(
-                        partition,
-                        stage.taskAttempts()[(Integer) index.get()].head(),
-                        stage.taskSet().stageAttemptId()));
+                : Stream.of(new LaunchedAttempt(partition, stage.taskAttempts()[(Integer) index.get()].head(), stage));
+    }
+
+    /**
+     * Lets the task's next attempt have this one's number, which Spark takes from the length of the task's list of
+     * attempts. Call it during the launch, and only for an attempt that will write nothing. Spark still knows the attempt
+     * by its id, and so frees its core and offers its task again.
+     */
+    public void giveNumberBack() {
+        stage.taskAttempts()[info.index()] =
+                stage.taskAttempts()[info.index()].iterator().drop(1).toList();
     }
 
     @Override
@@ -82,7 +87,7 @@ public final class LaunchedAttempt implements TaskAttempt {
 
     @Override
     public boolean followsLoss() {
-        return stageAttempt > 0;
+        return stage.taskSet().stageAttemptId() > 0;
     }
 
     @Override

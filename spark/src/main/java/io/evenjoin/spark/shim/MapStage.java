@@ -1,11 +1,11 @@
 package io.evenjoin.spark.shim;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
-import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.serializer.Serializer;
@@ -21,6 +21,8 @@ import scala.reflect.ClassTag;
  * from the mappers' counts, so they must run first, as under adaptive query execution.
  */
 public final class MapStage {
+    private static final Pattern ON_WORKERS = Pattern.compile(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
+
     private MapStage() {}
 
     /**
@@ -60,11 +62,11 @@ public final class MapStage {
         return SparkEnv.get().shuffleManager() instanceof SortShuffleManager;
     }
 
-    /** Any other shuffle manager may belong to a remote shuffle service. */
-    public static boolean keepsShuffleOnWorkers(SparkContext spark) {
-        return spark.getConf()
-                .get("spark.shuffle.manager", "sort")
-                .matches(".*sort|.*\\.(Sort|Resilient)ShuffleManager");
+    /** Any other shuffle manager than Spark's and the plugin's may belong to a remote shuffle service. */
+    public static boolean isShuffleRemote() {
+        return !ON_WORKERS
+                .matcher(SparkEnv.get().conf().get("spark.shuffle.manager", "sort"))
+                .matches();
     }
 
     /** Starts a job for the mappers whose output is missing. */

@@ -1,10 +1,15 @@
 package io.evenjoin.spark.shim;
 
 import static scala.jdk.javaapi.CollectionConverters.asJava;
+import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import io.evenjoin.core.shuffle.Fetch.Span;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -21,10 +26,11 @@ import scala.Product2;
  * has no way to report a damaged block. Adaptive query execution reads the same ranges for its skew joins.
  */
 public final class ShuffleRange<V> {
+    /** Spark too aims at five requests at a time. */
+    private static final int OPEN_REQUESTS = 5;
+
     private final ShuffleHandle shuffle;
     private final int partition;
-    private final int fromMapper;
-    private final int toMapper;
     private final Map<Integer, MapOutput> locationByMapper = new HashMap<>();
     private long bytes;
     private ShuffleReadMetricsReporter metrics;
@@ -35,8 +41,6 @@ public final class ShuffleRange<V> {
     public ShuffleRange(ShuffleHandle shuffle, int partition, int fromMapper, int toMapper) {
         this.shuffle = shuffle;
         this.partition = partition;
-        this.fromMapper = fromMapper;
-        this.toMapper = toMapper;
         asJava(SparkEnv.get()
                         .mapOutputTracker()
                         .getMapSizesByExecutorId(shuffle.shuffleId(), fromMapper, toMapper, partition, partition + 1))
@@ -63,12 +67,32 @@ public final class ShuffleRange<V> {
         return locationByMapper.get(mapper).bytes;
     }
 
-    /** Sends the first fetch requests at once, and returns the records as they arrive. */
-    public Iterator<Product2<Integer, V>> read(TaskContext task) {
+    /**
+     * Begins to fetch the first of these spans at once, and returns the records as they arrive.
+     *
+     * @param requests of the range's partition. They cover its blocks, and may cover others.
+     */
+    public Iterator<Product2<Integer, V>> read(List<Span> requests, TaskContext task) {
         metrics = task.taskMetrics().createTempShuffleReadMetrics();
+        Queue<Span> unopened = new ArrayDeque<>(requests);
+        Queue<Iterator<Product2<Integer, V>>> open = new ArrayDeque<>();
+        Runnable openAhead = () -> {
+            while (open.size() < OPEN_REQUESTS && !unopened.isEmpty()) {
+                open.add(open(unopened.remove(), task));
+            }
+        };
+        openAhead.run();
+        return asJava(asScala(requests.iterator()).<Product2<Integer, V>>flatMap(next -> {
+            openAhead.run();
+            return asScala(open.remove());
+        }));
+    }
+
+    private Iterator<Product2<Integer, V>> open(Span request, TaskContext task) {
         return asJava(SparkEnv.get()
                 .shuffleManager()
-                .<Integer, V>getReader(shuffle, fromMapper, toMapper, partition, partition + 1, task, metrics)
+                .<Integer, V>getReader(
+                        shuffle, request.fromMapper(), request.toMapper(), partition, partition + 1, task, metrics)
                 .read());
     }
 
@@ -82,10 +106,19 @@ public final class ShuffleRange<V> {
         return failure instanceof FetchFailedException;
     }
 
-    /** Fails the task with a fetch failure, so that Spark runs that mapper again. */
+    /**
+     * Fails the task with a fetch failure, so that Spark runs that mapper again. Spark also discards all the output of the
+     * executor that is named, and may exclude it. So none is named for a block that a remote service has kept.
+     */
     public void failFetch(int mapper, String message) {
         MapOutput location = locationByMapper.get(mapper);
         Platform.throwException(new FetchFailedException(
-                location.executor, shuffle.shuffleId(), location.mapId, mapper, partition, message, null));
+                MapStage.isShuffleRemote() ? null : location.executor,
+                shuffle.shuffleId(),
+                location.mapId,
+                mapper,
+                partition,
+                message,
+                null));
     }
 }

@@ -49,7 +49,7 @@ abstract class CompressingCodec implements Frame.Codec {
             length = input.readInt();
             int storedLength = input.readInt();
             if (storedLength <= 0 || storedLength > length || length > Math.min(MAX_BYTES, payloadLength - at)) {
-                throw new IOException("A shuffle block has a section of an impossible length");
+                throw new Frame.DamagedException("A shuffle block has a section of an impossible length", null);
             }
             if (storedLength == length) {
                 input.readFully(payload, at, length);
@@ -60,7 +60,7 @@ abstract class CompressingCodec implements Frame.Codec {
             try {
                 decompress(stored, storedLength, payload, at, length);
             } catch (LZ4Exception | ZstdException e) {
-                throw new IOException("A shuffle block cannot be decompressed", e);
+                throw new Frame.DamagedException("A shuffle block cannot be decompressed", e);
             }
             ArrayPool.release(stored);
         }

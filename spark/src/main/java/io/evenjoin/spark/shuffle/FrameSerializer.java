@@ -1,6 +1,7 @@
 package io.evenjoin.spark.shuffle;
 
 import io.evenjoin.core.shuffle.Frame;
+import io.evenjoin.spark.shim.MapStage;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -118,9 +119,18 @@ public final class FrameSerializer extends Serializer implements Serializable {
             try {
                 return (T) Frame.readFrom(input, codec);
             } catch (IOException e) {
-                Platform.throwException(e instanceof EOFException ? e : endAt(e));
+                Platform.throwException(isDamage(e) ? endAt(e) : e);
                 throw new AssertionError("not reached", e);
             }
+        }
+
+        /**
+         * A worker's file that cannot be read is as good as damaged. A remote shuffle service must see its own errors,
+         * since it has its own ways to recover.
+         */
+        private static boolean isDamage(IOException failure) {
+            return failure instanceof Frame.DamagedException
+                    || (!(failure instanceof EOFException) && !MapStage.isShuffleRemote());
         }
 
         /**

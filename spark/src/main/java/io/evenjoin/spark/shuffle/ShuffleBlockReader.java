@@ -4,11 +4,12 @@ import io.evenjoin.core.shuffle.Fetch;
 import io.evenjoin.core.shuffle.Fetch.Span;
 import io.evenjoin.core.shuffle.Frame;
 import io.evenjoin.spark.rows.Iterators;
+import io.evenjoin.spark.shim.MapStage;
 import io.evenjoin.spark.shim.ShuffleRange;
 import io.evenjoin.spark.shim.TaskKill;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -24,7 +25,8 @@ import scala.Product2;
 /**
  * Reads shuffle blocks with Spark's shuffle reader, and checks that each is whole. Spark takes a truncated block for
  * the end of its stream, and a corrupt one for a failure of the task, which reading it again would not mend. So every
- * block has an end marker, and a missing one is reported as a fetch failure: Spark then runs that mapper again.
+ * block has an end marker with the number of its frames. If any of those is missing, that is reported as a fetch
+ * failure, and Spark runs that mapper again.
  *
  * <pre>
  *   frame frame frame end | frame fr#me frame end | frame fra
@@ -56,19 +58,16 @@ public final class ShuffleBlockReader {
         fetches.forEach(fetch -> fetch.spans().forEach(span -> unopened.add(new SpanReader(fetch.round(), span))));
     }
 
-    /**
-     * One mapper's frames, and then an end marker for each partition that it has used. The shuffle keeps their order in
-     * a partition.
-     */
+    /** One mapper's frames, and then an end marker for each partition that it has used. */
     public static Iterator<Frame> withEndMarkers(Iterator<Frame> frames, int mapper) {
-        BitSet partitions = new BitSet();
+        Map<Integer, int[]> countByPartition = new HashMap<>();
         Supplier<Iterator<Frame>> recorded = () -> Iterators.map(frames, frame -> {
-            partitions.set(frame.header().partition());
+            countByPartition.computeIfAbsent(frame.header().partition(), any -> new int[1])[0]++;
             return frame;
         });
-        Supplier<Iterator<Frame>> markers = () -> partitions.stream()
-                .mapToObj(partition -> Frame.endOfBlock(partition, mapper))
-                .iterator();
+        Supplier<Iterator<Frame>> markers = () -> Iterators.map(
+                countByPartition.entrySet().iterator(),
+                count -> Frame.endOfBlock(count.getKey(), mapper, count.getValue()[0]));
         return Iterators.flatMap(List.of(recorded, markers).iterator(), Supplier::get);
     }
 
@@ -117,7 +116,10 @@ public final class ShuffleBlockReader {
     private final class SpanReader {
         private final int round;
         private final Span span;
-        private final BitSet begun = new BitSet();
+
+        /** For each mapper that has sent anything, its frames so far, less the number in its end marker. */
+        private final Map<Integer, Long> surplusByMapper = new HashMap<>();
+
         private ShuffleRange<Frame> range;
 
         /** The mappers whose end marker has not come yet. */
@@ -140,7 +142,10 @@ public final class ShuffleBlockReader {
 
         SpanReader start() {
             awaited = new HashSet<>(range().mappers());
-            records = range.read(task);
+            List<Span> requests = MapStage.isShuffleRemote()
+                    ? RemoteRequests.of(span, range, shuffleByRound.get(round))
+                    : List.of(span);
+            records = range.read(requests, task);
             return this;
         }
 
@@ -151,10 +156,15 @@ public final class ShuffleBlockReader {
         }
 
         private Iterator<Frame> unlessMarker(Frame frame, Receipt receipt) {
+            if (frame.header().mapper() < span.fromMapper() || frame.header().mapper() >= span.toMapper()) {
+                range.addRecordsRead(-1);
+                return Collections.emptyIterator();
+            }
             // Spark has counted the frame as one record.
             range.addRecordsRead(frame.header().rows() - 1L);
             receipt.rows += frame.header().rows();
-            begun.set(frame.header().mapper());
+            surplusByMapper.merge(
+                    frame.header().mapper(), frame.endsBlock() ? -frame.header().firstRow() : 1, Long::sum);
             if (frame.endsBlock() && frame.header().partition() == span.partition()) {
                 awaited.remove(frame.header().mapper());
             }
@@ -166,9 +176,14 @@ public final class ShuffleBlockReader {
         /** Checks for a kill first, because an interrupt also ends a stream early. */
         private void requireAllEnded(Receipt receipt) {
             TaskKill.throwIfKilled(task);
+            surplusByMapper.forEach((mapper, surplus) -> {
+                if (surplus != 0) {
+                    awaited.add(mapper);
+                }
+            });
             for (int mapper : awaited) {
                 Block block = new Block(range, span.partition(), mapper);
-                if (begun.get(mapper)) {
+                if (surplusByMapper.containsKey(mapper)) {
                     block.fail();
                 } else if (receipt.suspect == null || block.bytes() > receipt.suspect.bytes()) {
                     receipt.suspect = block;

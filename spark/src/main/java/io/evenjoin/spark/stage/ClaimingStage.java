@@ -147,8 +147,7 @@ public final class ClaimingStage<T> {
 
     /** Map tasks that run again for this stage may be declined, and then stall it as they would their own. */
     private void endStall(ClaimingJobs<T> jobs) throws InterruptedException {
-        Watched idle = placement.hasParkedAttempts() ? Watched.ALL_DECLINED : Watched.NONE;
-        Watched watched = placement.hasRunningTasks() ? Watched.SOME_RAN : idle;
+        Watched watched = placement.hasRunningTasks() ? Watched.SOME_RAN : Watched.NONE;
         if (!stall.look(placement.stalls().takeActivity(), watched)) {
             return;
         }

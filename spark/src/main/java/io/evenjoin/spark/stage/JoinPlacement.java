@@ -101,11 +101,10 @@ final class JoinPlacement {
 
     /**
      * Whether a stalled stage should be cancelled and submitted again. That helps if Spark keeps offering its tasks to their
-     * own hosts, if attempts are parked, or if other jobs want its cores. It must cost no running task.
+     * own hosts, or if other jobs want its cores. It must cost no running task.
      */
     boolean shouldResubmit() {
-        return (hasParkedAttempts()
-                        || waiting().stream().anyMatch(PlacedRdd::prefersHosts)
+        return (waiting().stream().anyMatch(PlacedRdd::prefersHosts)
                         || RunningAttempts.othersWantCores(spark, jobProperty(), LiveWorkers.JOB_PROPERTY_PREFIX))
                 && !hasRunningTasks();
     }
@@ -120,10 +119,6 @@ final class JoinPlacement {
                 || declining.stream().anyMatch(stage -> stage.placement().hasRunningTasks());
     }
 
-    boolean hasParkedAttempts() {
-        return declining.stream().anyMatch(stage -> stage.placement().hasParkedAttempts());
-    }
-
     boolean hasDeclinedTasks() {
         return !waiting().isEmpty();
     }
@@ -136,7 +131,6 @@ final class JoinPlacement {
     /** For the next submission. A task's own hosts may be among those that have no room. */
     void dropPreferences() {
         waiting().forEach(PlacedRdd::preferNoHost);
-        declining.forEach(stage -> stage.placement().forgetParkedAttempts());
     }
 
     /** Acts on a stall that has lasted so long. */

@@ -2,7 +2,6 @@ package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.placement.StagePlacement;
 import io.evenjoin.core.placement.StallTimer;
-import io.evenjoin.core.placement.TaskAttempt;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.Determinism;
 import io.evenjoin.spark.shim.LaunchedAttempt;
@@ -49,13 +48,14 @@ final class PlacedRdd<T> extends RDD<T> {
     private final transient StagePlacement placement;
     private final transient String jobProperty;
     private transient volatile List<List<String>> hosts;
+    private transient volatile boolean sparesAttemptNumbers;
     private transient volatile boolean skipsAfterLoss;
     private transient volatile boolean resubmittedAfterLoss;
 
     /** A partition on the driver. */
     private record Unplaced(int index, Partition parent, PlacedRdd<?> rdd) implements Partition {
         private Object writeReplace() {
-            Optional<TaskAttempt> attempt =
+            Optional<LaunchedAttempt> attempt =
                     rdd.isCapped() ? LaunchedAttempt.of(rdd.context(), rdd.jobProperty, index) : Optional.empty();
             boolean skipped = rdd.skipsAfterLoss
                     && attempt.filter(launched -> launched.followsLoss() || rdd.resubmittedAfterLoss)
@@ -63,11 +63,7 @@ final class PlacedRdd<T> extends RDD<T> {
                     && !rdd.placement.isRunning(index);
             return skipped
                     ? new Skipped(index)
-                    : new Placed(
-                            index,
-                            parent,
-                            attempt.flatMap(launched -> rdd.placement.decline(launched))
-                                    .orElse(null));
+                    : new Placed(index, parent, attempt.flatMap(rdd::decline).orElse(null));
         }
     }
 
@@ -91,6 +87,14 @@ final class PlacedRdd<T> extends RDD<T> {
 
     StagePlacement placement() {
         return placement;
+    }
+
+    /**
+     * Keeps declines from raising the tasks' attempt numbers. A remote shuffle service may have room for only as many as
+     * Spark allows failures, as Uniffle has.
+     */
+    void spareAttemptNumbers() {
+        sparesAttemptNumbers = true;
     }
 
     /**
@@ -157,6 +161,14 @@ final class PlacedRdd<T> extends RDD<T> {
         clock.start(context);
         return CollectionConverters.asScala(
                 settings.applyToEach(() -> CollectionConverters.asJava(parent().iterator(task.parent(), context))));
+    }
+
+    private Optional<Duration> decline(LaunchedAttempt attempt) {
+        Optional<Duration> wait = placement.decline(attempt);
+        if (wait.isPresent() && sparesAttemptNumbers) {
+            attempt.giveNumberBack();
+        }
+        return wait;
     }
 
     private RDD<T> parent() {

@@ -119,7 +119,7 @@ public final class StageRunner {
      */
     public <T> List<Optional<T>> collectEvenly(
             String name, RDD<T> tasks, List<TaskCost> costs, boolean skipsAfterLoss) {
-        PlacedRdd<T> placed = place(tasks, costs, Integer.MAX_VALUE);
+        PlacedRdd<T> placed = place(tasks, costs);
         if (skipsAfterLoss) {
             placed.skipAfterLoss();
         }
@@ -137,7 +137,10 @@ public final class StageRunner {
     /** Runs the map stage of the shuffle that is made from these mappers, under the load cap. */
     public <T, S extends ShuffleDependency<?, ?, ?>> S shuffle(
             String name, RDD<T> mappers, List<TaskCost> costs, Function<RDD<T>, S> dependency) {
-        PlacedRdd<T> placed = place(mappers, costs, lastMapAttempt());
+        PlacedRdd<T> placed = place(mappers, costs);
+        if (MapStage.isShuffleRemote()) {
+            placed.spareAttemptNumbers();
+        }
         S shuffle = dependency.apply(placed);
         new Stage(name, placed, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
                 .run(costs);
@@ -160,23 +163,9 @@ public final class StageRunner {
         return results;
     }
 
-    /**
-     * A remote shuffle service may refuse a mapper whose attempt number reaches Spark's limit on failures, as Uniffle does.
-     * Declines may use half of those numbers.
-     */
-    private int lastMapAttempt() {
-        return MapStage.keepsShuffleOnWorkers(spark)
-                ? Integer.MAX_VALUE
-                : spark.getConf().getInt("spark.task.maxFailures", 4) / 2;
-    }
-
-    private <T> PlacedRdd<T> place(RDD<T> tasks, List<TaskCost> costs, int lastAttemptNumber) {
+    private <T> PlacedRdd<T> place(RDD<T> tasks, List<TaskCost> costs) {
         return new PlacedRdd<>(
-                tasks,
-                new StagePlacement(costs, placement.pool(), lastAttemptNumber),
-                placement.jobProperty(),
-                clock(),
-                settings);
+                tasks, new StagePlacement(costs, placement.pool()), placement.jobProperty(), clock(), settings);
     }
 
     <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
@@ -286,10 +275,6 @@ public final class StageRunner {
                     placement.update();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
-                    }
-                    if (placement.hasParkedAttempts() && placement.shouldResubmit()) {
-                        hasStalled(Watched.ALL_DECLINED);
-                        return false;
                     }
                     if (watched.haveEnded()) {
                         if (hasStalled(watched.outcome()) && placement.shouldResubmit()) {
