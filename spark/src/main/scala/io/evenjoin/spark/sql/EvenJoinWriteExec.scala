@@ -21,7 +21,7 @@ case class EvenJoinWriteExec(@transient direct: DirectWrite, child: SparkPlan) e
 
   override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(written.toSeq, 1)
 
-  override protected def settled: CommittingExec = LookupsAsJoins.in(this)
+  override protected def settled: CommittingExec = LookupsAsJoins.in(StartOver.ifChangedByOthers(this))
 
   override protected def write(): Manifest =
     try write(ProjectedJoin.of(child))

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.aggregate.EvenJoinAggregateExec
 import io.evenjoin.spark.operator.EvenJoinExec
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.SaveMode
@@ -9,7 +10,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.command.DataWritingCommandExec
-import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFilesExec}
+import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, WriteFiles, WriteFilesExec}
 
 /**
  * Runs our joins before Spark's own overwrite empties its folder. Adaptive execution shuffles the
@@ -29,8 +30,19 @@ final case class JoinBeforeOverwriteExec(child: SparkPlan) extends UnaryExecNode
     // Adaptive execution fills caches first, but Spark uses it only for a plan with an exchange, and our join has none.
     if (conf.adaptiveExecutionEnabled)
       child.collect { case scan: InMemoryTableScanExec => scan }.foreach(_.baseCacheRDD().foreachPartition(_ => ()))
-    child.collectFirst { case files: WriteFilesExec => files.child }.foreach(_.execute().partitions)
+    queries.foreach(query => (if (query.supportsColumnar) query.executeColumnar() else query.execute()).partitions)
     write
+  }
+
+  /** Under the writer of another extension, only our joins are known to be executable by themselves. */
+  private def queries: Seq[SparkPlan] = child.children.flatMap {
+    case files: WriteFilesExec => Seq(files.child)
+    case other => joinsIn(other)
+  }
+
+  private def joinsIn(plan: SparkPlan): Seq[SparkPlan] = plan match {
+    case _: EvenJoinExec | _: EvenJoinAggregateExec => Seq(plan)
+    case _ => plan.children.flatMap(joinsIn)
   }
 
   override protected def withNewChildInternal(newChild: SparkPlan): JoinBeforeOverwriteExec = copy(child = newChild)
@@ -41,10 +53,15 @@ final case class JoinBeforeOverwriteExec(child: SparkPlan) extends UnaryExecNode
  * execution and without.
  */
 object JoinBeforeOverwrite extends ColumnarRule {
-  override def postColumnarTransitions: Rule[SparkPlan] = {
-    case plan @ DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, files: WriteFilesExec)
-        if write.mode == SaveMode.Overwrite && WriteFallbackReasons.runsOurJoin(files) =>
+  override def postColumnarTransitions: Rule[SparkPlan] = inserted(_)
+
+  private def inserted(plan: SparkPlan): SparkPlan = plan match {
+    case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, files)
+        if write.mode == SaveMode.Overwrite && write.query.isInstanceOf[WriteFiles] && WriteFallbackReasons.runsOurJoin(files) =>
       JoinBeforeOverwriteExec(plan)
+    case _: JoinBeforeOverwriteExec => plan
+    // Gluten puts an operator of its own above the root while the columnar rules run.
+    case _ if plan.children.size == 1 => plan.mapChildren(inserted)
     case other => other
   }
 }

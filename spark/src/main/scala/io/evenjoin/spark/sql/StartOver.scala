@@ -1,11 +1,12 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.failure.JobFailures
-import io.evenjoin.spark.rerun.NewPlan
+import io.evenjoin.spark.rerun.{NewPlan, OtherExtensions}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.version.FileVersion
 import org.apache.spark.internal.Logging
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import scala.util.control.NonFatal
 
 /**
@@ -24,19 +25,24 @@ private object StartOver extends Logging {
     catch {
       case NonFatal(failure) if restarts < FileVersion.MAX_RESTARTS && mayHelp(write, failure) =>
         logWarning(s"Starting the write over: ${failure.getMessage}")
-        ifNeeded(plannedAnew(write).getOrElse(throw failure), restarts + 1)(run)
+        ifNeeded(plannedAnew(write, ScannedFiles.withNewVersions).getOrElse(throw failure), restarts + 1)(run)
     }
+
+  /** A written join does the work of the operators above and below it, so those must be Spark's own. */
+  def ifChangedByOthers(write: EvenJoinWriteExec): EvenJoinWriteExec =
+    if (!OtherExtensions.mayHaveChanged(write)) write
+    else plannedAnew(write, ScannedFiles.withoutStages).collect { case again: EvenJoinWriteExec => again }.getOrElse(write)
 
   private def mayHelp(write: CommittingExec, failure: Throwable): Boolean =
     FileVersion.mayBeOnlyTouched(failure) || JobFailures.isNotRepeatable(failure) || write.direct.target.hasLostItsNewFolder(failure)
 
   /** None if the write would no longer be ours: Spark's own would replace whatever it finds. */
-  private def plannedAnew(write: CommittingExec): Option[CommittingExec] = SessionScope.run(write.session) {
+  private def plannedAnew(write: CommittingExec, updated: LogicalPlan => LogicalPlan): Option[CommittingExec] = SessionScope.run(write.session) {
     write.direct.source.keep()
     // Adaptive execution would go around the other operator, and hide it.
     val plan = if (write.isInstanceOf[EvenJoinWriteRowsExec]) NewPlan.adaptive _ else NewPlan.of _
     write.logicalLink
-      .map(command => plan(write.session, ScannedFiles.withNewVersions(command)))
+      .map(command => plan(write.session, updated(command)))
       .collect { case again: CommittingExec => again }
   }
 }

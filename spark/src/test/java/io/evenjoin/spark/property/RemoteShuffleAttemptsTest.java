@@ -56,9 +56,7 @@ class RemoteShuffleAttemptsTest {
                     SELECT k FROM (SELECT held(id) k FROM range(0, 2000, 1, 10))
                     JOIN (SELECT held(1999 - id) k FROM range(0, 2000, 1, 12)) USING (k)""";
 
-            assertThat(spark.sql(query).collectAsList())
-                    .hasSize(2000)
-                    .doesNotHaveDuplicates();
+            assertThat(spark.sql(query).collectAsList()).hasSize(2000).doesNotHaveDuplicates();
             assertThat(declined).exists();
         }
     }

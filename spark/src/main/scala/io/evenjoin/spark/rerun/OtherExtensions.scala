@@ -1,0 +1,23 @@
+package io.evenjoin.spark.rerun
+
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+
+/**
+ * Extensions such as Gluten and Comet, whose columnar rules replace Spark's operators. They name some of their classes in
+ * Spark's packages, so a class is judged by the jar that it comes from.
+ */
+private[spark] object OtherExtensions {
+  def areIn(spark: SparkSession): Boolean = !classicSession(spark).sessionState.columnarRules.forall(isOurs)
+
+  def isOurs(rule: ColumnarRule): Boolean = jarOf(rule.getClass) == jarOf(getClass)
+
+  def mayHaveChanged(plan: SparkPlan): Boolean = areIn(plan.session) && {
+    val known = Set(jarOf(classOf[SparkPlan]), jarOf(getClass))
+    StaleBroadcasts.nodes(plan).exists(node => !known(jarOf(node.getClass)))
+  }
+
+  private def jarOf(kind: Class[_]): Option[String] =
+    Option(kind.getProtectionDomain.getCodeSource).map(source => String.valueOf(source.getLocation))
+}
