@@ -43,6 +43,12 @@
       <version>${spark.version}</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-kubernetes_2.13</artifactId>
+      <version>${spark.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Provided by the folder iceberg/, which only a command with a catalog has on its class path. -->
     <dependency>
       <groupId>io.evenjoin</groupId>

@@ -42,7 +42,7 @@ public final class SparkOptions {
             names = "--master",
             paramLabel = "URL",
             description =
-                    "yarn, or a Spark master such as spark://host:7077. By default, that of spark-defaults.conf, or embedded.")
+                    "yarn, or a Spark master such as spark://host:7077 or k8s://https://host:6443. By default, that of spark-defaults.conf, or embedded.")
     private String master;
 
     @Option(
@@ -107,7 +107,7 @@ public final class SparkOptions {
         overrides.keySet().forEach(SparkOptions::requireUsable);
         SparkSettings settings = catalog.isPresent() ? withoutCatalog().withCatalog(catalog.get()) : withoutCatalog();
         KerberosLogin.ensure(settings);
-        return settings.with(Map.of(DEPLOY_MODE, "client"));
+        return Kubernetes.applyTo(settings).with(Map.of(DEPLOY_MODE, "client"));
     }
 
     /** The settings with which to submit the command, if it is to run in YARN's cluster mode. */
