@@ -18,7 +18,7 @@ The options that were not chosen were reasoned about, and not built.
 | A slow attempt | All units of its file are copied. The copies count only once all are finished. | Letting the first copy that finishes win. A small unit would undo a large one that is nearly done. |
 | Yielding a core | Only when the scheduler's policy owes one to another job, and only after 3 s. Each time costs one file. | Ending every task after some seconds, which makes small files. Keeping a file open between tasks, whose memory nobody would be charged for. |
 | A unit that always fails | After its second failure it stays with that task, whose four attempts then end the stage. | Returning it each time. It would destroy one file on every core. |
-| Map tasks | They keep their splits and are declined as before. Under a foreign shuffle manager the third attempt is parked until the stage is submitted again, which restarts the numbers. | Claiming splits: a rerun must find its split by its number. Removing declined attempts from the scheduler's lists: the jar only reads the scheduler. |
+| Map tasks | They keep their splits and are declined as before. Under a foreign shuffle manager the third attempt was parked until the stage was submitted again; [now it gives its number back](remote-shuffle.md). | Claiming splits: a rerun must find its split by its number. Removing declined attempts from the scheduler's lists: the jar only reads the scheduler. |
 
 ## Measured
 
