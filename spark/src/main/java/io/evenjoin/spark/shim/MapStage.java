@@ -6,6 +6,7 @@ import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.serializer.Serializer;
@@ -64,8 +65,16 @@ public final class MapStage {
 
     /** Any other shuffle manager than Spark's and the plugin's may belong to a remote shuffle service. */
     public static boolean isShuffleRemote() {
-        return !ON_WORKERS
-                .matcher(SparkEnv.get().conf().get("spark.shuffle.manager", "sort"))
+        return !isOnWorkers(SparkEnv.get());
+    }
+
+    public static boolean keepsShuffleOnWorkers(SparkContext spark) {
+        return isOnWorkers(spark.env());
+    }
+
+    private static boolean isOnWorkers(SparkEnv env) {
+        return ON_WORKERS
+                .matcher(env.conf().get("spark.shuffle.manager", "sort"))
                 .matches();
     }
 
