@@ -1,6 +1,5 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 
@@ -9,7 +8,7 @@ import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
  * Spark's packages, so a class is judged by the jar that it comes from.
  */
 private[spark] object OtherExtensions {
-  def areIn(spark: SparkSession): Boolean = !classicSession(spark).sessionState.columnarRules.forall(isOurs)
+  def areIn(spark: SparkSession): Boolean = !spark.sessionState.columnarRules.forall(isOurs)
 
   def isOurs(rule: ColumnarRule): Boolean = jarOf(rule.getClass) == jarOf(getClass)
 
