@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
@@ -105,26 +106,9 @@ class RemoteShuffleTest {
 
     @Test
     void smallPartsOfALargePartitionAreReadByMapper() {
-        int mappers = 16;
-        JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
-        var shuffle = Shuffles.of(
-                context.parallelize(IntStream.range(0, mappers).boxed().toList(), mappers)
-                        .flatMap(RemoteShuffleTest::largeBlock)
-                        .rdd(),
-                1);
-        Shuffles shuffles = new Shuffles(Map.of(1, shuffle.shuffleHandle()));
-        List<List<Span>> spans =
-                List.of(List.of(new Span(0, 0, 2)), List.of(new Span(0, 1, 3)), List.of(new Span(0, 10, 16)));
-        RDD<Integer> senders = new MappedRdd<>(new ListRdd<>(context.sc(), List.of(shuffle), spans), (span, task) -> {
-            Fetch fetch = new Fetch(1, List.of(span.next()), 0, Both.of(side -> RowStats.NONE));
-            return Iterators.map(
-                    shuffles.read(List.of(fetch), task).next(),
-                    frame -> frame.header().mapper());
-        });
-
-        assertThat(senders.toJavaRDD().collect()).containsExactlyInAnyOrder(0, 1, 1, 2, 10, 11, 12, 13, 14, 15);
-        assertThat(RemoteShuffleStandIn.RANGES.get(List.of(shuffle.shuffleId(), 0)))
-                .hasSize(3);
+        assertThat(sendersOf(new Span(0, 0, 2), new Span(0, 1, 3), new Span(0, 10, 16)))
+                .containsExactlyInAnyOrder(0, 1, 1, 2, 10, 11, 12, 13, 14, 15);
+        assertThat(RemoteShuffleStandIn.RANGES.values()).singleElement().matches(read -> read.size() == 3);
     }
 
     @Test
@@ -163,11 +147,9 @@ class RemoteShuffleTest {
                 }
             }
         });
-        JavaRDD<String> rows = joinOfComputedSides();
-        long expected = rows.count();
         RemoteShuffleStandIn.DROPS_A_FRAME.set(true);
 
-        assertThat(rows.count()).isEqualTo(expected);
+        assertThat(sendersOf(new Span(0, 0, 16))).hasSize(16).doesNotHaveDuplicates();
         spark.sparkContext().listenerBus().waitUntilEmpty(60_000);
         assertThat(failures).isNotEmpty().allMatch(failure -> failure.bmAddress() == null);
     }
@@ -182,6 +164,26 @@ class RemoteShuffleTest {
 
         assertThat(rows.collect()).isEqualTo(first);
         assertThat(RemoteShuffleStandIn.RANGES).isEmpty();
+    }
+
+    /** The mappers of the frames that tasks get for these spans of one partition, to which each of 16 has sent one. */
+    private static List<Integer> sendersOf(Span... ofTasks) {
+        int mappers = 16;
+        JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        var shuffle = Shuffles.of(
+                context.parallelize(IntStream.range(0, mappers).boxed().toList(), mappers)
+                        .flatMap(RemoteShuffleTest::largeBlock)
+                        .rdd(),
+                1);
+        Shuffles shuffles = new Shuffles(Map.of(1, shuffle.shuffleHandle()));
+        List<List<Span>> spans = Stream.of(ofTasks).map(List::of).toList();
+        RDD<Integer> senders = new MappedRdd<>(new ListRdd<>(context.sc(), List.of(shuffle), spans), (span, task) -> {
+            Fetch fetch = new Fetch(1, List.of(span.next()), 0, Both.of(side -> RowStats.NONE));
+            return Iterators.map(
+                    shuffles.read(List.of(fetch), task).next(),
+                    frame -> frame.header().mapper());
+        });
+        return senders.toJavaRDD().collect();
     }
 
     private static Iterator<Product2<Integer, Frame>> largeBlock(int mapper) {
