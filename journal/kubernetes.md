@@ -12,11 +12,12 @@ In each run the first pod with shuffle blocks is evicted, and the second is kill
 
 | run | outcome |
 | --- | --- |
-| The command line as a Job, three times | Committed in about 50 s, at load ratios of 1.68, 1.68 and 1.70. The third was verified; the script had failed to read the logs of the others. |
-| PySpark with the jar, under dynamic allocation | Committed the same number of rows, in an application of 75 s. |
+| The command line as a Job, four times | Committed each time, the first three in about 50 s, at load ratios of 1.67 to 1.70. The last two were verified; the script had failed to read the logs of the others. |
+| PySpark with the jar, under dynamic allocation, twice | Both had the count and the digest of the verified rows. The first application took 75 s. |
 | The command line, from Iceberg tables on MinIO through a REST catalog | Committed in 92 s, at a load ratio of 1.64. `verify` accepted the snapshot. Its profile stage showed no progress for over 20 s after the faults. |
+| Stock Spark 4.1 with Iceberg, on the same tables, with the same faults and heaps of 1 GB | Failed after 341 s: further executors ran out of memory (exit code 52), and its last stage failed four times. |
 
-The last run was made before evenjoin's own reader took tables on `S3FileIO`.
+evenjoin's run on Iceberg was made before evenjoin's own reader took tables on `S3FileIO`.
 
 ## Not tried
 

@@ -13,4 +13,4 @@ The new plan is not adaptive, and stages that had run under the old one run agai
 Gluten's source showed a second fault. It puts a marker above the root while the columnar rules run, so `JoinBeforeOverwrite` did not see Spark's overwrite. That rule now looks below the root.
 
 **Left open.** A join that feeds other operators keeps the other engine's operators around it. The checks of lost shuffles know only Spark's own exchange, and so do not cover such an engine's.
-Gluten itself was not run; `OffloadingRule` acts as its rule does, but has no columnar batches or exchanges of its own.
+Neither Gluten nor Comet was run; `OffloadingRule` acts as Gluten's rule does, but has no columnar batches or exchanges of its own.

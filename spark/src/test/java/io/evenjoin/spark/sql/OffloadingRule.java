@@ -46,10 +46,10 @@ final class OffloadingRule extends ColumnarRule {
     }
 
     private static SparkPlan offload(SparkPlan plan) {
-        SparkPlan node = plan.mapChildren(OffloadingRule::offload);
-        if (node instanceof ColumnarToRowExec || node instanceof RowToColumnarExec) {
-            return node.children().head();
+        if (plan instanceof ColumnarToRowExec || plan instanceof RowToColumnarExec) {
+            return offload(plan.children().head());
         }
+        SparkPlan node = plan.mapChildren(OffloadingRule::offload);
         if (!KNOWN.contains(node.getClass())) {
             return node;
         }
