@@ -15,6 +15,7 @@ public final class VectoredRanges {
         return false;
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // Its callers are shared with the versions that have them.
     public static <T> List<CompletableFuture<ByteBuffer>> read(
             FSDataInputStream stream, List<T> spans, ToLongFunction<T> start, ToLongFunction<T> length)
             throws IOException {
