@@ -49,12 +49,16 @@ public final class StreamJoin {
     private long unpaired;
 
     public StreamJoin(JoinSpec spec, PairFilter filter, SharedTable table) {
+        this(spec, filter, table, new TableGatherer(table));
+    }
+
+    StreamJoin(JoinSpec spec, PairFilter filter, SharedTable table, TableGatherer partners) {
         this.spec = spec;
         this.filter = filter;
         this.table = table;
         streamed = table.side.other();
         probe = new TableProbe(spec, table);
-        partners = new TableGatherer(table);
+        this.partners = partners;
         padding = new PaddedBatches(spec, streamed);
         pairRows = new int[probe.rows.length];
         pairPartners = new int[pairRows.length];
@@ -78,6 +82,12 @@ public final class StreamJoin {
      * routed, which it has not joined, as a batch that is valid until the next call.
      */
     public Batch join(Batch batch, Consumer<OutputBatch> output) {
+        int count = joinUnrouted(batch, output);
+        return count == batch.rows() ? batch : routed.gather(batch, probe.routedRows, 0, count);
+    }
+
+    /** The same, but returns only the number of the {@link #routedRows}. */
+    int joinUnrouted(Batch batch, Consumer<OutputBatch> output) {
         clearMarks(batch.rows());
         probe.lookUp(batch, spec.keys().on(streamed), count -> {
             for (int from = 0, to; from < count; from = to) {
@@ -92,7 +102,7 @@ public final class StreamJoin {
             unpaired += count;
             padding.of(batch, unpairedRows, count).forEach(output);
         }
-        return probe.routedCount == batch.rows() ? batch : routed.gather(batch, probe.routedRows, 0, probe.routedCount);
+        return probe.routedCount;
     }
 
     /** The id in the table of each row of the built side's batch, in the pairs that are being emitted. */

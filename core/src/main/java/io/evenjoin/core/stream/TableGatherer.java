@@ -11,6 +11,7 @@ import io.evenjoin.core.spec.Tuning;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -22,6 +23,7 @@ public final class TableGatherer {
     private static final int CACHES_PER_BATCH = 8;
 
     private final TableRows table;
+    private final List<Integer> wanted;
     private final Target[] targets;
     private int[] starts = {};
     private long[] rowSizes = {};
@@ -40,7 +42,13 @@ public final class TableGatherer {
     }
 
     TableGatherer(TableRows table) {
+        this(table, IntStream.range(0, table.columns.size()).boxed().toList());
+    }
+
+    /** Its batches have only these columns, {@linkplain Batch#placedAt in their places}. */
+    TableGatherer(TableRows table, List<Integer> wanted) {
         this.table = table;
+        this.wanted = wanted;
         targets = new Target[table.columns.size()];
         Arrays.setAll(targets, column -> new Target());
     }
@@ -62,8 +70,8 @@ public final class TableGatherer {
             rowSizes[i - from] = table.rowBytes(ids[i]);
         }
         Column[] columns = new Column[targets.length];
-        Arrays.setAll(columns, index -> gather(table.columns.get(index), targets[index], ids, from, to));
-        return new Batch(count, List.of(columns), rowSizes);
+        wanted.forEach(index -> columns[index] = gather(table.columns.get(index), targets[index], ids, from, to));
+        return new Batch(count, Arrays.asList(columns), rowSizes);
     }
 
     /** Returns these rows in batches of bounded size, each valid until the next is asked for. */

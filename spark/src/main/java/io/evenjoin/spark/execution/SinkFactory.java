@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputSink;
 import java.io.Serializable;
 
@@ -11,4 +12,8 @@ public interface SinkFactory<R> extends Serializable {
      * @param memoryBytes the most that the sink may reserve without starving the join
      */
     OutputSink<R> open(String attemptName, long memoryBytes);
+
+    default CopyPolicy copyPolicy() {
+        return CopyPolicy.NEVER;
+    }
 }

@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.ResultColumn;
 import io.evenjoin.spark.nested.NestedType;
 import io.evenjoin.spark.settings.Setting;
@@ -13,6 +14,7 @@ import io.evenjoin.storage.parquet.ResultField;
 import io.evenjoin.storage.parquet.ResultLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.parquet.hadoop.api.WriteSupport.WriteContext;
@@ -68,7 +70,9 @@ public final class ParquetLayouts {
             }
         }
         WriteContext context = SparkParquet.of(new StructType(nullable)).context();
-        ResultLayout layout = new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields);
+        String copies = Setting.COPY_CHUNKS.choice(SQLConf.get(), "auto", "never", "always");
+        ResultLayout layout = new ResultLayout(context.getSchema(), context.getExtraMetaData(), fields)
+                .with(CopyPolicy.Mode.valueOf(copies.toUpperCase(Locale.ROOT)));
         boolean deltas = Boolean.parseBoolean(Setting.DELTA_ENCODINGS.choice(SQLConf.get(), "true", "false"));
         return deltas ? layout : layout.withVersion1Encodings();
     }

@@ -4,9 +4,14 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.Projection;
 import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.StoredPairs;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Appends {@code coalesce(left.key, right.key)} to the left side without computing it, as a full join with USING needs.
@@ -22,12 +27,28 @@ record CoalescedKeys(List<Both<Integer>> keys, List<ColumnType> leftTypes) imple
         PerBatch<Batch> withRightKeys =
                 new PerBatch<>(right -> withKeys(Batch.ofNulls(leftTypes, right.rows()), right, Side.RIGHT));
         return (rows, next) -> {
-            if (rows instanceof RowPairs pairs && pairs.isPadding(Side.LEFT)) {
+            if (rows instanceof StoredPairs stored && stored.side() == Side.LEFT) {
+                next.accept(stored.with(withKeys(stored.stored())));
+            } else if (rows instanceof RowPairs pairs && pairs.isPadding(Side.LEFT)) {
                 next.accept(pairs.with(Side.LEFT, withRightKeys.of(pairs.right()), pairs.rightRows()));
             } else {
                 next.accept(rows.withBatch(Side.LEFT, withOwnKeys.of(rows.batch(Side.LEFT))));
             }
         };
+    }
+
+    CopyPolicy before(CopyPolicy ofSink) {
+        return new CopyPolicy(
+                ofSink.mode(),
+                ofSink.sides().stream().filter(Side.LEFT::equals).toList(),
+                (side, rows) -> ofSink.test().wants(side, withKeys(rows)));
+    }
+
+    private StoredRows withKeys(StoredRows left) {
+        return left.withColumns(Stream.concat(
+                        IntStream.range(0, leftTypes.size()).boxed(),
+                        keys.stream().map(Both::left))
+                .toList());
     }
 
     private Batch withKeys(Batch left, Batch source, Side sourceSide) {

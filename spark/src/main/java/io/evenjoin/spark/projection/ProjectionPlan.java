@@ -1,6 +1,7 @@
 package io.evenjoin.spark.projection;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.core.result.Projection;
@@ -62,6 +63,14 @@ public record ProjectionPlan(
     /** The memory that the steps of one task want. They make do with less. */
     public long memoryBytes() {
         return steps.stream().mapToLong(Step::memoryBytes).sum();
+    }
+
+    /** Returns which rows may stay in their files on their way through the projection to a sink with this policy. */
+    public CopyPolicy before(CopyPolicy ofSink) {
+        if (steps.size() == 1 && steps.get(0) instanceof CoalescedKeys keys) {
+            return keys.before(ofSink);
+        }
+        return steps.isEmpty() ? ofSink : CopyPolicy.NEVER;
     }
 
     /**

@@ -6,6 +6,7 @@ import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.rows.PairLoop;
@@ -52,7 +53,26 @@ public record ScanProjection(List<Attribute> stored, Expression condition, List<
                 ScanProjection afterFilter = new ScanProjection(stored, Literal.TrueLiteral(), values);
                 return afterFilter.new Batches(source.select(new StoredSelector(selector)));
             }
+
+            @Override
+            public Optional<StoredRows> stored() {
+                return filters() ? Optional.empty() : source.stored().map(ScanProjection.this::applyToStored);
+            }
         };
+    }
+
+    private StoredRows applyToStored(StoredRows source) {
+        List<Integer> places = values.stream()
+                .map(value -> SideLayout.indexOf(value, stored))
+                .map(column ->
+                        column < 0 ? StoredRows.NOT_STORED : source.places().get(column))
+                .toList();
+        return new StoredRows(source.files(), places, (columns, rows) -> {
+            List<Expression> wanted = columns.stream().map(values::get).toList();
+            List<Integer> needed = SideLayout.readBy(wanted, stored);
+            return new ScanProjection(needed.stream().map(stored::get).toList(), condition, wanted)
+            .new Batches(source.reader().read(needed, rows));
+        });
     }
 
     /** Numbers what is known of some plain values by their stored columns instead. */

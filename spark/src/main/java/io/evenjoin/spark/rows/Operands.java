@@ -1,6 +1,7 @@
 package io.evenjoin.spark.rows;
 
 import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.result.RowPairs;
@@ -11,8 +12,11 @@ import io.evenjoin.core.spec.Packing;
 import io.evenjoin.core.spec.Tuning;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -38,6 +42,20 @@ public record Operands(
                 tuning,
                 packing,
                 hash);
+    }
+
+    /** The columns of a side's batches that decide which rows are partners. */
+    public List<Integer> testedColumns(Side side) {
+        SideLayout layout = layouts.on(side);
+        Set<Integer> tested = new TreeSet<>(SideLayout.readBy(residual, layout.scanned()));
+        IntStream.range(layout.scanned().size(), layout.columns().size()).forEach(tested::add);
+        layout.key().parts().forEach(part -> tested.add(part.column()));
+        tested.addAll(layout.key().required());
+        band.bounds().forEach(bound -> tested.add(bound.columns().on(side)));
+        if (side == Side.RIGHT) {
+            band.ties().parts().forEach(part -> tested.add(part.column()));
+        }
+        return List.copyOf(tested);
     }
 
     /** Compiles the residual condition. For use in one task. */

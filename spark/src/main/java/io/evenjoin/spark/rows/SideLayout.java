@@ -3,8 +3,10 @@ package io.evenjoin.spark.rows;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
+import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.key.Key;
 import io.evenjoin.core.key.KeyLabels;
+import io.evenjoin.spark.shim.TaskKill;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -13,6 +15,8 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.catalyst.CatalystTypeConverters;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
@@ -60,6 +64,14 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
                 .filter(column -> isSame(columns.get(column), expression))
                 .findFirst()
                 .orElse(-1);
+    }
+
+    /** Which of the columns these expressions read. */
+    public static List<Integer> readBy(List<? extends Expression> expressions, List<Attribute> columns) {
+        return IntStream.range(0, columns.size())
+                .filter(column -> isUsedBy(expressions, columns.get(column)))
+                .boxed()
+                .toList();
     }
 
     /** A column is known by its id. Planning may change what its type says of nulls, as it does for {@code _metadata}. */
@@ -139,6 +151,31 @@ public record SideLayout(List<Attribute> scanned, List<Expression> computed, Key
             }
             return batch.plus(batcher.build().columns());
         };
+    }
+
+    /** Adds the computed columns to stored rows. Each is computed when it is read. For use in one task. */
+    public StoredRows withComputed(StoredRows source, int batchRows) {
+        List<Expression> all = columns();
+        List<Integer> places = new ArrayList<>(source.places());
+        computed.forEach(any -> places.add(StoredRows.NOT_STORED));
+        return new StoredRows(source.files(), places, (columns, rows) -> {
+            List<Integer> read = readBy(columns.stream().map(all::get).toList(), scanned);
+            List<Integer> made =
+                    columns.stream().filter(column -> column >= scanned.size()).toList();
+            List<Integer> both = Stream.concat(read.stream(), made.stream()).toList();
+            UnaryOperator<Batch> computer = new SideLayout(
+                            read.stream().map(scanned::get).toList(),
+                            made.stream().map(all::get).toList(),
+                            new Key(List.of()),
+                            0)
+                    .columnComputer(batchRows);
+            return Iterators.map(source.reader().read(read, rows), batch -> {
+                TaskKill.throwIfKilled(TaskContext.get());
+                Batch placed = computer.apply(batch).placedAt(both);
+                return new Batch(
+                        batch.rows(), columns.stream().map(placed::column).toList());
+            });
+        });
     }
 
     /** Prints the key of a row, for reports. For use in one task. */

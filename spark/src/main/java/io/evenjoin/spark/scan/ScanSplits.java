@@ -146,10 +146,23 @@ final class ScanSplits {
         if (divided.containsKey(tuning.cores())) {
             return divided.get(tuning.cores());
         }
+        List<FileRows> parts = tuning.wholeRowGroups() ? inRowGroups() : remaining;
         return Splits.even(
-                tuning.fixedOrder() ? remaining : Splits.byHost(remaining, whole -> listing.hosts(List.of(whole))),
+                tuning.fixedOrder() ? parts : Splits.byHost(parts, whole -> listing.hosts(List.of(whole))),
                 tasks(tuning),
-                new CutCost(sharedPart, tuning.cores(), tuning.workers()));
+                new CutCost(
+                        tuning.wholeRowGroups() ? CutCost.INSTEAD_OF_COPYING : sharedPart,
+                        tuning.cores(),
+                        tuning.workers()));
+    }
+
+    /** The remaining rows with their measured sizes, but not cut more finely than into row groups. */
+    private List<FileRows> inRowGroups() {
+        Map<InputFile, FileRows> byFooter = new HashMap<>();
+        files.forEach(file -> byFooter.put(file.file(), pruned.get(file.file()).remaining(file)));
+        return remaining.stream()
+                .map(file -> file.inParts(byFooter.get(file.file()).rowGroupRows()))
+                .toList();
     }
 
     private int tasks(Tuning tuning) {

@@ -7,6 +7,7 @@ import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.RowSelector.Range;
+import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.RowBatcher;
 import io.evenjoin.spark.scan.ScanListing.FileRange;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -59,21 +61,45 @@ record TaskReader(
         Broadcast<SerializableConfiguration> hadoop)
         implements Serializable {
     BatchSource source(List<FileRange> ranges) {
+        return source(ranges, TaskCounters.inputCounter(TaskContext.get()));
+    }
+
+    /** Reads only these of the wanted columns. */
+    TaskReader withColumns(List<Integer> columns) {
+        List<Integer> places = columns.stream().map(wanted::get).toList();
+        List<Integer> stored =
+                places.stream().filter(place -> place < flat.size()).distinct().toList();
+        return new TaskReader(
+                stored.stream().map(flat::get).toList(),
+                others, numbersRows, partitionSchema, places.stream()
+                        .map(place -> place < flat.size() ? stored.indexOf(place) : place - flat.size() + stored.size())
+                        .toList(),
+                batchRows, prefetchBytes, usesStatistics, hadoop);
+    }
+
+    /** @param rowsRead is told of each batch */
+    BatchSource source(List<FileRange> ranges, LongConsumer rowsRead) {
         return new BatchSource() {
+            /** Spark's reader would decode all the rows in each pass. */
+            @Override
+            public Optional<StoredRows> stored() {
+                return others == null ? Optional.of(new StoredSplit(TaskReader.this, ranges).rows()) : Optional.empty();
+            }
+
             @Override
             public Iterator<Batch> all() {
-                return Iterators.map(open(ranges, List.of()), batch -> columnsOf(batch, wanted));
+                return Iterators.map(open(ranges, List.of(), rowsRead), batch -> columnsOf(batch, wanted));
             }
 
             @Override
             public Iterator<Batch> select(RowSelector selector) {
-                return new KeptRows(ranges, selector);
+                return new KeptRows(ranges, selector, rowsRead);
             }
         };
     }
 
-    private Batches open(List<FileRange> ranges, List<Integer> late) {
-        Batches batches = new Batches(ranges, late);
+    private Batches open(List<FileRange> ranges, List<Integer> late, LongConsumer rowsRead) {
+        Batches batches = new Batches(ranges, late, rowsRead);
         TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> batches.close());
         return batches;
     }
@@ -110,12 +136,12 @@ record TaskReader(
         private int count;
         private int done;
 
-        KeptRows(List<FileRange> fileRanges, RowSelector selector) {
+        KeptRows(List<FileRange> fileRanges, RowSelector selector, LongConsumer rowsRead) {
             this.selector = selector;
             List<Integer> needed =
                     selector.leadColumns().stream().map(wanted::get).toList();
             late = flatColumnsExcept(needed);
-            early = open(fileRanges, late);
+            early = open(fileRanges, late, rowsRead);
             order = wanted.stream().map(this::placeOf).toList();
             lead = selector.leadColumns().stream().map(order::get).toList();
             // Spark's reader cannot skip.
@@ -174,7 +200,7 @@ record TaskReader(
         private final SplitReader reader;
         private final RowBatcher constants = batcher(partitionSchema);
         private final RowBatcher converted = batcher(others == null ? new StructType() : others.schema());
-        private final LongConsumer rowsRead = TaskCounters.inputCounter(TaskContext.get());
+        private final LongConsumer rowsRead;
         private final TaskMemory memory = TaskMemory.reserve(TaskContext.get(), 0);
         private FallbackReader.Rows otherRows;
         private final long[] positions = new long[numbersRows ? batchRows : 0];
@@ -183,8 +209,9 @@ record TaskReader(
         private long otherBytes;
         private boolean closed;
 
-        Batches(List<FileRange> ranges, List<Integer> late) {
+        Batches(List<FileRange> ranges, List<Integer> late, LongConsumer rowsRead) {
             this.ranges = ranges.iterator();
+            this.rowsRead = rowsRead;
             reader = new SplitReader(
                     ranges.stream().map(FileRange::rowRange).toList(),
                     flatColumnsExcept(late).stream().map(flat::get).toList(),

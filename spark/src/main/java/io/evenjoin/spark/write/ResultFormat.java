@@ -3,6 +3,7 @@ package io.evenjoin.spark.write;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.parquet.ParquetLayouts;
+import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.packed.PackedLayout;
 import io.evenjoin.storage.packed.PackedWriter;
@@ -49,7 +50,11 @@ public interface ResultFormat extends Serializable {
 
         @Override
         public OutputSink<ArrayList<DataFile>> writer(Function<FileKind, FileSource> sources, long memoryBytes) {
-            return new ResultWriter(layout, sources.apply(FileKind.PLAIN), memoryBytes);
+            TaskMemory more = TaskMemory.reserve(TaskContext.get(), 0);
+            return new ResultWriter(layout, sources.apply(FileKind.PLAIN), memoryBytes, bytes -> {
+                more.growTo(bytes);
+                return more.getUsed() >= bytes;
+            });
         }
 
         /** An empty result gets one file without rows, from which readers take its schema. */

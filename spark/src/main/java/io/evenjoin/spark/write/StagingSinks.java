@@ -1,14 +1,17 @@
 package io.evenjoin.spark.write;
 
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.OutputSink;
 import io.evenjoin.spark.execution.ResultShape;
 import io.evenjoin.spark.execution.SinkFactory;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.storage.commit.FileKind;
 import io.evenjoin.storage.commit.PendingCommit;
 import io.evenjoin.storage.commit.StagingArea;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.parquet.FileOptions;
 import io.evenjoin.storage.parquet.FileSource;
 import io.evenjoin.storage.parquet.ResultLayout;
 import io.evenjoin.storage.parquet.ResultWriter;
@@ -16,6 +19,7 @@ import io.evenjoin.storage.store.DaemonThreads;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.TaskContext;
+import org.apache.spark.sql.internal.SQLConf;
 
 /** Gives each attempt of a task a writer into the job's staging folder. */
 @SuppressWarnings("NonApiType") // A task result must be serialisable.
@@ -23,7 +27,19 @@ public record StagingSinks(StagingArea staging, ResultFormat format) implements 
     static StagingSinks of(PendingCommit commit, ResultShape shape, WriteRequest request) {
         return new StagingSinks(
                 commit.staging(),
-                ResultFormat.of(shape, request, layout -> commit.adaptLayout(layout.with(request.files()))));
+                ResultFormat.of(
+                        shape,
+                        request,
+                        layout -> commit.adaptLayout(layout.with(options(request.files(), commit.staging())))));
+    }
+
+    private static FileOptions options(FileOptions asked, StagingArea staging) {
+        String smallest = Setting.SMALLEST_ENCODINGS.choice(SQLConf.get(), "auto", "always", "never");
+        boolean savesBytes = smallest.equals("auto") ? !staging.isLocal() : smallest.equals("always");
+        FileOptions options = savesBytes ? asked.savingBytes() : asked;
+        return Boolean.parseBoolean(Setting.PAGE_INDEXES.choice(SQLConf.get(), "true", "false"))
+                ? options.withPageIndexes()
+                : options;
     }
 
     @Override
@@ -31,6 +47,11 @@ public record StagingSinks(StagingArea staging, ResultFormat format) implements 
         OutputSink<ArrayList<DataFile>> writer =
                 format.writer(kind -> files(kind, attemptName), reserve(format.writerMemoryBytes(), memoryBytes));
         return closing(writer);
+    }
+
+    @Override
+    public CopyPolicy copyPolicy() {
+        return format instanceof ResultFormat.Plain plain ? plain.layout().copyPolicy() : CopyPolicy.NEVER;
     }
 
     /** Returns the writer in a form that does not block its task when it is closed. */

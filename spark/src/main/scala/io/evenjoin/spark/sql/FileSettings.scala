@@ -53,7 +53,10 @@ private[spark] object FileSettings extends SQLConfHelper {
       _ <- if (int96) oneOf(Int96Rebase: _*)("corrected") else Right(None)
       maxRows <- Try(first("maxRecordsPerFile", MaxRecords).fold(0L)(_._2.toLong)).toOption
         .toRight(FILE_OPTIONS.because("its maxRecordsPerFile is no number"))
-    } yield new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue, /* limitsBytes = */ true)
+    } yield {
+      val files = new FileOptions(codec.contains("snappy"), int96, if (maxRows > 0) maxRows else Long.MaxValue, /* limitsBytes = */ true)
+      if (codec.isDefined) files.withNamedCodec else files
+    }
   }
 
   /** How Spark's writer stores timestamps under these settings. */

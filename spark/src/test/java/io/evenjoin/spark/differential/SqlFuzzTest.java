@@ -194,6 +194,9 @@ class SqlFuzzTest {
         settings.put(
                 Setting.SHARED_TABLE.key(),
                 List.of("auto", "left", "auto", "right").get(Math.floorMod(dice.seed() / 3, 4)));
+        settings.put(Setting.COPY_CHUNKS.key(), dice.seed() % 3 == 0 ? "never" : "always");
+        settings.put(Setting.SMALLEST_ENCODINGS.key(), dice.seed() % 5 == 1 ? "always" : "never");
+        settings.put(Setting.PAGE_INDEXES.key(), dice.seed() % 7 != 0);
         settings.put(Setting.NESTED_LEAVES.key(), dice.seed() % 5 != 0);
         settings.put(Setting.CLAIM_UNITS.key(), dice.pick(true, true, false));
         return apply(sessions, settings);

@@ -1,0 +1,181 @@
+package io.evenjoin.core.stream;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
+import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.StoredRows;
+import io.evenjoin.core.error.CountCheck;
+import io.evenjoin.core.join.PairFilter;
+import io.evenjoin.core.result.CopyPolicy;
+import io.evenjoin.core.result.OutputBatch;
+import io.evenjoin.core.result.PartnerRows;
+import io.evenjoin.core.result.RowPairs;
+import io.evenjoin.core.result.StoredPairs;
+import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Joins a split for a writer that copies its column chunks. The {@link StreamJoin} sees only the columns that it tests,
+ * and its output is noted as numbers.
+ *
+ * <pre>
+ *   tested columns --> StreamJoin --+--> each row's first pair, or its padding --> StoredPairs, with nothing decoded
+ *                                   +--> further pairs ---> those rows, decoded --> RowPairs
+ *                                   +--> routed keys -----> those rows, decoded --> the shuffle
+ * </pre>
+ *
+ * Whether it gives up depends on the rows alone, so a rerun routes the same batches.
+ */
+public final class StoredJoin {
+    /** A row that is absent costs its whole row group the copy. Few row groups have fewer rows than this. */
+    private static final int ROWS_PER_ABSENT_ROW = 1 << 18;
+
+    /** A row with further pairs is decoded all the same, and stored twice. */
+    public static final double MAX_SHARE_WITH_FURTHER_PAIRS = 0.25;
+
+    private static final int ABSENT = RowPairs.PADDING - 1;
+
+    private final JoinSpec spec;
+    private final Side side;
+    private final SharedTable table;
+    private final StoredRows stored;
+    private final List<Integer> tested;
+    private final Consumer<OutputBatch> output;
+    private final StreamJoin join;
+    private final PartnerRows partners;
+    private final FurtherPairs further;
+    private final int[] partnerOf;
+    private final BitSet present = new BitSet();
+    private final BitSet routed = new BitSet();
+    private int readRows;
+    private int presentRows;
+    private long partnerBytes;
+
+    /** @param tested each side's columns that the keys, the band and the filter read */
+    public StoredJoin(
+            JoinSpec spec,
+            PairFilter filter,
+            Both<List<Integer>> tested,
+            SharedTable table,
+            StoredRows stored,
+            Consumer<OutputBatch> output) {
+        this.spec = spec;
+        this.table = table;
+        this.stored = stored;
+        this.output = output;
+        side = table.side.other();
+        this.tested = tested.on(side);
+        join = new StreamJoin(
+                spec.with(Both.of(any -> Map.of())),
+                filter,
+                table,
+                new TableGatherer(table.rows, tested.on(table.side)));
+        Tuning tuning = spec.tuning();
+        partners = new PartnerRows(
+                new TableGatherer(table)::gather,
+                table::rowBytes,
+                Batch.rowsFitting(spec.columnTypes().on(table.side).size(), tuning.batchRows()),
+                TableGatherer.batchBytes(tuning));
+        further = new FurtherPairs(side, stored, partners, maxFurtherPairs(tuning), output);
+        partnerOf = new int[Math.toIntExact(stored.files().rows())];
+    }
+
+    /** Whether a task has room for the notes on so many rows. */
+    public static boolean fits(long rows, Tuning tuning) {
+        return rows * Integer.BYTES <= Math.min(Integer.MAX_VALUE, tuning.taskMemoryBytes() / 8);
+    }
+
+    public static long memoryBytes(long rows, Tuning tuning) {
+        return (Integer.BYTES + 1) * rows + 2L * Integer.BYTES * maxFurtherPairs(tuning);
+    }
+
+    private static int maxFurtherPairs(Tuning tuning) {
+        return (int) Math.min(1024L * tuning.batchRows(), 1 + tuning.taskMemoryBytes() / 128);
+    }
+
+    /**
+     * Emits the split's output. Returns false, and has then emitted nothing, if the first rows show that copying does not pay.
+     *
+     * @param splitBytes the size of all the rows as batches, which it cannot measure
+     */
+    public boolean join(CopyPolicy.Mode mode, double splitBytes) {
+        for (Iterator<Batch> batches = stored.reader().read(tested, null); batches.hasNext(); ) {
+            Batch batch = batches.next();
+            int end = readRows + batch.rows();
+            int ifAllPresent = presentRows + batch.rows();
+            Arrays.fill(partnerOf, readRows, end, ABSENT);
+            int count = join.joinUnrouted(batch.placedAt(tested), pairs -> note((RowPairs) pairs));
+            for (int i = 0; i < count; i++) {
+                routed.set(readRows + join.routedRows()[i]);
+            }
+            present.set(readRows, end);
+            for (int row = readRows; presentRows < ifAllPresent && row < end; row++) {
+                present.set(row, partnerOf[row] != ABSENT);
+            }
+            readRows = end;
+            if (mode != CopyPolicy.Mode.ALWAYS && !further.hasEmitted() && !pays()) {
+                return false;
+            }
+        }
+        CountCheck.require(partnerOf.length - readRows, "stored rows were not read");
+        if (presentRows > 0) {
+            double bytes = splitBytes * presentRows / readRows + (double) partnerBytes;
+            StoredPairs.Decoded decoded = new StoredPairs.Decoded(tested, further.rows());
+            output.accept(new StoredPairs(side, stored, present, partners, partnerOf, decoded, bytes));
+        }
+        further.emit();
+        return true;
+    }
+
+    /** Has the counts and the table's matches. */
+    public StreamJoin counted() {
+        return join;
+    }
+
+    public BitSet routedRows() {
+        return routed;
+    }
+
+    private boolean pays() {
+        return readRows - presentRows <= readRows / ROWS_PER_ABSENT_ROW
+                && further.rowCount()
+                        <= MAX_SHARE_WITH_FURTHER_PAIRS * readRows
+                                + spec.tuning().batchRows();
+    }
+
+    private void note(RowPairs pairs) {
+        if (pairs.isPadding(table.side)) {
+            notePadding(pairs.positions(side), pairs.count());
+        } else {
+            notePairs(pairs.positions(side), pairs.positions(table.side), pairs.count());
+        }
+    }
+
+    private void notePadding(int[] positions, int count) {
+        for (int i = 0; i < count; i++) {
+            partnerOf[readRows + positions[i]] = RowPairs.PADDING;
+        }
+        presentRows += count;
+    }
+
+    private void notePairs(int[] positions, int[] others, int count) {
+        int[] ids = join.tableRows();
+        for (int i = 0; i < count; i++) {
+            int row = readRows + positions[i];
+            int id = ids[others[i]];
+            if (partnerOf[row] == ABSENT) {
+                partnerOf[row] = id;
+                presentRows++;
+                partnerBytes += table.rowBytes(id);
+            } else {
+                further.add(row, id);
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+# Copying the large side's column chunks
+
+**Decision.** Where a streamed join emits every row of a row group, the writer copies that group's column chunks, and writes each row's first partner or its padding beside them.
+Against the streamed join alone, the tasks took about half the CPU time on `long-text` and `bid-requests`, and a fifth less on `labels`. **`sparse` and `look-back` gained no more than the noise.**
+
+## The problem
+
+Decoding, encoding and compressing the large side was [most of the CPU time](writer-on-logs.md) of an outer join, though its rows leave as they came.
+
+## The design
+
+`StoredJoin` gives the ordinary `StreamJoin` only the columns that it tests, and notes its output as numbers. So null keys, conditions, as-of joins and full joins need no code of their own.
+A row's first pair stays in place. Its further pairs go to other row groups, for which just those rows are decoded. A row that is dropped or routed costs its row group the copy.
+So on one worker the plan routes no key with up to a batch of partners, if the frequent keys have at most two candidate pairs for each streamed row. A task goes back to the usual way as soon as its first rows show
+that a row is absent, or that over a quarter have further pairs.
+
+Each field is copied or not by itself. It is decoded if its physical type, its kind of timestamp or its nested levels are not the result's, or if it has an encoding that some reader lacks or misreads.
+Only pages' bodies come from the input. Headers, checksums, metadata and the schema are made anew.
+
+| the input | the result |
+| --- | --- |
+| zstd or gzip; Snappy, unless bytes are dear | the same bytes, unless the write names another codec |
+| any other codec, or a flat column that allows no nulls | compressed anew, with levels added, and still not decoded |
+| pages of version 2, or a writer that `KnownWriter` does not list | decoded |
+| other writers' bounds of floats and wide decimals | dropped, since they may hide a NaN or ignore a sign |
+| statistics of nested leaves, unless they are parquet-java's or evenjoin's | dropped |
+| a chunk that would lack statistics, in a write to Iceberg or Delta | decoded |
+
+## What it gains by itself
+
+These are single cold runs at scale 1 (`long-text`: 0.5), on eight cores that another build shared. Both columns have the streamed join, and the last three rows force it. Differences under a fifth may be noise.
+The first four results had the count and the hash of DuckDB's, and pyarrow and Polars read equal rows from one file of each. `long-text` was only counted.
+
+| | the tasks' CPU seconds: decoded, copied | the result's MB |
+| --- | --- | --- |
+| `sparse` | 17.6, 17.1 | 660, 690 |
+| `look-back` | 39.2, 36.4 | 929, 1024 |
+| `bid-requests` | 30.6, 17.6 | 475, 584, with the input's Snappy |
+| `labels` | 20.3, 16.4 | 559, 532, with LZ4 turned into zstd |
+| `long-text` | 23.1, 11.1 | 1010, 877 |
+
+## What failed, and wrong guesses
+
+- *We expected `sparse` to gain most.* Its writer was cheap already. DuckDB makes one page of a chunk, so 24 further pairs in a row group have all of it decompressed, and the key twice. That is 3 of the
+  join stage's 10 seconds. Noting each row in a bit set took another 0.7; that is now done by ranges, and was not measured again.
+- *We took the left side for most of `look-back`.* Its 3.1 million further pairs take 17 of the stage's 26 seconds and 320 MB, since each stores its wide partner again. A shuffle stores a partner once, in a result of 766 MB.
+  Keeping a row's first pair in place and routing only its further pairs might get both gains. It was not built.
+- *The footers' estimates kept `bid-requests` from being streamed.* Its right side of 0.7 GB was taken for 71 GB, because ids that compress passed for dictionary entries. See `ColumnChunkSizes`.
+
+## Damage
+
+A page with a checksum is checked and never decompressed. One without, as DuckDB and pyarrow write them, is decompressed on trial, unless the task decodes it anyway. Otherwise a damaged input would be committed as
+a result that cannot be read. The trial takes about 7.7 of `long-text`'s 11.1 seconds, and we chose to pay that. Damage that still decompresses, and would show only when the values are decoded, is passed on.
+
+## What is not copied
+
+Partitioned, packed and shared results, `maxRecordsPerFile`, a filtered side, a side that has a column which only Spark reads, and any column that is computed above the join but the merged key of a full join.
+With several workers every key with two partners is routed, so only tables with unique keys let much be copied.
