@@ -11,7 +11,7 @@ Decoding, encoding and compressing the large side was [most of the CPU time](wri
 
 `StoredJoin` gives the ordinary `StreamJoin` only the columns that it tests, and notes its output as numbers. So null keys, conditions, as-of joins and full joins need no code of their own.
 A row's first pair stays in place. Its further pairs go to other row groups, for which just those rows are decoded. A row that is dropped or routed costs its row group the copy.
-So on one worker the plan routes no key with up to a batch of partners, if the frequent keys have at most two candidate pairs for each streamed row. A task goes back to the usual way as soon as its first rows show
+A task goes back to the usual way as soon as its first rows show
 that a row is absent, or that over a quarter have further pairs.
 
 Each field is copied or not by itself. It is decoded if its physical type, its kind of timestamp or its nested levels are not the result's, or if it has an encoding that some reader lacks or misreads.
@@ -44,6 +44,7 @@ The first four results had the count and the hash of DuckDB's, and pyarrow and P
 - *We expected `sparse` to gain most.* Its writer was cheap already. DuckDB makes one page of a chunk, so 24 further pairs in a row group have all of it decompressed, and the key twice. That is 3 of the
   join stage's 10 seconds. Noting each row in a bit set took another 0.7; that is now done by ranges, and was not measured again.
 - *We took the left side for most of `look-back`.* Its 3.1 million further pairs take 17 of the stage's 26 seconds and 320 MB, since each stores its wide partner again. A shuffle stores a partner once, in a result of 766 MB.
+  Those runs had a plan that routed no key with up to a batch of partners, and that counted copying as a gain. We did not keep it: the result grew by a tenth for no clear gain in time. So hot keys are routed as usual, and `look-back` is not expected to be copied.
   Keeping a row's first pair in place and routing only its further pairs might get both gains. It was not built.
 - *The footers' estimates kept `bid-requests` from being streamed.* Its right side of 0.7 GB was taken for 71 GB, because ids that compress passed for dictionary entries. See `ColumnChunkSizes`.
 

@@ -37,7 +37,7 @@ public final class StoredJoin {
     private static final int ROWS_PER_ABSENT_ROW = 1 << 18;
 
     /** A row with further pairs is decoded all the same, and stored twice. */
-    public static final double MAX_SHARE_WITH_FURTHER_PAIRS = 0.25;
+    private static final double MAX_SHARE_WITH_FURTHER_PAIRS = 0.25;
 
     private static final int ABSENT = RowPairs.PADDING - 1;
 

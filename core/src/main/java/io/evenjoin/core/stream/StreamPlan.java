@@ -22,6 +22,8 @@ public record StreamPlan(
     /** If more rows than this are kept, it is quicker to decode them all than to choose them first. */
     private static final double MAX_SELECTED_SHARE = 0.7;
 
+    private static final double NEARLY_ALL = 0.98;
+
     public Side streamed() {
         return built.other();
     }
@@ -29,6 +31,11 @@ public record StreamPlan(
     public KeysFirstReport report(Both<Long> unroutedRows) {
         return new KeysFirstReport(
                 built.of("left", "right") + KeysFirstReport.TABLE, unroutedRows.left(), unroutedRows.right());
+    }
+
+    /** Whether the result is expected to have every row of most of the streamed side's row groups. */
+    public boolean keepsEveryRow(JoinType type) {
+        return type.emitsPairs() && (type.keepsUnmatched(streamed()) || matchedShare >= NEARLY_ALL);
     }
 
     /** Whether the streamed side's keys are looked up before its other columns are decoded. */

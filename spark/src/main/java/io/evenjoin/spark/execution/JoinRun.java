@@ -172,7 +172,7 @@ public final class JoinRun implements AutoCloseable {
                                         .size()
                                 == 1)
                 .or(() -> earlierStream.flatMap(plan -> inputs.toStream(plan, profile, streamingWorkers())))
-                .flatMap(inputs::build);
+                .flatMap(chosen -> inputs.build(chosen, projection.before(sinks.copyPolicy())));
         if (streamed.isPresent()) {
             return stream(streamed.get(), profile, projection, sinks, resumption);
         }

@@ -7,6 +7,7 @@ import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.KeySampler;
 import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.StreamPlan;
@@ -185,8 +186,8 @@ final class ProfiledInputs implements AutoCloseable {
     }
 
     /** Builds the table, which lasts until these inputs are closed. Returns nothing if the join must be shuffled after all. */
-    Optional<StreamedJoin> build(StreamedJoin.Choice choice) {
-        streamed = Optional.of(new StreamedJoin(spark, runner, withDictionaries(), operands, inputs, choice));
+    Optional<StreamedJoin> build(StreamedJoin.Choice choice, CopyPolicy copying) {
+        streamed = Optional.of(new StreamedJoin(spark, runner, withDictionaries(), operands, inputs, choice, copying));
         return streamed.filter(StreamedJoin::build);
     }
 

@@ -3,13 +3,16 @@ package io.evenjoin.spark.execution;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.PartnerTest;
 import io.evenjoin.core.filter.UnroutedRows.Padded;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.report.KeysFirstReport;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.round.RowAccounting;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.stream.LoadedSplit;
 import io.evenjoin.core.stream.PartnerCounts;
 import io.evenjoin.core.stream.StreamLoads;
@@ -21,6 +24,7 @@ import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.spark.stage.StageRunner;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,6 +60,7 @@ final class StreamedJoin implements AutoCloseable {
     private final Operands operands;
     private final Both<JoinInput> inputs;
     private final Choice choice;
+    private final CopyPolicy copying;
     private final Side streamed;
     private final InputScan builtSide;
     private final ExecutorTables tables;
@@ -115,7 +120,8 @@ final class StreamedJoin implements AutoCloseable {
             JoinSpec spec,
             Operands operands,
             Both<JoinInput> inputs,
-            Choice choice) {
+            Choice choice,
+            CopyPolicy ofSinks) {
         this.spark = spark;
         this.runner = runner;
         this.spec = spec;
@@ -124,8 +130,12 @@ final class StreamedJoin implements AutoCloseable {
         this.choice = choice;
         streamed = choice.plan().streamed();
         int fewestSplits = choice.workers() == 1 ? 1 : StreamLoads.MIN_SPLITS_PER_WORKER * choice.workers();
-        scanSpec = spec.with(
-                spec.tuning().withCores(Math.max(fewestSplits, spec.tuning().cores())));
+        boolean mayPay =
+                ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type());
+        copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
+        Tuning ofScan =
+                spec.tuning().withCores(Math.max(fewestSplits, spec.tuning().cores()));
+        scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
         tables = ExecutorTables.of(spec, choice.plan(), builtSide.partitions());
@@ -160,7 +170,14 @@ final class StreamedJoin implements AutoCloseable {
         output.identify(
                 costs.size(), IntStream.range(0, ids.size()).boxed().collect(Collectors.toMap(task -> task, ids::get)));
         InputScan toRoute = new InputScan(
-                scan.toRoute(spark, splits, tableMappers(), output), all.leftTasks(), all.knownSizes(), all.filtered());
+                scan.toRoute(
+                        spark,
+                        copying.allows(streamed) ? copyable(splits, copying, all.scanned()) : splits,
+                        tableMappers(),
+                        output),
+                all.leftTasks(),
+                all.knownSizes(),
+                all.filtered());
         List<TaskCost> ofMappers = new ArrayList<>(costs);
         ofMappers.addAll(Collections.nCopies(tableMappers(), new TaskCost(1, 0, List.of())));
         return new KeysFirst.Routed(
@@ -208,6 +225,15 @@ final class StreamedJoin implements AutoCloseable {
     /** How many mappers share the table's routed rows. */
     private int tableMappers() {
         return Math.min(spec.tuning().cores(), scan.found().size());
+    }
+
+    private static RDD<BatchSource> copyable(RDD<BatchSource> splits, CopyPolicy policy, List<Volume> sizes) {
+        double[] bytes = sizes.stream().mapToDouble(Volume::bytes).toArray();
+        return new MappedRdd<>(
+                splits,
+                (source, context) -> List.<BatchSource>of(
+                                new StreamedSplit.Copyable(source.next(), policy, bytes[context.partitionId()]))
+                        .iterator());
     }
 
     private List<PartnerCounts> countPartners(StreamLoads.Columns read) {

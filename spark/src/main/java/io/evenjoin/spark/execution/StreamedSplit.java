@@ -4,20 +4,28 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.RowSelector;
+import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.stream.SharedTable;
+import io.evenjoin.core.stream.StoredJoin;
 import io.evenjoin.core.stream.StreamJoin;
 import io.evenjoin.core.stream.StreamPlan;
 import io.evenjoin.core.stream.StreamedRows;
+import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.rows.SideLayout;
+import io.evenjoin.spark.shim.TaskCounters;
+import io.evenjoin.spark.shim.TaskMemory;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.spark.TaskContext;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -27,20 +35,68 @@ final class StreamedSplit {
     private final StreamPlan plan;
     private final SideLayout layout;
     private final SharedTable table;
-    private final StreamJoin join;
+    private final Operands operands;
+    private StreamJoin join;
     private long readRows;
     private long routedRows;
+
+    /**
+     * A split whose column chunks the sink may copy.
+     *
+     * @param bytes its size as batches, which a task cannot measure if it does not decode it
+     */
+    record Copyable(BatchSource source, CopyPolicy policy, double bytes) implements BatchSource {
+        @Override
+        public Iterator<Batch> all() {
+            return source.all();
+        }
+    }
 
     StreamedSplit(JoinSpec spec, StreamPlan plan, Operands operands, SharedTable table) {
         this.spec = spec;
         this.plan = plan;
         this.table = table;
+        this.operands = operands;
         layout = operands.layouts().on(plan.streamed());
         join = new StreamJoin(spec, operands.filter(), table);
     }
 
     /** Returns the rows to route. */
     Iterator<Batch> join(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
+        if (!(source instanceof Copyable copying)) {
+            return joinDecoded(source, output, context);
+        }
+        return copying.source()
+                .stored()
+                .filter(rows -> StoredJoin.fits(rows.files().rows(), spec.tuning()))
+                .map(rows -> layout.withComputed(rows, spec.tuning().batchRows()))
+                .flatMap(rows -> joinStored(rows, copying, output, context))
+                .orElseGet(() -> joinDecoded(copying.source(), output, context));
+    }
+
+    /** Joins the whole split at once. Returns nothing, and has then emitted nothing, if its chunks are not worth copying. */
+    private Optional<Iterator<Batch>> joinStored(
+            StoredRows rows, Copyable copying, Consumer<OutputBatch> output, TaskContext context) {
+        RetryPolicy.delayFailureOnMissingInput(context);
+        LongConsumer metrics = TaskCounters.inputCounter(context);
+        if (!copying.policy().test().wants(plan.streamed(), rows)) {
+            return Optional.empty();
+        }
+        try (TaskMemory unused =
+                TaskMemory.reserve(context, StoredJoin.memoryBytes(rows.files().rows(), spec.tuning()))) {
+            StoredJoin stored =
+                    new StoredJoin(spec, operands.filter(), Both.of(operands::testedColumns), table, rows, output);
+            if (!stored.join(copying.policy().mode(), copying.bytes())) {
+                return Optional.empty();
+            }
+            join = stored.counted();
+            readRows = rows.files().rows();
+            routedRows = stored.routedRows().cardinality();
+            return Optional.of(Iterators.thenRun(rows.read(stored.routedRows()), () -> metrics.accept(readRows)));
+        }
+    }
+
+    private Iterator<Batch> joinDecoded(BatchSource source, Consumer<OutputBatch> output, TaskContext context) {
         Iterator<Batch> scanned = plan.selects(spec.type()) ? source.select(selector()) : source.all();
         return Iterators.flatMap(InputScan.withComputed(scanned, layout, spec.tuning(), context), batch -> {
             Batch routed = join.join(batch, output);

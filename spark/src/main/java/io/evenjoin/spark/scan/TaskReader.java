@@ -71,10 +71,16 @@ record TaskReader(
                 places.stream().filter(place -> place < flat.size()).distinct().toList();
         return new TaskReader(
                 stored.stream().map(flat::get).toList(),
-                others, numbersRows, partitionSchema, places.stream()
+                others,
+                numbersRows,
+                partitionSchema,
+                places.stream()
                         .map(place -> place < flat.size() ? stored.indexOf(place) : place - flat.size() + stored.size())
                         .toList(),
-                batchRows, prefetchBytes, usesStatistics, hadoop);
+                batchRows,
+                prefetchBytes,
+                usesStatistics,
+                hadoop);
     }
 
     /** @param rowsRead is told of each batch */
