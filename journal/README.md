@@ -75,6 +75,11 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Tables of very many files](many-files.md): one parallel listing, and footers on the workers.
 - [Small files in partitioned results](regrouped-files.md): tasks park their small shares, and a further stage writes them by folder.
 - [Verifying a result of very many files](verify-at-scale.md): linear in the files, and one range of keys at a time.
+- [One table for each executor](streamed-join.md): the streamed join.
+- [Copying the large side's column chunks](copied-chunks.md)
+- [Smaller encodings where a result is replicated or remote](price-of-a-byte.md)
+- [Page indexes](page-indexes.md)
+- [The fixed cost of a cold join](fixed-cost.md): Scala's lambdas as archived classes, profiling code on many cores, and the first statement from Spark SQL.
 
 ## The commit
 
@@ -89,6 +94,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Iceberg tables](iceberg.md): the plain Java API, and one compare-and-set of our own.
 - [Table formats from Spark SQL](table-formats.md): only the data files are ours, and the format commits them.
 - [Commit requests that arrive late](unknown-outcomes.md): a job deletes nothing once it has sent its commit to a catalog.
+- [Run ids](run-ids.md): where the id is kept, and which statement of a run it means.
 
 ## Faults
 
@@ -99,6 +105,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Quick recovery as a plugin](resilience-plugin.md): it excludes executors inside Spark's scheduler; a damaged block is a failed fetch.
 - [Failovers and restarts](late-bugs.md): a frozen name node, a false lack of space, a stray executor and a deposed master.
 - [Heartbeats of thousands of executors](heartbeats-at-scale.md): the failed executors are sent only when they change.
+- [Resuming and waves](resuming-and-waves.md): one run over some ranges of keys, recorded without a barrier.
 
 ## Spark SQL and the command line
 
@@ -118,12 +125,23 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Any plan under evenjoin's write](any-plan-under-the-write.md): adaptive execution below the write, the order of rows, and which joins are large.
 - [Keeping finished tasks when a shuffle under Spark's rows is lost](one-content-of-a-shuffle.md): exact checksums of each map task.
 - [A number of files without a shuffle](merging-files.md): concatenating row groups, and why `ORDER BY` still joins twice.
+- [Chains of joins](chains-of-joins.md): a lower join's tasks are the next one's mappers, unions are read directly, and the product goes last.
+- [Less work after the join](less-after-the-join.md): generators in the projection, distinct counts before the pairs, and a sort's ranges from a sample.
+- [Compared sums of doubles in five longs](sums-of-fixed-width.md)
+- [Ordered fetches](ordered-fetches.md): small blocks are fetched together and sorted.
+- [Storing a side once](spooled-sides.md): measured against the audit of its lineage, and not built.
+- [Codes for fallbacks](fallback-codes.md): three questions decide a join, and the tags stayed.
 
 ## Where it runs
 
 - [The command line on the user's cluster](own-cluster.md): our Spark with the site's settings; YARN's cluster mode, Kerberos, and a folder on S3.
 - [Executors that come late](elastic.md): a join is planned for the cluster that it wants, and Spark asks for it.
 - [The wheel](wheel.md): it borrows Spark from PySpark, and adds to a site's settings.
+- [Reading and writing on an object store](object-store-reads.md): whole column chunks, and writes without LIST or DELETE.
+- [Tables as they are](tables-as-they-are.md): a table's own client, field ids, deletes as a filter, and REST catalogs.
+- [Remote shuffle services](remote-shuffle.md): attempt numbers, the order of frames, and ranges of mappers.
+- [Beside Gluten, Comet and other columnar rules](other-extensions.md): a written join is planned anew without them.
+- [Kubernetes](kubernetes.md): real pods on one machine, and what was not tried.
 
 ## The cluster launcher
 
@@ -433,6 +451,8 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Spark's reader returned other bytes from sliced pages](bug-new-sparks-reader-and-sliced-pages.md)
 - [Delta's CREATE TABLE AS counted as a fallback](bug-new-delta-ctas-counted-as-a-fallback.md)
 - [Under a local master, a mixed cache was not discarded](bug-new-forgotten-local-blocks.md)
+- [Two uses of a `first` over a join picked different rows](bug-new-two-uses-pick-other-rows.md)
+- [A refused write left no table](bug-new-refusal-after-the-drop.md)
 
 ## The runs
 
@@ -451,3 +471,6 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.
 - [Claims and the other new paths under faults](runs/new-paths-under-faults.md)
 - [Keys first and wide rows, timed against 4dc6c761 and the peers](runs/keys-first-and-wide-rows.md)
+- [TPC-H and TPC-DS with whole statements](runs/tpc-with-whole-statements.md)
+- [Logs on separate machines](runs/logs-on-clusters.md)
+- [Version 0.2 in summary: speed and faults](runs/summary-0.2.md)

@@ -74,3 +74,9 @@ which read a generated workload; so their figures cannot be compared with those 
 
 Twice in one run, a fork waited for ever for its next test. We first suspected a time limit of Surefire's. Each fork had lost its parent shell, and each shell had matched the pattern
 by which we had chosen processes for `jstack`, whose signal ends a shell. So give `jstack` only the id of the JVM. The class that we had wanted to look at, `HdfsCommitTest`, takes about 25 minutes, mostly in waits.
+
+## A failure that left no name
+
+One run of `.ci/run` failed in `.ci/tests IT`, after 1,727 s where those tests had needed 1,122. Only the end of the output was kept, so we do not know which test failed. The output now ends with the failed tests.
+On the same commit, all 87 tests passed twice beside other work, once on six shared cores. An earlier run under heavier load had failed when YARN could not start a second executor within a minute.
+So we suspect starvation, but have not shown it. The checks that can fill every core now run under `nice`. No test's limits changed.
