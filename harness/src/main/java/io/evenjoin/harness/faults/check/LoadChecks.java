@@ -34,7 +34,11 @@ final class LoadChecks {
 
     static Stream<String> uneven(History history) {
         return reports(history)
-                .flatMap(tested -> miscount(tested).or(() -> excess(tested)).map(flaw -> tested + " " + flaw).stream());
+                .flatMap(tested -> miscount(tested)
+                        .or(() -> falselyResumed(history, tested))
+                        .or(() -> excess(tested))
+                        .map(flaw -> tested + " " + flaw)
+                        .stream());
     }
 
     /** A statement reports nothing, so there is only the event log. */
@@ -155,6 +159,18 @@ final class LoadChecks {
         return tested.job().mode().detailed() && rowsOut != storedRows
                 ? Optional.of("has workers that emitted %d rows, for a result of %d".formatted(rowsOut, storedRows))
                 : Optional.empty();
+    }
+
+    /** Resumed rows are no worker's load, so a job could hide load among them. */
+    private static Optional<String> falselyResumed(History history, JobUnderFaults tested) {
+        long resumed = tested.job().reply().summary().path("resumed_rows").asLong();
+        boolean mayHaveResumed = JobUnderFaults.ofEachJob(history)
+                .anyMatch(earlier -> earlier.faulted()
+                        && earlier.job().out().equals(tested.job().out())
+                        && !tested.job().span().endsBefore(earlier.job().span()));
+        return resumed == 0 || (resumed > 0 && mayHaveResumed)
+                ? Optional.empty()
+                : Optional.of("claims %d resumed rows, which no fault explains".formatted(resumed));
     }
 
     /** A batch gives no counts, so its jobs are taken to be large enough. */

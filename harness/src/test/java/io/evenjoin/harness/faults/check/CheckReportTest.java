@@ -333,6 +333,16 @@ class CheckReportTest {
     }
 
     @Test
+    void catchesResumedRowsThatNoFaultExplains() {
+        Reply half = committed(1.0, 100_000, 100_000, 100_000, 100_000, 100_000);
+        String summary = half.lastLine().replace("\"workers\"", "\"resumed_rows\": 500000, \"workers\"");
+        builder.job(20, 30, INNER, new Reply(0, summary, "")).audit(31, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+        builder.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client");
+        assertBroken();
+    }
+
+    @Test
     void catchesAMachineThatStaysDown() {
         builder.inspection(Inspection.Subject.MACHINES_STILL_DOWN, "w1");
         assertBroken(Promise.REJOINS);
