@@ -175,6 +175,22 @@ class JoinCommandTest {
     }
 
     @Test
+    void aRunIdDoesNotTakeAJoinOfOtherTablesForItsOwn() throws Exception {
+        work.tables(LEFT, RIGHT).join("--on=k", "--run-id=monday").succeeded();
+
+        Run.of(
+                        "join",
+                        work.path("right"),
+                        work.path("left"),
+                        "--out",
+                        work.out(),
+                        "--master=local[3]",
+                        "--on=k",
+                        "--run-id=monday")
+                .failed(2, "OUTPUT_EXISTS", "other tables");
+    }
+
+    @Test
     void comparesCompositeKeysOfDifferentTypesAndKeepsTheTypes() throws Exception {
         work.tables(
                         "SELECT i::INTEGER a, (i / 2)::DECIMAL(9, 2) b, DATE '2027-01-04' c FROM range(3) t(i)",

@@ -67,10 +67,7 @@ final class FolderTarget private (
   /** An overwrite on an object store cannot be completed, and simply runs again. */
   private def leavesReceipt = if (isOnObjectStore) effect == Append else effect.isInPlace
 
-  private lazy val once = ofBatch.orElse(receipt.map { own =>
-    def record(): Unit = if (isOnObjectStore) own.writeToObjectStore() else own.write(inPlace)
-    Once(() => own.id, () => if (leavesReceipt) record(), own.isOfAnother)
-  })
+  private lazy val once = ofBatch.orElse(receipt.map(own => Once(() => own.id, () => (), own.isOfAnother)))
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: FolderEffect = {
@@ -153,7 +150,9 @@ final class FolderTarget private (
     if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
     finished.orElse(receipt.filter(_ => leavesReceipt).flatMap { own =>
       if (!own.exists) own.requireNoOtherConstants()
-      Some(RunReceipt.nothingWritten).filter(_ => own.exists && !(isOnObjectStore && hasInterruptedRun))
+      val isDone = own.exists && !(isOnObjectStore && hasInterruptedRun)
+      if (isDone) own.requireItsFiles()
+      Some(RunReceipt.nothingWritten).filter(_ => isDone)
     })
   }
 
@@ -275,7 +274,10 @@ final class FolderTarget private (
     write.fileIndex.foreach(_.refresh())
     spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
     write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
-    once.foreach(_.record())
+    ofBatch.foreach(_.record())
+    for (own <- receipt if leavesReceipt) {
+      if (isOnObjectStore) own.writeToObjectStore(files.asScala.toSeq) else own.write(inPlace, files.asScala.toSeq)
+    }
   }
 
   /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */

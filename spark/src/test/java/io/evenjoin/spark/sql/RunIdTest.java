@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement takes effect once for each run id, even if its join is too small to be evenjoin's otherwise. */
@@ -102,6 +103,30 @@ class RunIdTest {
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
 
         assertThat(count()).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT s.%s AS v, day FROM (SELECT struct(a AS x, -a AS y) s, * FROM source) JOIN r USING (k); x; y
+            SELECT a, day FROM source JOIN r USING (k) ORDER BY a %s LIMIT 5; ASC; DESC
+            SELECT count(%s a) AS v, day FROM source JOIN r USING (k) GROUP BY day; ALL; DISTINCT
+            """)
+    void aStatementThatDiffersInADetailIsNotTakenForARetry(String query, String one, String other) throws IOException {
+        write("monday", query.formatted(one), "append");
+        out = Files.move(out, folder.resolve("moved"));
+
+        assertThatThrownBy(() -> write("monday", query.formatted(other), "append"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "dynamic"})
+    void aRetryThatHasFirstDroppedItsPartitionIsNotSkipped(String how) throws IOException {
+        write("monday", JOIN, how);
+        out = Files.move(out, folder.resolve("moved"));
+        Files.move(out.resolve("day=2"), folder.resolve("dropped"));
+
+        assertThatThrownBy(() -> write("monday", JOIN, how)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "day=2/");
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Store;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -155,11 +157,14 @@ public final class InPlaceOutput implements Output {
         }
     }
 
-    /** Makes sure, durably, that the folder has a file of this name. */
-    public void mark(String name) throws IOException {
+    /** Makes sure, durably, that the folder has a file with this name and content. A crash may have left a part of it. */
+    public void mark(String name, byte[] content) throws IOException {
         Store store = stagingOutput.store();
-        if (!store.exists(name)) {
-            store.create(name).close();
+        if (!Arrays.equals(store.read(name).orElse(null), content)) {
+            store.delete(name);
+            try (OutputStream stream = store.create(name)) {
+                stream.write(content);
+            }
         }
         store.force(name);
         store.force("");

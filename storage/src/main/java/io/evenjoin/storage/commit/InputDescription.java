@@ -22,6 +22,11 @@ public record InputDescription(String path, int files, long bytes, String digest
         return new InputDescription(path, files.size(), bytes, HexFormat.of().formatHex(digest.digest()));
     }
 
+    /** The path without the snapshot and schema that an Iceberg table's has. */
+    String table() {
+        return path.replaceFirst("@[^/#]*#[0-9]+", "");
+    }
+
     /** Whether both describe the same files. An input without files never counts as unchanged. */
     boolean provablySameAs(InputDescription other) {
         return files > 0 && other != null && digest.equals(other.digest);

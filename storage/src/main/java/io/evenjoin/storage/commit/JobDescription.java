@@ -26,7 +26,9 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
             return Optional.of("a join with other options, " + earlier.options);
         }
         if (hasRunId()) {
-            return Optional.empty();
+            return left.table().equals(earlier.left.table()) && right.table().equals(earlier.right.table())
+                    ? Optional.empty()
+                    : Optional.of("a join of other tables, " + earlier.left.path() + " and " + earlier.right.path());
         }
         if (!left.provablySameAs(earlier.left)) {
             return Optional.of("a join of other files than " + left.path() + " holds now");
