@@ -8,7 +8,7 @@ Only the scheduler knows, and it can now say so with `spark.evenjoin.runId` or `
 ## Where the id is kept
 
 A whole folder has it in its manifest, which is committed by the same rename. A write into a folder that stays uses what batches already had, `FolderTarget.Once`:
-the id takes the place of the statement's digest, and an empty hidden file is written before the record of the moves is deleted. So there is no moment at which neither exists.
+the id takes the place of the statement's digest, and a hidden file that lists the written ones is made before the record of the moves is deleted. So there is no moment at which neither exists.
 A driver that wakes records its moves, then looks for another record with its id, and then for that file.
 
 ## Which statement of the run is it?
