@@ -93,7 +93,8 @@ public final class PlannedJoin implements BatchProducer {
 
     /** The same for sinks that evaluate these expressions, in terms of {@link #leaves}. */
     public PlannedJoin inLeaves(List<Expression> evaluatedBySinks) {
-        return with(join.inLeaves(Expressions.seq(evaluatedBySinks)));
+        // A query has no leaves, and with them the rows would come in another order.
+        return join.dependsOnPositions() ? this : with(join.inLeaves(Expressions.seq(evaluatedBySinks)));
     }
 
     /** The same join's shape and projection, for the rows of a shared join that has these of its columns as leaves. */

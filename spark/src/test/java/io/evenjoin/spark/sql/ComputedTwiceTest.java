@@ -233,6 +233,18 @@ class ComputedTwiceTest {
     }
 
     @Test
+    void alsoOnRowsWithNestedColumns() {
+        String table = folder.resolve("nested").toString();
+        spark.sql("SELECT a, k, named_struct('a', a, 'text', string(a)) pair, array(a, k) items FROM l")
+                .write()
+                .parquet(table);
+        spark.read().parquet(table).createOrReplaceTempView("nested");
+        String query = "SELECT a, b, pair, items, rand(42) chance FROM nested FULL JOIN r USING (k)";
+
+        assertThat(sorted(written(query)).equals(sorted(spark.sql(query)))).isTrue();
+    }
+
+    @Test
     void theFirstRowsHaveTheIdsThatAreWritten() {
         assertFirstRowsAreWritten("a = b");
     }
