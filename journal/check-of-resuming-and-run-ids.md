@@ -35,4 +35,5 @@ By reading, statements are still taken for one if they differ only in a function
 `LoadChecks` subtracted whatever a job gave as `resumed_rows`, so even a job without faults could have hidden load there. It now accepts such rows only after a fault in a job for the same output.
 
 The old script for a late kill waits until finished tasks have a quarter of the rows, takes that for half of the stage, and kills 0.6 times as long afterwards.
-With small files the progress is even, so it kills at about 40% in place of 90%, and no rerun could write less than half.
+With small files the progress is even, so that moment came at 46% in place of 90%, and no rerun could write less than half.
+Killed at 81% with `resume=auto`, the rerun wrote 20% and was exact. It still took 42 s, after 63 s. A replacement should kill at 90% of the time without faults, and allow a quarter.
