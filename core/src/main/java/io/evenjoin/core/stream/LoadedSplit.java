@@ -36,6 +36,11 @@ public record LoadedSplit(List<Integer> chunkRows, Volume size, int maxRowBytes,
         return splits.stream().map(LoadedSplit::size).reduce(Volume.NONE, Volume::plus);
     }
 
+    /** About the most memory that rows of this size take in a table. */
+    public static long estimateHeldBytes(Volume size) {
+        return (long) (size.bytes() + TableChunk.ROW_OVERHEAD_BYTES * size.rows());
+    }
+
     public static boolean fit(List<LoadedSplit> splits, StreamPlan plan) {
         return splits.stream().mapToLong(LoadedSplit::heldBytes).sum() <= plan.maxTableBytes()
                 && firstChunk(splits, splits.size()) <= MAX_CHUNKS

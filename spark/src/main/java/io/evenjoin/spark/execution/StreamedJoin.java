@@ -143,9 +143,16 @@ final class StreamedJoin implements AutoCloseable {
 
     /** Runs the stages before the routing. Returns false, and frees the table, if both sides must be shuffled after all. */
     boolean build() {
+        if (!reserve(
+                LoadedSplit.estimateHeldBytes(TaskCost.sum(builtSide.costs()).volume()))) {
+            return giveUp("may not fit beside those of other joins");
+        }
         List<LoadedSplit> found = runner.collect("build", tables.loading(), builtSide.costs());
         if (found.stream().anyMatch(Objects::isNull) || !LoadedSplit.fit(found, choice.plan())) {
             return giveUp("does not fit in an executor's memory");
+        }
+        if (!reserve(found.stream().mapToLong(LoadedSplit::heldBytes).sum())) {
+            return giveUp("does not fit beside those of other joins");
         }
         scan = StreamedScan.of(spark, operands, tables, found);
         costs = new StreamLoads(
@@ -219,7 +226,12 @@ final class StreamedJoin implements AutoCloseable {
     /** Frees the executors' memory, in the background. */
     @Override
     public void close() {
+        TableBudget.OF_THIS_DRIVER.release(this);
         tables.charges().removeAll();
+    }
+
+    private boolean reserve(long tableBytes) {
+        return TableBudget.OF_THIS_DRIVER.reserve(this, tableBytes, plan().maxTableBytes());
     }
 
     /** How many mappers share the table's routed rows. */
