@@ -33,13 +33,9 @@ public enum Setting {
             "true",
             "Whether a last coalesce, or a repartition or REBALANCE by the partition columns,"
                     + " concatenates the join's files in place of a shuffle of its rows."),
-    /**
-     * Auto spares a chain of joins Spark's rows and needless products. It is off until it has had an independent check. Turn it
-     * on for statements with several large joins, or with a union as a side. See journal/chains-of-joins.md.
-     */
     CHAINS(
             "chains",
-            "off",
+            "auto",
             "With auto, a join hands the next one columns, evenjoin's reader reads a union, and the join of a written chain that"
                     + " multiplies rows goes last. With always, joins trade places wherever they may. The third value is off."),
     /**
