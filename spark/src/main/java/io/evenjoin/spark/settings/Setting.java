@@ -38,13 +38,9 @@ public enum Setting {
             "auto",
             "With auto, a join hands the next one columns, evenjoin's reader reads a union, and the join of a written chain that"
                     + " multiplies rows goes last. With always, joins trade places wherever they may. The third value is off."),
-    /**
-     * True spares a generator, a distinct count or a sort most of the join's rows. It is off until it has had an independent
-     * check. Turn it on for statements that end in one of those. See journal/less-after-the-join.md.
-     */
     LESS_AFTER_JOIN(
             "lessAfterJoin",
-            "false",
+            "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
     /**
