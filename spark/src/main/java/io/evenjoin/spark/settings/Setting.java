@@ -43,13 +43,9 @@ public enum Setting {
             "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
-    /**
-     * True makes a large MERGE without skew cheaper. It is off until it has had an independent check. Turn it on if the source of
-     * a MERGE has large joins. See journal/merge.md.
-     */
     MERGE_STATEMENTS(
             "mergeStatements",
-            "false",
+            "true",
             "Whether evenjoin runs every large join of a MERGE into Iceberg or Delta, even without skew, and writes the new files for Delta."),
     /**
      * With fail, no statement loses promises 2 and 4 unnoticed. It is not the default because it refuses writes that work
