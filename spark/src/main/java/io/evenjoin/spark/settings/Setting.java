@@ -140,22 +140,14 @@ public enum Setting {
             "claimUnits",
             "true",
             "Whether the tasks of a write ask the driver for one unit of work after another. If not, each gets a fixed list."),
-    /**
-     * With auto, a job whose driver dies late writes only the rest of its rows again. It is off until fault runs have
-     * tried it. Turn it on for long jobs on machines that may be lost. See journal/resuming-and-waves.md.
-     */
     RESUME(
             "resume",
-            "off",
+            "auto",
             "Whether a write records its finished work, so that a rerun after a crash does only the rest: auto once a join of"
                     + " five million rows has run for ten seconds, always, or off."),
-    /**
-     * With auto, a job commits although its shuffle is larger than the local disks. It is off until fault runs have tried
-     * it. Turn it on where the disks are small. See journal/resuming-and-waves.md.
-     */
     WAVES(
             "waves",
-            "1",
+            "auto",
             "In how many parts a write shuffles its keys. Each scans the tables again, and needs only its part of the local"
                     + " disks. With auto, it takes as many as the free space requires."),
     LOCAL_DISK_BYTES(
