@@ -173,21 +173,13 @@ public enum Setting {
             "footersOnWorkers",
             "auto",
             "Whether the workers read Parquet footers in place of the driver: auto for a table of over 10,000 files, always or off."),
-    /**
-     * With auto, a join on S3 sends a few large requests for each row group, in place of hundreds of small ones. It is off
-     * until it has been checked under faults. Turn it on for input on an object store. See journal/object-store-reads.md.
-     */
     WHOLE_CHUNKS(
             "wholeChunks",
-            "off",
+            "auto",
             "Whether evenjoin's reader fetches whole column chunks, several at once: auto on object stores, always or off."),
-    /**
-     * Spares such tables the format's reader, and the copy of a side that Spark computes. It is off until it has been
-     * checked under faults. Turn it on for joins of such tables. See journal/tables-as-they-are.md.
-     */
     DIRECT_TABLE_READS(
             "directTableReads",
-            "false",
+            "true",
             "Whether evenjoin's reader also takes Iceberg and Delta tables with renamed or added columns,"
                     + " with rows deleted by position, or behind Iceberg's own client for an object store."),
     REGROUP_SMALL_FILES(

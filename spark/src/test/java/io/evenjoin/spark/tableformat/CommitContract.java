@@ -48,8 +48,7 @@ abstract class CommitContract {
         table.write("INSERT INTO $t " + ROWS);
         table.write("INSERT OVERWRITE $t PARTITION (day = 1) SELECT a, text, b " + JOIN
                 + " WHERE coalesce(a + b, 0) % 2 = 0");
-        table.assertRead(
-                format() == Format.DELTA || !(this instanceof S3Contract), "SELECT text FROM $t t JOIN r ON t.a = r.b");
+        table.assertRead(true, "SELECT text FROM $t t JOIN r ON t.a = r.b");
         table.keepForOtherReaders();
     }
 

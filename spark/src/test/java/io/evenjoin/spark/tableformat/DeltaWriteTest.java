@@ -182,8 +182,8 @@ class DeltaWriteTest extends WriteContract {
 
         table.assertSameAsTwin();
         table.prepare("ALTER TABLE $t RENAME COLUMN number TO a");
-        table.assertRead(mode.equals("name"), "SELECT a, c, flag, list FROM $t t JOIN r ON t.a = r.k WHERE c > 700");
-        table.assertRead(false, "SELECT a, nested FROM $t t JOIN r ON t.a = r.k");
+        table.assertRead(true, "SELECT a, c, flag, list FROM $t t JOIN r ON t.a = r.k WHERE c > 700");
+        table.assertRead(true, "SELECT a, nested FROM $t t JOIN r ON t.a = r.k");
         table.assertReadDirectly(true, "SELECT t.* FROM $t t JOIN r ON t.a = r.k");
         assertThat(lake.stock.table(table.name).where("nested.q.s > 'a'").inputFiles())
                 .isEmpty();
@@ -198,7 +198,7 @@ class DeltaWriteTest extends WriteContract {
         table.write("INSERT INTO $t " + ROWS);
         table.assertRead(true, "SELECT text FROM $t t JOIN r ON t.a = r.k");
         table.prepare("DELETE FROM $t WHERE b % 3 = 0");
-        table.assertRead(false, "SELECT text FROM $t t JOIN r ON t.a = r.k");
+        table.assertRead(true, "SELECT text FROM $t t JOIN r ON t.a = r.k");
 
         table.assertSameAsTwin();
         table.assertSameAsTwin("SELECT a, b, _change_type, _commit_version FROM table_changes('$t', 0)");

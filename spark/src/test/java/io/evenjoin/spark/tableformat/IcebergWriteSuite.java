@@ -143,7 +143,7 @@ class IcebergWriteSuite extends WriteContract {
                 .prepare("ALTER TABLE $t ADD COLUMN `a name` STRUCT<p: BIGINT>");
         table.write("INSERT INTO $t SELECT text, b, day, named_struct('p', a) " + JOIN);
 
-        table.assertRead(false, "SELECT a FROM $t t JOIN r ON t.a = r.b");
+        table.assertRead(true, "SELECT a FROM $t t JOIN r ON t.a = r.b");
         table.assertRead(false, "SELECT text FROM $t t JOIN r ON t.day = r.b");
         table.assertRead(true, "SELECT text FROM $t t JOIN r ON length(t.text) = r.b");
     }
@@ -207,13 +207,13 @@ class IcebergWriteSuite extends WriteContract {
     }
 
     @Test
-    void anInputWithDeleteFilesKeepsIcebergsReader() {
+    void anInputWithDeletionVectorsAndRowIdsIsReadAsPlainParquet() {
         Lake.Table table = lake.table("deleted")
                 .prepare(CREATE + " TBLPROPERTIES ('format-version' = 3, write.delete.mode = 'merge-on-read')");
         table.write("INSERT INTO $t " + ROWS);
         table.prepare("DELETE FROM $t WHERE b % 3 = 0");
 
-        table.assertRead(false, "SELECT text FROM $t t JOIN r ON t.a = r.b");
+        table.assertRead(true, "SELECT text FROM $t t JOIN r ON t.a = r.b");
         table.assertSameAsTwin("SELECT count(DISTINCT _row_id) FROM $t");
     }
 
