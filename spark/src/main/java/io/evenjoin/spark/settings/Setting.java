@@ -197,13 +197,9 @@ public enum Setting {
             "auto",
             "Whether a join reads the keys first, and shuffles only the rows that may have a partner: auto where that"
                     + " pays, or never. With filter or bits it always does, in that form."),
-    /**
-     * Auto spares most joins of logs their shuffle. It is off until it has been checked independently. Turn it on where
-     * one side fits in an executor's memory. See journal/streamed-join.md.
-     */
     SHARED_TABLE(
             "sharedTable",
-            "never",
+            "auto",
             "Whether each executor holds one side of a written join in memory, so that the other is not shuffled: auto"
                     + " where that pays, or never. With left or right it holds that side wherever it can."),
     MIN_PACKED_PAIRS("minPackedPairs", "1048576", "A packed result stores a smaller product as its pairs."),
