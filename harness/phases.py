@@ -13,7 +13,7 @@ METHODS_SHOWN = 12
 WHOLE_PHASES = {
     "collector": r"GangWorker::|WorkerThread::|VMThread::",
     "compiler": r"CompileBroker::",
-    "sample, measure, probe": r"FileProfile|PageMeasurement|DictionarySampler|SparkScans|broadcast/Partners|ParquetSizeEstimator",
+    "sample, measure, probe": r"FileProfile|PageMeasurement|DictionarySampler|stream/PartnerCounts|ParquetSizeEstimator",
 }
 # Otherwise the innermost frame that matches decides.
 PHASES = {

@@ -139,9 +139,11 @@ class LostExecutorsTest {
                 "SELECT l.id a, r.id b %%s FROM parquet.`%s` l FULL JOIN (SELECT %s * FROM parquet.`%s`) r ON l.k = r.k"
                         .formatted(path("large"), quantifier, path("small"));
         spark.conf().set(Setting.BATCH_ROWS.key(), 64);
+        spark.conf().set(Setting.SHARED_TABLE.key(), "right");
         try {
             spark.sql(query.formatted(", dies_once(l.id + r.id) alive")).write().parquet(path("out"));
         } finally {
+            spark.conf().unset(Setting.SHARED_TABLE.key());
             spark.conf().unset(Setting.BATCH_ROWS.key());
         }
 

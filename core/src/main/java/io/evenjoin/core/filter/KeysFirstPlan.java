@@ -31,9 +31,6 @@ public record KeysFirstPlan(
         Both<Integer> partWords,
         boolean onDriver)
         implements Serializable {
-    /** A broadcast join shuffles no row, but decodes and groups them all, and may read them three times. */
-    private static final double MOST_KEPT_TO_BEAT_BROADCAST = 0.5;
-
     /** A key is frequent if it has more than one of this many of a side's rows. */
     public static final int FREQUENT_ONE_IN = 4096;
 
@@ -56,12 +53,6 @@ public record KeysFirstPlan(
     /** Whether some rejected rows are padded. */
     public boolean pads(JoinType type) {
         return Stream.of(Side.values()).anyMatch(side -> tested.on(side) && type.keepsUnmatched(side));
-    }
-
-    /** Whether so few rows are routed that a broadcast join is not worth looking into. */
-    public boolean beatsBroadcast(Profile profile) {
-        Side large = profile.rows().left() >= profile.rows().right() ? Side.LEFT : Side.RIGHT;
-        return keptShares.on(large) <= MOST_KEPT_TO_BEAT_BROADCAST;
     }
 
     /**

@@ -51,7 +51,7 @@ public record UnroutedRows(Side side, Split split, long rows, long keptRows, Pad
     public Task padding(JoinSpec spec) {
         Fetch nothing = new Fetch(1, List.of(), 0, Both.of(any -> RowStats.NONE));
         return new Task(
-                List.of(new WorkUnit.Scan(nothing, side, split, spec.tuning().cacheBytes(), rows)),
+                List.of(new WorkUnit.Scan(nothing, side, split, rows)),
                 new TaskCost(
                         (long) split.size().rows(),
                         (double) rows,

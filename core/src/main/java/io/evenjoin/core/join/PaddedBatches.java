@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
 
 /** Pads scanned rows that are known to have no partner, where they lie in their batches. */
@@ -38,16 +39,27 @@ public final class PaddedBatches {
         if (count == 0) {
             return OutputBatches.NONE;
         }
-        if (padding.length < count) {
-            padding = new int[positions.length];
-            Arrays.fill(padding, RowPairs.PADDING);
-        }
         Queue<OutputBatch> outputs = new ArrayDeque<>();
-        outputs.add(RowPairs.of(side, withIds(batch), positions, noRows, padding, count));
+        outputs.add(padded(batch, positions, count));
         if (spec.narrowerJoins() > 0) {
             outputs.add(new Candidates(outputs.element(), noMarks));
         }
         return outputs::poll;
+    }
+
+    /** Likewise for rows that this join has matched, which only its narrower joins may pad. */
+    public OutputBatches offered(Batch batch, int[] positions, int count, Both<Candidates.Marks> marks) {
+        return count == 0
+                ? OutputBatches.NONE
+                : new ArrayDeque<OutputBatch>(List.of(new Candidates(padded(batch, positions, count), marks)))::poll;
+    }
+
+    private RowPairs padded(Batch batch, int[] positions, int count) {
+        if (padding.length < count) {
+            padding = new int[positions.length];
+            Arrays.fill(padding, RowPairs.PADDING);
+        }
+        return RowPairs.of(side, withIds(batch), positions, noRows, padding, count);
     }
 
     /** Looks values up in their column's dictionary, unless the scan has done so. */

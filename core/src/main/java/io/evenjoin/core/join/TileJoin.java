@@ -4,6 +4,7 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.join.TileOutcome.Remainder;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.shuffle.Frame;
@@ -11,6 +12,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.WorkUnit;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Runs one {@link WorkUnit} on a worker. All kinds but the last use {@link BufferJoin}, and {@link TileEmitter} emits
@@ -22,7 +24,7 @@ import java.util.List;
  *   Chunks    all, or none if they exceed the budget    padded here, unless other tiles have the same rows;
  *                                                       then the matches are reported
  *   Padding   none                                      padded here, from the matches that tiles reported
- *   Scan      all                                       the split's are padded here, and the small side's reported
+ *   Scan      none                                      all its rows, which it reads from their files
  *   Packed    none: each row is stored once             there are none
  * </pre>
  *
@@ -64,11 +66,19 @@ public final class TileJoin {
      *
      * @param scanned the rows of its split; each batch need only be valid until the next is asked for
      */
-    public OutputBatches join(Iterator<Frame> frames, Iterator<Batch> scanned) {
-        Both<SpillableBuffer> fetched = SpillableBuffer.receive(spec, unit.fetch(), frames, resources);
-        emitter.received(fetched);
-        return emitter.measuring(
-                new SplitJoin(spec, filter, (WorkUnit.Scan) unit, fetched, resources, emitter).join(scanned));
+    public OutputBatches pad(Iterator<Batch> scanned) {
+        WorkUnit.Scan scan = (WorkUnit.Scan) unit;
+        PaddedBatches padding = new PaddedBatches(spec, scan.side());
+        int[] all = IntStream.range(0, spec.tuning().batchRows()).toArray();
+        OutputBatches padded = OutputBatches.<Batch>ofEach(() -> scanned, batch -> {
+            emitter.scanned(scan.side(), batch);
+            emitter.rows(scan.side()).unpaired += batch.rows();
+            return padding.of(batch, all, batch.rows());
+        });
+        return emitter.measuring(padded)
+                .thenRun(() -> CountCheck.require(
+                        scan.rowsToPad() - emitter.rows(scan.side()).received,
+                        "rows without a partner were not read again"));
     }
 
     /** Returns the unit's counts and matches. Call it once the output is exhausted. */

@@ -5,7 +5,6 @@
  * <pre>
  *   TileJoin                runs one WorkUnit
  *     BucketJoin            partitions a bucket (GracePartitioner, RadixPartitioner), and defers what is over its budget
- *     SplitJoin             scans a split of a broadcast join's large side, slice by slice
  *     BufferJoin            joins two SpillableBuffers, slice by slice
  *       PairEnumerator      the kernel: the pairs of two batches (BandWindows under a band)
  *       UnpairedRows        the padded rows, once their matches are known (MatchedRows)

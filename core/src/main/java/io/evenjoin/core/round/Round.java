@@ -3,7 +3,6 @@ package io.evenjoin.core.round;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.join.TileOutcome;
@@ -12,7 +11,6 @@ import io.evenjoin.core.profile.KeyCount;
 import io.evenjoin.core.report.HotKey;
 import io.evenjoin.core.report.KeyPath;
 import io.evenjoin.core.round.Stages.Finished;
-import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleBlock;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.task.ClaimableUnits;
@@ -103,16 +101,6 @@ final class Round {
         join(stages, "spread", sharesOfOverBudget());
         join(stages, "pad", paddingAfterTiles.tasks(stages));
         return deferredWork;
-    }
-
-    /** Runs the only round of a broadcast join. Its shuffle has just the small side, which every unit shares. */
-    void run(Stages stages, BroadcastPlan plan) {
-        List<ShuffleBlock> smallSide = counts.blocks(Routes.BROADCAST_PARTITION);
-        accounting.broadcast(
-                plan.large(), plan.largeRows(), ShuffleCounts.total(smallSide).rows());
-        paddingAfterTiles.add(plan.small(), smallSide);
-        unshuffled.addAll(plan.tasks(counts.fetch(plan.small(), smallSide)));
-        run(stages);
     }
 
     /** Adds the rows that the first round's mappers have left out. Call it before the round runs. */

@@ -1,14 +1,11 @@
 package io.evenjoin.core.round;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.broadcast.BroadcastPlan;
 import io.evenjoin.core.filter.UnroutedRows;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.plan.Planner;
 import io.evenjoin.core.profile.Profile;
-import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
-import io.evenjoin.core.spec.JoinSpec;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -33,16 +30,6 @@ public final class Rounds {
     private static final int MAX_ROUNDS = 128;
 
     private Rounds() {}
-
-    /** Runs a broadcast join, in one round. The stages' input must be the small side alone. */
-    public static void run(JoinSpec spec, BroadcastPlan plan, Stages stages, RowAccounting accounting) {
-        ShuffleCounts counts = stages.routeInput(Routes.ofBroadcast());
-        stages.expect(plan.mostRowsEmitted());
-        accounting.beginRound(counts);
-        new Round(new Planner(spec, Both.of(counts::meanRowBytes)), new JobSize(spec, counts), counts, accounting)
-                .run(stages, plan);
-        accounting.endRound();
-    }
 
     public static void run(Planner fromEstimates, Profile profile, Stages stages, RowAccounting accounting) {
         run(fromEstimates, profile, stages, accounting, List::of);

@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * <ul>
  *   <li>the rows that it routed are those that the previous round deferred;
  *   <li>the buckets received all that was routed to them;
- *   <li>the units of a broadcast join scanned as many rows as were counted, and each had the whole small side;
+ *   <li>the mappers of a streamed join wrote all that they joined, and routed the rest;
  *   <li>the mappers got all the rows that may have a partner, and the others were padded if the join keeps them;
  *   <li>the hot keys' tiles cover exactly their products, less what a band rules out;
  *   <li>the packed keys' chunks hold exactly their rows;
@@ -116,17 +116,6 @@ public final class RowAccounting {
 
     void bucketed(long rows) {
         expectedBucketRows += rows;
-    }
-
-    /**
-     * Expects the units of a broadcast join to scan {@code largeRows} rows, and to join them with all
-     * {@code smallRows}.
-     */
-    void broadcast(Side large, long largeRows, long smallRows) {
-        unroutedRows[large.ordinal()] = largeRows;
-        expectedScannedRows += largeRows;
-        undecidedRows[large.ordinal()] += largeRows;
-        uncoveredPairs = uncoveredPairs.add(BigInteger.valueOf(largeRows).multiply(BigInteger.valueOf(smallRows)));
     }
 
     /** Counts the rows that were read but not routed, and expects units to scan those that are yet to be padded. */
@@ -237,8 +226,6 @@ public final class RowAccounting {
             expectedBucketRows -= outcome.rowsReceived();
         } else if (unit instanceof WorkUnit.Scan scan) {
             expectedScannedRows -= rows.on(scan.side()).received();
-            uncoveredPairs = uncoveredPairs.subtract(
-                    BigInteger.valueOf(rows.left().received() * rows.right().received()));
         } else if (unit instanceof WorkUnit.Packed) {
             expectedPackedRows -= outcome.packed().stored();
         }

@@ -17,7 +17,7 @@ import java.util.List;
  *                                                  left sub-partitions | right sub-partitions
  * </pre>
  *
- * @param buckets their number; zero in a broadcast join, and in a later round unless a bucket has deferred more than
+ * @param buckets their number; zero in a later round unless a bucket has deferred more than
  *     single keys
  * @param joinedBelow for each bucket of the previous round, the {@link KeyOrder rank} below which it joined its keys
  * @param keys the only keys that are routed
@@ -31,8 +31,6 @@ public record Routes(
         long[] joinedBelow,
         KeyRanges keys)
         implements Serializable {
-    public static final int BROADCAST_PARTITION = firstHotPartition(0);
-
     /** Routes of all keys. */
     public Routes(
             int round,
@@ -117,11 +115,6 @@ public record Routes(
         }
     }
 
-    /** Returns the routes of a broadcast join's small side, all of whose keys share one partition. */
-    public static Routes ofBroadcast() {
-        return new Routes(1, 0, List.of(), BROADCAST_PARTITION + 1, new long[0]);
-    }
-
     /**
      * Returns the routes of a round 0, which puts every row in one of a few buckets. They are ranges of the same hash
      * as the buckets of round 1, so each covers consecutive buckets of that round.
@@ -146,9 +139,6 @@ public record Routes(
 
     /** Returns the bucket of a cold key, or {@link PartitionBuffer#DROP} if the previous round has joined the key. */
     public int coldPartition(long hash) {
-        if (round == 1 && buckets == 0) {
-            return BROADCAST_PARTITION;
-        }
         boolean deferred = round <= 1
                 || (buckets > 0
                         && KeyOrder.of(round - 1).rank(hash)

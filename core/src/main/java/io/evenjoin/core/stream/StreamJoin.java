@@ -1,18 +1,22 @@
 package io.evenjoin.core.stream;
 
 import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.core.join.PaddedBatches;
 import io.evenjoin.core.join.PairFilter;
 import io.evenjoin.core.key.Key;
+import io.evenjoin.core.result.Candidates;
 import io.evenjoin.core.result.OutputBatch;
 import io.evenjoin.core.result.RowPairs;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -36,6 +40,7 @@ public final class StreamJoin {
     private final Gatherer routed = new Gatherer();
     private final PaddedBatches padding;
     private final TableMatches tableMatches = new TableMatches();
+    private final Both<Candidates.Marks> narrowerMatches;
     private final int[] pairRows;
     private final int[] pairPartners;
     private final int[] tableRows;
@@ -60,6 +65,8 @@ public final class StreamJoin {
         probe = new TableProbe(spec, table);
         this.partners = partners;
         padding = new PaddedBatches(spec, streamed);
+        narrowerMatches = Both.of(side -> new Candidates.Marks(
+                Stream.generate(BitSet::new).limit(spec.narrowerJoins()).toList(), 0));
         pairRows = new int[probe.rows.length];
         pairPartners = new int[pairRows.length];
         tableRows = new int[pairRows.length];
@@ -89,6 +96,7 @@ public final class StreamJoin {
     /** The same, but returns only the number of the {@link #routedRows}. */
     int joinUnrouted(Batch batch, Consumer<OutputBatch> output) {
         clearMarks(batch.rows());
+        narrowerMatches.on(streamed).byJoin().forEach(BitSet::clear);
         probe.lookUp(batch, spec.keys().on(streamed), count -> {
             for (int from = 0, to; from < count; from = to) {
                 to = endOfFitting(from, count);
@@ -101,6 +109,12 @@ public final class StreamJoin {
             int count = list(batch.rows(), wanted, unpairedRows);
             unpaired += count;
             padding.of(batch, unpairedRows, count).forEach(output);
+        }
+        if (spec.narrowerJoins() > 0 && spec.type().keepsUnmatched(streamed)) {
+            // The padded rows have been offered. A matched one may have no partner in a narrower join.
+            mark(probe.routedRows, probe.routedCount, false);
+            padding.offered(batch, unpairedRows, list(batch.rows(), true, unpairedRows), narrowerMatches)
+                    .forEach(output);
         }
         return probe.routedCount;
     }
@@ -158,6 +172,9 @@ public final class StreamJoin {
         if (spec.type().emitsPairs() && count > 0) {
             pairs += count;
             output.accept(first.apply(count));
+            if (spec.narrowerJoins() > 0) {
+                output.accept(new Candidates(first.apply(count), narrowerMatches));
+            }
         }
     }
 

@@ -92,12 +92,13 @@ public final class StreamPlanner {
     }
 
     /**
-     * Only the mappers of a write have an output. They keep no matches for narrower joins, and a
-     * left row of an as-of join must meet all its partners in one task.
+     * Only the mappers of a write have an output. They keep no matches of the table's rows for narrower joins,
+     * and a left row of an as-of join must meet all its partners in one task.
      */
     private boolean mayBuild(Side built) {
         return spec.defers()
-                && spec.narrowerJoins() == 0
+                && !spec.hasUnplannedOutput()
+                && (spec.narrowerJoins() == 0 || !spec.type().tracksMatches(built))
                 && (built == Side.RIGHT || !spec.band().asOf())
                 && tuning.batchRows() <= TableChunk.MAX_ROWS;
     }

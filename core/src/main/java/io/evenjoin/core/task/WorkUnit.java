@@ -16,7 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * A unit of work: some shuffle blocks, and what to do with their rows. It is a bucket, a tile of a hot key,
- * rows to pad, a chunk to store, or a split to join with a small side. {@code TileJoin} runs each of them.
+ * rows to pad, a chunk to store, or a split to pad. {@code TileJoin} runs each of them.
  */
 public sealed interface WorkUnit extends Serializable {
     Fetch fetch();
@@ -103,38 +103,20 @@ public sealed interface WorkUnit extends Serializable {
     record Packed(Fetch fetch, long product) implements WorkUnit {}
 
     /**
-     * A split of the large side of a broadcast join, which the unit scans itself. It fetches the whole small side. Or
-     * it fetches nothing, and its scan gives just the rows that were not routed because they have no partner.
+     * A split that the unit scans itself, for just the rows that were not routed because they have no partner.
      *
-     * @param side the split's
-     * @param sliceBytes how much of the split to join at a time
-     * @param rowsToPad how many rows were not routed; zero in a broadcast join
+     * @param fetch has no blocks
+     * @param rowsToPad how many rows were not routed
      */
-    record Scan(Fetch fetch, Side side, Split split, long sliceBytes, long rowsToPad) implements WorkUnit {
-        public Scan(Fetch fetch, Side side, Split split, long sliceBytes) {
-            this(fetch, side, split, sliceBytes, 0);
-        }
-
+    record Scan(Fetch fetch, Side side, Split split, long rowsToPad) implements WorkUnit {
         @Override
         public boolean onlyPads() {
-            return rowsToPad > 0;
-        }
-
-        @Override
-        public boolean owns(Side ofRows) {
-            return ofRows == side || onlyPads();
+            return true;
         }
 
         @Override
         public double inputBytes() {
             return (double) fetch.bytes() + split.size().bytes();
-        }
-
-        @Override
-        public Volume held() {
-            // The arrays that hold a slice may be twice its size.
-            double slices = 2.0 * (double) sliceBytes / Math.max(1, split.size().bytes());
-            return fetch.volume().plus(split.size().times(slices));
         }
     }
 
@@ -144,11 +126,6 @@ public sealed interface WorkUnit extends Serializable {
 
     default double inputBytes() {
         return (double) fetch().bytes();
-    }
-
-    /** Returns the rows that the unit would like to have in memory at once. */
-    default Volume held() {
-        return fetch().volume();
     }
 
     /** Whether this unit alone decides the padding of its rows on that side. */

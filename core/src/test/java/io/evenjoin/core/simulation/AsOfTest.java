@@ -8,17 +8,12 @@ import static io.evenjoin.core.simulation.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.batch.Side;
-import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.broadcast.BroadcastPlan;
-import io.evenjoin.core.broadcast.BroadcastPlan.SplitLoad;
 import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.simulation.AdversarialJoin.Outcome;
 import io.evenjoin.core.simulation.KeySet.Rows;
 import io.evenjoin.core.spec.JoinType;
 import io.evenjoin.core.spec.Tuning;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -75,33 +70,6 @@ class AsOfTest {
                             CodePath.SHARES,
                             CodePath.SPILL);
         }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"INNER", "LEFT"})
-    void aBroadcastOfTheRightSideGivesTheTrueResult(JoinType type) {
-        Seeds.check(
-                200,
-                random -> check(job(type, 3, false, random), new double[] {1, 1, 1}, random, cluster -> {
-                    List<SplitLoad> loads = cluster.splits(Side.LEFT, 0).stream()
-                            .map(split -> new SplitLoad(split, split.size(), Volume.NONE, Volume.NONE))
-                            .toList();
-                    cluster.run(new BroadcastPlan(Side.LEFT, loads, pick(random, 1, 2000, 1 << 20)));
-                }));
-    }
-
-    @Test
-    void theLeftSideIsNeverBroadcast() {
-        Both<Table> tables = Both.of(side -> {
-            List<Row> rows = new ArrayList<>();
-            KeySet.plain(20, 1, 2000).addTo(rows, side, 0, new Random(1));
-            return Table.evenlySplit(rows, 8);
-        });
-        Job job = new Job(JoinType.LEFT, Condition.NONE, false, new Tuning(4, 64 << 20, 16, 64, 64, 4), tables)
-                .asOf(BEFORE);
-        assertThat(new MemoryCluster(job, new double[] {1, 1, 1, 1}, new Random(1), spills, output -> {})
-                        .planBroadcast(job.profile()))
-                .isEmpty();
     }
 
     static Stream<Named<KeySet>> attacks() {

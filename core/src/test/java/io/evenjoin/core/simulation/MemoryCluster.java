@@ -6,11 +6,6 @@ import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
-import io.evenjoin.core.broadcast.BroadcastPlan;
-import io.evenjoin.core.broadcast.BroadcastPlanner;
-import io.evenjoin.core.broadcast.Partners;
-import io.evenjoin.core.broadcast.Scans;
-import io.evenjoin.core.broadcast.Scans.Columns;
 import io.evenjoin.core.join.DeferredRows;
 import io.evenjoin.core.join.SemiJoinReduction;
 import io.evenjoin.core.join.SpillableBuffer;
@@ -39,7 +34,6 @@ import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.shuffle.StreamedFetch;
 import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.JoinSpec;
-import io.evenjoin.core.task.Split;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.core.task.WorkUnit;
@@ -52,7 +46,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -62,7 +55,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A simulated cluster that runs the real mappers and kernels. Frames arrive in any order, and mappers run again. */
-final class MemoryCluster implements Stages, Scans {
+final class MemoryCluster implements Stages {
     private static final double PAIR_TIME = 0.01;
 
     private final Job job;
@@ -77,8 +70,6 @@ final class MemoryCluster implements Stages, Scans {
     private final Map<Integer, Map<Integer, List<Frame>>> shuffles = new HashMap<>();
 
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
-    private final int workers;
-    private List<Side> routed = List.of(Side.values());
     private Function<Routes, ShuffleCounts> firstShuffle = this::routeTables;
     private String mappingWorker;
     private int reductions;
@@ -92,7 +83,6 @@ final class MemoryCluster implements Stages, Scans {
         this.spills = spills;
         this.result = result;
         spec = job.spec();
-        workers = speeds.length;
         accounting = new RowAccounting(spec);
         scheduler = new Scheduler(speeds, job.tuning().cores() / speeds.length, Scheduler.Cap.LAST, accounting.loads());
         consumer = new Scheduler(speeds, job.tuning().cores() / speeds.length, Scheduler.Cap.NONE, accounting.loads());
@@ -115,15 +105,6 @@ final class MemoryCluster implements Stages, Scans {
                         || (!job.type().emitsPairs() && accounting.hotKeys().isEmpty()));
         cover(CodePath.THREE_ROUNDS, accounting.rounds() >= 3);
         cover(CodePath.SPILL, accounting.spilledBytes() > 0);
-    }
-
-    void run(BroadcastPlan plan) {
-        routed = List.of(plan.small());
-        Rounds.run(spec, plan, this, accounting);
-    }
-
-    Optional<BroadcastPlan> planBroadcast(Profile profile) {
-        return BroadcastPlanner.plan(new Planner(spec, Both.of(side -> 60.0)), profile, this, workers);
     }
 
     /** Has the first shuffle route what these mappers give, by their number and worker, in place of the tables. */
@@ -181,25 +162,6 @@ final class MemoryCluster implements Stages, Scans {
     }
 
     @Override
-    public List<Split> splits(Side side, int atLeast) {
-        return job.tables().on(side).splits(atLeast);
-    }
-
-    @Override
-    public List<Partners.Rows> listRows(Side side) {
-        return splits(side, 0).stream()
-                .map(file -> Partners.Rows.of(spec.hash(), spec.keys().on(side), scan(file)))
-                .toList();
-    }
-
-    @Override
-    public List<Partners.Counts> countPartners(Side side, int atLeast, Partners partners, Columns read) {
-        return splits(side, atLeast).stream()
-                .map(split -> partners.count(spec.keys().on(side), scan(split)))
-                .toList();
-    }
-
-    @Override
     public ShuffleCounts routeInput(Routes routes) {
         return firstShuffle.apply(routes);
     }
@@ -208,7 +170,7 @@ final class MemoryCluster implements Stages, Scans {
         cover(CodePath.RANGES_FROM_PROFILE, hasRanges(routes));
         List<TaskCost> costs = new ArrayList<>();
         List<Supplier<List<Mapper.Input>>> inputs = new ArrayList<>();
-        for (Side side : routed) {
+        for (Side side : Side.values()) {
             for (List<Row> file : job.tables().on(side).files()) {
                 costs.add(new TaskCost(file.size(), 0, Table.bytes(file), List.of()));
                 inputs.add(() ->
@@ -292,9 +254,7 @@ final class MemoryCluster implements Stages, Scans {
             if (job.tuning().hostShuffle().mode() != HostShuffle.Mode.OFF && spec.defers()) {
                 join.collectDeferred(deferred);
             }
-            OutputBatches outputs = tile instanceof WorkUnit.Scan unit
-                    ? join.join(read(tile.fetch()), scan(unit.split()))
-                    : join.join(read(tile.fetch()));
+            OutputBatches outputs = join.join(read(tile.fetch()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 cover(CodePath.UNEXPANDED_TILE, output instanceof Tile);
                 sink.accept(output);
@@ -347,10 +307,6 @@ final class MemoryCluster implements Stages, Scans {
         });
         shuffles.put(routes.round(), shuffle);
         return counts;
-    }
-
-    private Iterator<Batch> scan(Split split) {
-        return Table.batches(((Table.FileSplit) split).rows(), job.tuning().batchRows());
     }
 
     /** Each run of a mapper may find the copy, or have lost it. */

@@ -2,8 +2,6 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.aggregate.PartialAggregate;
 import io.evenjoin.core.batch.Both;
-import io.evenjoin.core.broadcast.BroadcastPlan;
-import io.evenjoin.core.broadcast.BroadcastPlanner;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.key.KeyRanges;
@@ -177,50 +175,31 @@ public final class JoinRun implements AutoCloseable {
             return stream(streamed.get(), profile, projection, sinks, resumption);
         }
         WrittenSplits.requireSame(earlierStream.isEmpty(), "workers");
-        JoinSpec withIds = inputs.withDictionaries();
-        SparkScans scans = inputs.scans(withIds);
         Optional<KeysFirst> keysFirst = resumption
                 .earlier()
                 .map(earlier -> earlier.keysFirst().map(inputs::keysFirst))
                 .orElseGet(() -> inputs.keysFirst(keysFirstMode, profile));
-        Optional<BroadcastPlan> broadcast = spec.isLazy()
-                        || resumption.hasEarlierWork()
-                        || keysFirst
-                                .filter(chosen -> !keysFirstMode.equals("auto")
-                                        || chosen.plan().beatsBroadcast(profile))
-                                .isPresent()
-                ? Optional.empty()
-                : BroadcastPlanner.plan(
-                        planner(profile),
-                        profile,
-                        scans,
-                        Math.max(plannedWorkers, workers.now().size()));
         SinkFactory<Projected<R>> unnumbered =
                 ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
         MapperOutput<Projected<R>> ofMappers =
                 new MapperOutput<>(spark, unnumbered, runner.clock(), resumption.earlierSplits());
-        KeysFirst.Routed routed = broadcast
-                .map(plan -> new KeysFirst.Routed(scans.smallSide(plan.small()), profile))
-                .orElseGet(() -> shuffled(keysFirst, profile, ofMappers));
+        KeysFirst.Routed routed = shuffled(keysFirst, profile, ofMappers);
         ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, !spec.isLazy(), accounting.loads());
-        SparkStages<Projected<R>> stages =
-                stages(routed.tables(), output, spec.narrowerJoins() == 0 ? DiscardSink.FACTORY : unnumbered);
+        SparkStages<Projected<R>> stages = stages(routed.tables(), output, unnumbered);
         accounting.countOutputAtOnce();
         resumption.follow(keysFirstPlan);
         try {
-            broadcast.ifPresentOrElse(
-                    plan -> Rounds.run(spec, plan, stages, accounting),
-                    () -> new WaveRun<>(accounting, resumption, ofMappers, progress)
-                            .run(
-                                    waves.plan(
-                                            planner(profile),
-                                            routed.profile(),
-                                            keysFirst.isPresent(),
-                                            resumption.unfinishedKeys()),
+            new WaveRun<>(accounting, resumption, ofMappers, progress)
+                    .run(
+                            waves.plan(
                                     planner(profile),
                                     routed.profile(),
-                                    stages,
-                                    () -> output.count(ofMappers)));
+                                    keysFirst.isPresent(),
+                                    resumption.unfinishedKeys()),
+                            planner(profile),
+                            routed.profile(),
+                            stages,
+                            () -> output.count(ofMappers));
             List<Projected<R>> results = new ArrayList<>(stages.taskResults());
             ofMappers.winners().values().forEach(task -> results.add(task.result()));
             return resumption.withEarlierWork(checked(results, stages));
@@ -304,18 +283,17 @@ public final class JoinRun implements AutoCloseable {
             SinkFactory<R> sinks,
             Resumption<R> resumption) {
         streamPlan = Optional.of(join.plan());
+        SinkFactory<Projected<R>> unnumbered =
+                ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows());
         resumption.follow(join.plan());
-        Function<FinishedSplits, MapperOutput<Projected<R>>> ownSinks = earlier -> new MapperOutput<>(
-                spark,
-                ProjectedOutput.before(sinks, projection, 0, spec.tuning().batchRows()),
-                runner.clock(),
-                earlier);
+        Function<FinishedSplits, MapperOutput<Projected<R>>> ownSinks =
+                earlier -> new MapperOutput<>(spark, unnumbered, runner.clock(), earlier);
         MapperOutput<Projected<R>> ofMappers = ownSinks.apply(resumption.earlierSplits());
         MapperOutput<Projected<R>> ofTable = ownSinks.apply(FinishedSplits.NONE);
         ProjectedOutput<R> output = new ProjectedOutput<>(projection, sinks, /* mayRepack= */ true, accounting.loads());
         KeysFirst.Routed routed = join.routed(ofMappers);
         try (RoutedTables tables = routed.tables()) {
-            SparkStages<Projected<R>> stages = stages(tables, output);
+            SparkStages<Projected<R>> stages = stages(tables, output, unnumbered);
             List<Projected<R>> results = new ArrayList<>();
             new WaveRun<>(accounting, resumption, ofMappers, progress)
                     .run(List.of(resumption.unfinishedKeys()), planner(profile), routed.profile(), stages, () -> {
@@ -376,7 +354,7 @@ public final class JoinRun implements AutoCloseable {
                         pairsListener.andThen(timeline::expect),
                         this::hotKeys,
                         reportedMatchBytes,
-                        rerunSinks));
+                        spec.narrowerJoins() == 0 ? DiscardSink.FACTORY : rerunSinks));
     }
 
     public Planner planner(Profile profile) {

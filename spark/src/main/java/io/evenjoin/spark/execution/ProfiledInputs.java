@@ -162,10 +162,6 @@ final class ProfiledInputs implements AutoCloseable {
         return new RoutedTables(spark, runner, withIds, operands, scan, costs(scan), null);
     }
 
-    SparkScans scans(JoinSpec withIds) {
-        return new SparkScans(spark, runner, withIds, inputs, operands);
-    }
-
     /** @param mode the value of the setting */
     Optional<KeysFirst> keysFirst(String mode, Profile profile) {
 

@@ -46,7 +46,7 @@ final class RoutedTables implements AutoCloseable {
     private MatchStore matchStore;
     private long refetchedByEarlierWaves;
 
-    /** @param unrouted the large side of a broadcast join, and otherwise null */
+    /** @param unrouted the rows that keys first has left out, or null */
     RoutedTables(
             SparkContext spark,
             StageRunner runner,

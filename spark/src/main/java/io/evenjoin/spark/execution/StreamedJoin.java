@@ -75,7 +75,7 @@ final class StreamedJoin implements AutoCloseable {
     /** @param routed the profile of the rows that the plan routes */
     record Choice(StreamPlan plan, Profile routed, int workers) {
         /**
-         * Runs no stage. Both sides must be ones that evenjoin reads itself.
+         * Runs no stage. Both sides must be ones that evenjoin reads itself, or has copied.
          *
          * @param mode the value of the setting
          */
@@ -89,7 +89,7 @@ final class StreamedJoin implements AutoCloseable {
                 return (mode.equals("auto")
                                 ? planner.best(shuffle)
                                 : planner.forced(Side.valueOf(mode.toUpperCase(Locale.ROOT))))
-                        .filter(plan -> !inputs.on(plan.built()).readsShuffle())
+                        .filter(plan -> isCheapToReadAgain(inputs.on(plan.built())))
                         .map(plan -> new Choice(plan, planner.routed(plan), workers));
             });
         }
@@ -105,6 +105,10 @@ final class StreamedJoin implements AutoCloseable {
             return KeysFirst.planner(spark, spec, profile, inputs)
                     .map(shuffle -> new Choice(
                             plan, new StreamPlanner(spec, profile, shuffle.inputs(), workers).routed(plan), workers));
+        }
+
+        private static boolean isCheapToReadAgain(JoinInput side) {
+            return !side.readsShuffle() || side instanceof SideCopy;
         }
 
         KeysFirstReport forecast(Profile all) {

@@ -54,7 +54,7 @@ import scala.Product2;
 /**
  * What runs on the executors: core's mapper and kernel, given Spark's memory, disks and shuffle.
  *
- * @param unrouted the large side of a broadcast join, and otherwise null. It is serialised together with the spec, so
+ * @param unrouted the rows that keys first has left out, or null. It is serialised together with the spec, so
  *     that in a task both refer to the same dictionary objects.
  */
 record TaskWork(
@@ -149,8 +149,8 @@ record TaskWork(
         ReusedArrays arrays = new ReusedArrays();
         return OutputBatches.<UnitInputs.Input>ofEach(() -> inputs, input -> {
             WorkUnit unit = input.unit();
-            long wantedBytes = TaskResources.memoryFor(
-                    (long) unit.held().rows(), (long) unit.held().bytes());
+            long wantedBytes =
+                    TaskResources.memoryFor(unit.fetch().rows(), unit.fetch().bytes());
             TaskMemory memory = TaskMemory.reserve(
                     context, Math.min(wantedBytes, spec.tuning().joinMemoryBytes()) - kept);
             TaskResources resources = resources(kept + memory.getUsed(), arrays, context);
@@ -168,7 +168,7 @@ record TaskWork(
                 frames.forEachRemaining(held::add);
             }
             OutputBatches outputs = unit instanceof WorkUnit.Scan scan
-                    ? join.join(frames, ((SparkScans.ScanSplit) scan.split()).scan(unrouted, context))
+                    ? join.pad(((ScanSplit) scan.split()).scan(unrouted, context))
                     : join.join(held.isEmpty() ? frames : held.iterator());
             return outputs.thenRun(() -> {
                 outcomes.accept(keeper.finish(held));

@@ -130,7 +130,7 @@ final class TestedScan {
         byTask.forEach((task, tally) -> {
             CountCheck.require(whole.sampledRows(task).orElse(tally.rows()) - tally.rows(), "rows were not tested");
             keptChecksums[task] = tally.keptChecksum();
-            Split split = new SparkScans.ScanSplit(
+            Split split = new ScanSplit(
                     tested.partitions()[task], sizes.get(task), ExecutorState.preferredHosts(tested, task));
             UnroutedRows.Padded padded = mappersPad.on(sideOf(task))
                     ? output.padded(task, sideOf(task), tally.rejected())

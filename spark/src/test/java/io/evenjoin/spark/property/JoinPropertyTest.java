@@ -3,7 +3,6 @@ package io.evenjoin.spark.property;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
@@ -165,19 +163,21 @@ class JoinPropertyTest {
     }
 
     @Test
-    void aBroadcastJoinGivesTheTrueResult() {
+    void aJoinWithASmallTableGivesTheTrueResult() {
         int cases = CASES / 2;
         AtomicInteger broadcasts = new AtomicInteger();
 
         Dice.check(cases, THREADS, dice -> {
-            Tables tables = Tables.withSmallSide(folder.resolve("case" + dice.seed()), dice.pick(Side.values()), dice)
+            Side small = dice.pick(Side.values());
+            Tables tables = Tables.withSmallSide(folder.resolve("case" + dice.seed()), small, dice)
                     .writtenBy(spark);
             for (JoinType type : JoinType.values()) {
-                Trial trial = Trial.of(spark, tables, Query.of(type, tables, dice), SIZES_TO_BROADCAST);
+                Trial trial = Trial.of(spark, tables, Query.of(type, tables, dice), SIZES_TO_BROADCAST)
+                        .with(Setting.SHARED_TABLE, small.of("left", "right"));
                 spark.sparkContext().setLocalProperty(FaultInjector.ARMED, dice.oneIn(3) ? "yes" : null);
                 trial.spark().conf().set(Setting.MIN_PACKED_PAIRS.key(), 0L);
                 JoinReport report = dice.oneIn(4) ? trial.packed() : trial.committed(JoinProgress.NONE);
-                broadcasts.addAndGet(wasBroadcast(report) ? 1 : 0);
+                broadcasts.addAndGet(StreamedJoinTest.wasStreamed(report) ? 1 : 0);
                 spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
             }
         });
@@ -310,26 +310,6 @@ class JoinPropertyTest {
         assertThat(report.stages()).allMatch(stage -> stage.retries() == 0);
     }
 
-    @Test
-    @Order(LAST)
-    void aLostSmallSideIsRoutedAgain() {
-        Tables tables = new Tables(
-                        folder,
-                        List.of(KeyType.TEXT),
-                        Both.of(side ->
-                                new Tables.Recipe(side.of(4000, 10), 2, side.of("id % 5", "id"), "id", List.of(), 1)))
-                .writtenBy(spark);
-        Trial trial = Trial.of(spark, tables, new Query(JoinType.FULL, "l_k0 = r_k0", "*"), SIZES_TO_BROADCAST);
-
-        JoinReport report = trial.committed(FaultInjector.losingMapOutputBefore("(join|pad) 1"));
-
-        assertThat(wasBroadcast(report)).isTrue();
-        assertThat(report.stages())
-                .filteredOn(stage -> stage.retries() > 0)
-                .extracting(StageSpan::name)
-                .contains("join 1", "pad 1");
-    }
-
     /** The key is random, or only a hot key's payload is, or a cold key's after a shuffle; either way the two runs must not be mixed. */
     @ParameterizedTest
     @CsvSource({"chance() % 50, id, ALL", "id % 2, chance(), ALL", "id, chance(), DISTINCT"})
@@ -369,13 +349,6 @@ class JoinPropertyTest {
                         })
                 .run();
         spark.sparkContext().setLocalProperty(FaultInjector.ARMED, null);
-    }
-
-    /** The profile scans both sides, and a broadcast join routes only one. */
-    static boolean wasBroadcast(JoinReport report) {
-        Map<String, Integer> tasks =
-                report.stages().stream().collect(Collectors.toMap(StageSpan::name, StageSpan::tasks, Math::max));
-        return tasks.get("route 1") < tasks.get("profile");
     }
 
     /** Forgets keys, invents keys, swaps their sides, and gets their counts far wrong. */

@@ -145,20 +145,30 @@ class KeptMatchesTest {
     }
 
     @Test
-    void aBroadcastJoinPadsFromKeptMatches() {
+    void aStreamedJoinPadsItsRoutedKeysFromKeptMatches() {
         Tables tables = new Tables(
                         folder,
                         List.of(KeyType.TEXT),
-                        Both.of(side ->
-                                new Tables.Recipe(side.of(4000, 10), 2, side.of("id % 5", "id"), "id", List.of(), 1)))
+                        Both.of(side -> new Tables.Recipe(
+                                side.of(4000, 400),
+                                2,
+                                side.of("id % 5", "if(id < 300, 0, id - 300)"),
+                                "id",
+                                List.of(),
+                                1)))
                 .writtenBy(spark);
         Map<Setting, Integer> sizes = new HashMap<>(JoinPropertyTest.SIZES_TO_BROADCAST);
         sizes.put(Setting.REPORTED_MATCH_BYTES, 1);
 
-        JoinReport report = Trial.of(spark, tables, new Query(JoinType.FULL, "l_k0 = r_k0", "*"), sizes)
+        JoinReport report = Trial.of(
+                        spark,
+                        tables,
+                        new Query(JoinType.FULL, "l_k0 = r_k0 AND l_id % 401 = r_id % 397 + l_id % 2 * r_id", "*"),
+                        sizes)
+                .with(Setting.SHARED_TABLE, "right")
                 .committed(FaultInjector.losingAllBefore("gather 1"));
 
-        assertThat(JoinPropertyTest.wasBroadcast(report)).isTrue();
+        assertThat(StreamedJoinTest.wasStreamed(report)).isTrue();
         assertThat(report.stages()).map(StageSpan::name).contains("gather 1");
     }
 

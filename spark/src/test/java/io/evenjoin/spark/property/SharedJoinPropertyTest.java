@@ -99,14 +99,22 @@ class SharedJoinPropertyTest {
     }
 
     @Test
-    void aBroadcastJoinIsSharedToo() {
+    void aStreamedJoinIsSharedToo() {
         AtomicInteger broadcasts = new AtomicInteger();
         Dice.check(CASES / 4, THREADS, dice -> {
-            Tables tables = Tables.withSmallSide(folder.resolve("case" + dice.seed()), dice.pick(Side.values()), dice)
+            Side small = dice.pick(Side.values());
+            Tables tables = Tables.withSmallSide(folder.resolve("case" + dice.seed()), small, dice)
                     .writtenBy(spark);
-            JoinReport report =
-                    share(tables, queries(tables, dice), JoinPropertyTest.SIZES_TO_BROADCAST, JoinProgress.NONE);
-            broadcasts.addAndGet(JoinPropertyTest.wasBroadcast(report) ? 1 : 0);
+            List<Query> queries = queries(
+                    tables,
+                    dice,
+                    Stream.of(JoinType.values())
+                            .filter(type -> !type.tracksMatches(small))
+                            .toArray(JoinType[]::new));
+            Trial first = Trial.of(spark, tables, queries.get(0), JoinPropertyTest.SIZES_TO_BROADCAST)
+                    .with(Setting.SHARED_TABLE, small.of("left", "right"));
+            JoinReport report = share(first, queries, JoinProgress.NONE);
+            broadcasts.addAndGet(StreamedJoinTest.wasStreamed(report) ? 1 : 0);
         });
         if (Dice.runsAllCases()) {
             assertThat(broadcasts).hasPositiveValue();
@@ -194,6 +202,10 @@ class SharedJoinPropertyTest {
 
     /** All have one key. They draw their conditions and filters from a few, so that some jobs, or all, have the same. */
     private static List<Query> queries(Tables tables, Dice dice) {
+        return queries(tables, dice, JoinType.values());
+    }
+
+    private static List<Query> queries(Tables tables, Dice dice, JoinType[] allowed) {
         String key = String.join(
                 " AND ",
                 Query.equalities(tables, dice).stream()
@@ -208,7 +220,7 @@ class SharedJoinPropertyTest {
                 .map(filter -> filter.replace("#", side.of("l_", "r_")))
                 .limit(dice.pick(1, 2, 3))
                 .toArray(String[]::new));
-        JoinType[] types = dice.oneIn(5) ? new JoinType[] {dice.pick(JoinType.values())} : JoinType.values();
+        JoinType[] types = dice.oneIn(5) ? new JoinType[] {dice.pick(allowed)} : allowed;
         return Stream.generate(() -> {
                     JoinType type = dice.pick(types);
                     String select = type.emitsPairs()
@@ -228,7 +240,13 @@ class SharedJoinPropertyTest {
 
     private static JoinReport share(
             Tables tables, List<Query> queries, Map<Setting, Integer> sizes, JoinProgress progress) {
-        SparkSession session = Trial.of(spark, tables, queries.get(0), sizes).spark();
+        return share(Trial.of(spark, tables, queries.get(0), sizes), queries, progress);
+    }
+
+    private static JoinReport share(Trial first, List<Query> queries, JoinProgress progress) {
+        Tables tables = first.tables();
+        Map<Setting, Integer> sizes = first.sizes();
+        SparkSession session = first.spark();
         SparkSession.setActiveSession(session);
         List<Job> jobs = IntStream.range(0, queries.size())
                 .mapToObj(job ->

@@ -141,6 +141,7 @@ class FilteredSideTest {
     @ValueSource(
             strings = {"SELECT * FROM r WHERE b > 1995 AND k > 0", "SELECT k, max(b) b FROM r WHERE k < 9 GROUP BY k"})
     void aFilteredSideIsSparedItsShuffle(String small) {
+        spark.conf().set(Setting.SHARED_TABLE.key(), "right");
         spark.conf().set(Setting.CORES.key(), 2);
         spark.conf().set(Setting.BATCH_ROWS.key(), 16);
         spark.conf().set(Setting.MIN_TASK_ROWS.key(), 64);
@@ -158,6 +159,7 @@ class FilteredSideTest {
     /** Whole batches of the large side fail its filter. */
     @Test
     void aFilteredSideIsScannedBesideABroadcastOne() throws IOException {
+        spark.conf().set(Setting.SHARED_TABLE.key(), "right");
         spark.conf().set(Setting.BATCH_ROWS.key(), 5);
         spark.conf().set(Setting.CORES.key(), 2);
         String query =
@@ -165,7 +167,7 @@ class FilteredSideTest {
                         .formatted(table);
         spark.sql(query).write().parquet(folder.resolve("out").toString());
 
-        assertThat(Files.readString(folder.resolve("out/_manifest.json"))).contains("probe");
+        assertThat(Files.readString(folder.resolve("out/_manifest.json"))).contains("right table");
         assertThat(written()).isEqualTo(sessions.sparksRows(query));
     }
 

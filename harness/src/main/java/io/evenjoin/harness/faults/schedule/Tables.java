@@ -54,8 +54,11 @@ public enum Tables {
         return change;
     }
 
-    /** Tables as small as ours get a dictionary or a broadcast only if batches are small too. */
+    /** Tables as small as ours get a dictionary only if batches are small too, and are streamed only on request. */
     public Map<String, String> settings() {
+        if (this == SMALL) {
+            return Map.of("spark.evenjoin.batchRows", "256", "spark.evenjoin.sharedTable", "right");
+        }
         return this == PLAIN ? Map.of() : Map.of("spark.evenjoin.batchRows", "256");
     }
 }

@@ -1,0 +1,18 @@
+package io.evenjoin.spark.execution;
+
+import io.evenjoin.core.batch.Batch;
+import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.task.Split;
+import io.evenjoin.spark.execution.TaskWork.Rows;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.Partition;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+
+/** A partition of a scan of files. It depends on no shuffle, so a task of any other stage can compute it. */
+record ScanSplit(Partition partition, Volume size, List<String> locations) implements Split {
+    Iterator<Batch> scan(RDD<Rows> rows, TaskContext context) {
+        return rows.iterator(partition, context).next().batches();
+    }
+}
