@@ -93,28 +93,19 @@ public enum Setting {
             "allowVendorSpark",
             "false",
             "Whether the extension runs on a vendor's build of Spark, if that has all that we link against. Read when Spark starts."),
-    /**
-     * With auto, a streamed join that keeps all the rows of its large side takes far less CPU time. It is off until it has been
-     * through a fault run. Turn it on for a wide log that is joined to a smaller table. See journal/copied-chunks.md.
-     */
+    /** See journal/copied-chunks.md. */
     COPY_CHUNKS(
             "copyChunks",
-            "never",
+            "auto",
             "Whether a streamed join copies the large side's Parquet column chunks into the result without decoding them: auto"
                     + " where that pays, always or never. Copied chunks keep their codec unless the write names one."),
-    /**
-     * With auto, a result on HDFS or an object store is several percent smaller, and takes more CPU time to encode. It is off
-     * until it has been through a fault run. Turn it on where the network limits a job. See journal/price-of-a-byte.md.
-     */
+    /** See journal/price-of-a-byte.md. */
     SMALLEST_ENCODINGS(
             "smallestEncodings",
-            "never",
+            "auto",
             "Whether the writer spends more time to make the result smaller: auto unless the result is on a local disk, always or never."),
-    /**
-     * With true, readers can skip pages of a result whose rows are in some order. It is off until it has been through a fault
-     * run. Turn it on if readers look for few rows. See journal/page-indexes.md.
-     */
-    PAGE_INDEXES("pageIndexes", "false", "Whether a result's files have Parquet's page indexes."),
+    /** See journal/page-indexes.md. */
+    PAGE_INDEXES("pageIndexes", "true", "Whether a result's files have Parquet's page indexes."),
     NESTED_LEAVES(
             "nestedLeaves",
             "true",
