@@ -172,6 +172,9 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [An independent check of keys first](check-of-keys-first.md): a lazy join's second scan lost a table that it overwrote.
 - [A check of leaves, frames and the writer](check-of-leaves-frames-and-the-writer.md): no value changed, with or without killed executors.
 - [A check of the paths of large jobs, and of quick recovery](check-large-jobs.md): an endless wait, a leak into the staging folder, and why the plugin is not a default.
+- [A check of the streamed join, copied chunks and page indexes](check-of-streamed-joins-and-copies.md): concurrent tables exhausted the heap.
+- [A check of resuming, waves and run ids](check-of-resuming-and-run-ids.md): resuming held, and a run id skipped three kinds of write.
+- [A check of chains, the steps after a join and MERGE](check-of-chains-and-merges.md): they held, and a seeded `rand` beside nested columns did not.
 - [A check of any plan under the write](check-of-whole-statements.md): eight fixes, and where steady losses still fail a write.
 - [A check of exact sums, ordered fetches, restated filters and upgrades](check-of-sums-filters-and-upgrades.md): two fixes, and what exact sums cost.
 
@@ -452,6 +455,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Delta's CREATE TABLE AS counted as a fallback](bug-new-delta-ctas-counted-as-a-fallback.md)
 - [Under a local master, a mixed cache was not discarded](bug-new-forgotten-local-blocks.md)
 - [Two uses of a `first` over a join picked different rows](bug-new-two-uses-pick-other-rows.md)
+- [A task failed on the sizes of a cached block's copies](bug-new-sizes-of-a-blocks-copies.md)
 - [A refused write left no table](bug-new-refusal-after-the-drop.md)
 
 ## The runs

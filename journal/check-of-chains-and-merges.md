@@ -8,7 +8,7 @@ The cases were chosen by reading the changes. They ran on Spark 4.3 with tables 
 
 | area | cases |
 | --- | --- |
-| chains and unions, 68 writes | Outer, semi and anti joins in either place, null-safe keys, bands, and bushy chains. Branches with other types, constants, a column twice, no rows, subqueries or collations. Six of the queries also ran with `sharedTable`, `waves=3`, `resume=always`, `keysFirst` and 300 kB for a task. |
+| chains and unions, 66 writes | Outer, semi and anti joins in either place, null-safe keys, bands, and bushy chains. Branches with other types, constants, a column twice, no rows, subqueries or collations. Six of the queries also ran with `sharedTable`, `waves=3`, `resume=always`, `keysFirst` and 300 kB for a task. |
 | generators, 28 writes | Padded rows, null and empty arrays, maps, two generators, 9,000 results for one row, and a lookup above. |
 | distinct counts, 18 queries | Nulls, NaN, negative zero, collations, structs and an argument that throws on unmatched rows. At least six were computed without pairs; most others kept Spark's aggregate. |
 | `ORDER BY`, 12 writes | The files, read by name, had Spark's order, with and without adaptive execution. |
