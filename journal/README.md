@@ -175,6 +175,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [A check of the streamed join, copied chunks and page indexes](check-of-streamed-joins-and-copies.md): concurrent tables exhausted the heap.
 - [A check of resuming, waves and run ids](check-of-resuming-and-run-ids.md): resuming held, and a run id skipped three kinds of write.
 - [A check of chains, the steps after a join and MERGE](check-of-chains-and-merges.md): they held, and a seeded `rand` beside nested columns did not.
+- [A check of the new reads of tables, and of the shorter start](check-of-tables-and-start.md): they held.
 - [A check of any plan under the write](check-of-whole-statements.md): eight fixes, and where steady losses still fail a write.
 - [A check of exact sums, ordered fetches, restated filters and upgrades](check-of-sums-filters-and-upgrades.md): two fixes, and what exact sums cost.
 

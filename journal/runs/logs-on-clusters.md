@@ -34,3 +34,23 @@ The cores were idle for about a third of the job, above all at the ends of `prof
 The collector's long pauses, of up to half a second, were nearly all kernel time. We take that for the first touch of the old generation's pages, but did not prove it.
 
 Larger buffers for HDFS's cipher and streams (`hadoop.security.crypto.buffer.size=65536`, `io.file.buffer.size=131072`, on the clients alone) gave 42.6 s in one run, which is no gain.
+
+## A core's part of the look-back
+
+`look-back` 90 has 431 million rows in 63.3 GB, which is 27 million rows and 4.0 GB for each of 16 machines of one core and 4 GiB. HDFS had two copies. The result has 695,763,712 rows in 67.8 GB.
+The build is "Record the logs on twelve machines, and satisfy a static check", with `spark.evenjoin.resume=auto`. Each row is one run, and a different fiftieth of each result's keys was verified.
+
+| | seconds | load ratio |
+| --- | --- | --- |
+| no fault | **526** | 1.30 |
+| the driver killed after 480 s, at 91%; the same command again | 499 more, and **nothing was resumed** | 1.31 |
+| 15 machines, of which two lost power for a minute, 435 s into the job | 653 | 1.34 |
+
+So a core does its part within 15 minutes, and misses the aim of 5. A third copy would cost more. The sixteenth machine was lost, unplanned, while the second result was being verified, so the last row has no run without faults on as many machines.
+It took 1.24 times as long as the first row.
+
+Of the 526 s, the start took 13, `profile` 85, the keys 8, `route 1` 281 and `join 1` 134. The mappers wrote 52.8 GB of padded rows, and shuffled 19.1 GB.
+The tasks' own threads used only 2,340 of the 8,400 core-seconds. The profile read 7.7 GB, and its longest task took 40 s.
+
+**Why nothing was resumed.** The job had recorded nothing. We repeated that on one machine: a join records its work without a condition, or with one that only compares columns, but not with `+ INTERVAL 30 DAY`.
+By reading, an operand that can fail is wrapped in `NullOnError`, whose accumulator the digest of the statement does not know. So the join counts as one that cannot be repeated. The tests had not noticed, since such a job starts over and is exact.
