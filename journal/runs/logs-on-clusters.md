@@ -54,3 +54,20 @@ The tasks' own threads used only 2,340 of the 8,400 core-seconds. The profile re
 
 **Why nothing was resumed.** The job had recorded nothing. We repeated that on one machine: a join records its work without a condition, or with one that only compares columns, but not with `+ INTERVAL 30 DAY`.
 By reading, an operand that can fail is wrapped in `NullOnError`, whose accumulator the digest of the statement does not know. So the join counts as one that cannot be repeated. The tests had not noticed, since such a job starts over and is exact.
+
+## The falling rate is the network's
+
+`nightly` 2.5 for each machine, which is 65 million rows and 1.4 GB, ran on machines of one core with two copies, on the same build. Each figure is one cold run, and the results were not verified.
+The floor shuffled 1.46 GB and wrote 1.39 GB for each machine, which is within 5% of the join's bytes.
+
+| seconds | 16 machines | 128 machines | the rate that a core keeps |
+| --- | --- | --- | --- |
+| evenjoin | 251.3 | 351.9 | 71% |
+| `ClusterFloor` | 142.0 | 219.1 | 65% |
+| evenjoin's `profile`; `route 1`; `join 1` | 42; 44; 140 | 45; 44; 227 | |
+| the floor's scan; its fetch and write | 35; 94 | 37; 166 | |
+
+So a core keeps 110% of the share that the floor keeps, where 90% was the goal. Only the stage that fetches slows down, and it does so in the floor too. The load ratios were 1.35 and 1.27.
+
+The brief's job has 1.13 TB. At the rate of the 128 machines it would take about 280,000 core-seconds, and the floor alone 175,000. That is an extrapolation for machines of one core, which also carries the network and the data node.
+It says that such machines cannot meet the goal of 120,000. `profile` is the largest cost that the floor lacks: it read 6% of the input, and took as long as `route 1`.
