@@ -479,3 +479,4 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [TPC-H and TPC-DS with whole statements](runs/tpc-with-whole-statements.md)
 - [Logs on separate machines](runs/logs-on-clusters.md)
 - [Version 0.2 in summary: speed and faults](runs/summary-0.2.md)
+- [Streamed joins and copied chunks, each by itself and against 4dc6c761 and the peers](runs/streamed-joins-and-copied-chunks.md)
