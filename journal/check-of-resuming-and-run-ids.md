@@ -33,6 +33,9 @@ By reading, statements are still taken for one if they differ only in a function
 ## The tests
 
 `LoadChecks` subtracted whatever a job gave as `resumed_rows`, so even a job without faults could have hidden load there. It now accepts such rows only after a fault in a job for the same output.
+A second review found that still too lax: the job itself counted, so losing one worker excused any figure. So did an earlier job that had committed, had not reached `route 1`, or ran another query.
+Each of the four has a test that failed. The rows must now come from an interrupted run of the same join, and all other jobs meet the exact count again.
+After such a run the figure is still the job's own, since a killed driver's event log is incomplete. The load ratio is counted from the event log in every case.
 
 The old script for a late kill waits until finished tasks have a quarter of the rows, takes that for half of the stage, and kills 0.6 times as long afterwards.
 With small files the progress is even, so that moment came at 46% in place of 90%, and no rerun could write less than half.

@@ -8,6 +8,7 @@ import io.evenjoin.harness.faults.history.History;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.LoggedLoads;
 import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,8 @@ final class LoadChecks {
 
     /** Spark knows of these at once. After other faults, an executor may look free although it takes no task. */
     private static final Set<FaultKind> DEPARTURES = Set.of(FaultKind.KILL, FaultKind.DECOMMISSION);
+
+    private static final Set<String> WRITING_STAGES = Set.of("route", "join", "commit");
 
     private LoadChecks() {}
 
@@ -165,12 +168,29 @@ final class LoadChecks {
     private static Optional<String> falselyResumed(History history, JobUnderFaults tested) {
         long resumed = tested.job().reply().summary().path("resumed_rows").asLong();
         boolean mayHaveResumed = JobUnderFaults.ofEachJob(history)
-                .anyMatch(earlier -> earlier.faulted()
-                        && earlier.job().out().equals(tested.job().out())
-                        && !tested.job().span().endsBefore(earlier.job().span()));
+                .anyMatch(earlier -> earlier.faulted() && mayHaveLeftRows(earlier.job(), tested.job()));
         return resumed == 0 || (resumed > 0 && mayHaveResumed)
                 ? Optional.empty()
                 : Optional.of("claims %d resumed rows, which no fault explains".formatted(resumed));
+    }
+
+    /** Only an interrupted run of the same join leaves rows. A job has such a run of its own only if it started over. */
+    private static boolean mayHaveLeftRows(Job earlier, Job resuming) {
+        boolean hadFinished = earlier.span().endsBefore(resuming.span())
+                && earlier.reply().committed()
+                && !earlier.reply().alreadyCommitted();
+        boolean isRepeat = resuming.reply().alreadyCommitted();
+        long untilMillis = earlier.equals(resuming)
+                ? resuming.lastStartOf("profile").orElse(Long.MIN_VALUE)
+                : resuming.span().endMillis();
+        List<String> stages = earlier.stages().stream()
+                .filter(stage -> stage.atMillis() < untilMillis)
+                .map(Job.Stage::name)
+                .toList();
+        return earlier.out().equals(resuming.out())
+                && earlier.request().expected().equals(resuming.request().expected())
+                && (isRepeat || !hadFinished)
+                && stages.stream().anyMatch(name -> WRITING_STAGES.stream().anyMatch(name::startsWith));
     }
 
     /** A batch gives no counts, so its jobs are taken to be large enough. */

@@ -334,12 +334,50 @@ class CheckReportTest {
 
     @Test
     void catchesResumedRowsThatNoFaultExplains() {
-        Reply half = committed(1.0, 100_000, 100_000, 100_000, 100_000, 100_000);
-        String summary = half.lastLine().replace("\"workers\"", "\"resumed_rows\": 500000, \"workers\"");
-        builder.job(20, 30, INNER, new Reply(0, summary, "")).audit(31, INNER, "a");
+        builder.job(20, 30, INNER, halfResumed()).audit(31, INNER, "a");
         assertBroken(Promise.EVEN_LOAD);
         builder.job(0, 10, INNER, KILLED).fault(9, 11, KILL, "client");
         assertBroken();
+    }
+
+    @Test
+    void catchesResumedRowsOfAJobThatOnlyLostAWorker() {
+        builder.staged(0, INNER, halfResumed(), "profile", "route 1", "join 1", "commit");
+        builder.fault(2, 4, KILL, "w1").audit(11, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void acceptsResumedRowsOfAJobThatStartedOver() {
+        builder.staged(0, INNER, halfResumed(), "profile", "route 1", "join 1", "profile", "route 1", "commit");
+        builder.fault(2, 4, KILL, "w1").audit(11, INNER, "a");
+        assertBroken();
+    }
+
+    @Test
+    void catchesRowsResumedFromARunThatHadWrittenNone() {
+        builder.staged(0, INNER, KILLED, "profile").fault(9, 11, KILL, "client");
+        builder.job(20, 30, INNER, halfResumed()).audit(31, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesRowsResumedFromAnotherQuery() {
+        builder.staged(0, FULL, KILLED, "profile", "route 1").fault(9, 11, KILL, "client");
+        builder.job(20, 30, INNER, halfResumed()).audit(31, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    @Test
+    void catchesRowsResumedFromARunThatHadCommitted() {
+        builder.job(0, 10, INNER, COMMITTED).fault(2, 4, KILL, "w1").audit(11, INNER, "b");
+        builder.overwrite(20, 30, INNER, halfResumed()).audit(31, INNER, "a");
+        assertBroken(Promise.EVEN_LOAD);
+    }
+
+    private static Reply halfResumed() {
+        Reply half = committed(1.0, 100_000, 100_000, 100_000, 100_000, 100_000);
+        return new Reply(0, half.lastLine().replace("\"workers\"", "\"resumed_rows\": 500000, \"workers\""), "");
     }
 
     @Test

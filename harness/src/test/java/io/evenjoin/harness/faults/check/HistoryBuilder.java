@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Builds a history for a test, with times in seconds. It opens with a fault-free job of 10 s on five workers. */
@@ -103,6 +104,16 @@ final class HistoryBuilder {
 
     HistoryBuilder submitted(SubmitMode mode, Fingerprint expected, Reply reply) {
         return job(0, 10, new Request(mode, "out", false, List.of(), expected), reply);
+    }
+
+    /** An overwriting job of 10 s that announces one of these stages each second. */
+    HistoryBuilder staged(int from, Fingerprint expected, Reply reply, String... names) {
+        List<Job.Stage> stages = IntStream.range(0, names.length)
+                .mapToObj(index -> new Job.Stage(names[index], 1000L * (from + index)))
+                .toList();
+        Request request = new Request(SubmitMode.FOLDER, "out", true, List.of(expected.hashSum()), expected);
+        return add(new Job(
+                "job" + events.size(), 1, "client", request, span(from, from + 10), stages, reply, loggedLoads));
     }
 
     /** An overwriting job whose last stage is not the commit. */
