@@ -28,7 +28,8 @@ so the archive holds 4,237 such classes. A join made 2,833 lambdas of Spark's at
 lambdas fell from 296 to 72 ms, and on the preloading threads from 344 to 12. What is left is mostly our own Scala. Daemons and executors of our clusters use the same jar.
 
 - A lambda has the same serialised bytes as the JVM's own, so stock executors need no such jar.
-- The libraries' jars are not changed, and no changed class is distributed. The jar is ignored if a library has another name, or is newer.
+- The libraries' jars are not changed, and no changed class is distributed. The jar is ignored if a library has another name, size or time.
+  At first only a newer library counted. A jar that was patched and copied with its older time then stayed hidden, in an installation that could not make its archive again.
 - Java's lambdas are left alone. Their bodies are private, and opening them would change the owner's `serialVersionUID`.
 - Classes for every lambda of the listed classes made a jar of 20,000 entries, so the list names those that are used.
 - Dropping the flag that makes a lambda serialisable would be less code. We did not try it, because nothing says which lambdas Spark will send to a task.

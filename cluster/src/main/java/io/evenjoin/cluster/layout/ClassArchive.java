@@ -123,7 +123,7 @@ public record ClassArchive(Installation installation) {
     private boolean isValid(byte[] names) throws IOException, InterruptedException {
         return Files.exists(file())
                 && Files.exists(list())
-                && Files.exists(installation.lambdaSources())
+                && installation.hasLambdaJar()
                 && Arrays.equals(Files.readAllBytes(list()), names)
                 && java("-Xshare:on", "-XX:SharedArchiveFile=" + file(), "-version");
     }
@@ -146,6 +146,7 @@ public record ClassArchive(Installation installation) {
     private void createLambdaJar(Path staged) throws IOException {
         Files.deleteIfExists(installation.lambdaSources());
         String libraries = installation.libraries();
+        String stamps = installation.libraryStamps();
         Set<String> listed = new LinkedHashSet<>(classNames());
         URL[] jars = FileUtils.toURLs(
                 Stream.of(libraries.split(File.pathSeparator)).map(File::new).toArray(File[]::new));
@@ -157,7 +158,7 @@ public record ClassArchive(Installation installation) {
             }
         }
         AtomicFiles.publish(staged, installation.lambdaJar());
-        Files.writeString(installation.lambdaSources(), libraries);
+        Files.writeString(installation.lambdaSources(), stamps);
     }
 
     private boolean java(String... options) throws IOException, InterruptedException {

@@ -44,21 +44,25 @@ public record Installation(Path home) {
         return hasLambdaJar() ? lambdaJar() + File.pathSeparator + libraries() : libraries();
     }
 
-    /** A jar that was made from other or older libraries does not count, since its classes would hide those of these. */
+    /** A jar that was made from other libraries does not count, since its classes would hide those of these. */
     boolean hasLambdaJar() throws IOException {
         return Files.isReadable(lambdaSources())
-                && Files.readString(lambdaSources()).equals(libraries())
-                && jars(OWN_JAR.negate()
-                                .and(jar -> jar.toFile().lastModified()
-                                        > lambdaJar().toFile().lastModified()))
-                        .isEmpty();
+                && Files.readString(lambdaSources()).equals(libraryStamps());
+    }
+
+    /** A line with each library's size, time and path. The launcher makes the same text. */
+    String libraryStamps() throws IOException {
+        return Stream.of(libraries().split(File.pathSeparator))
+                .map(File::new)
+                .map(jar -> jar.length() + " " + jar.lastModified() / 1000 + " " + jar)
+                .collect(Collectors.joining("\n"));
     }
 
     Path lambdaJar() {
         return home.resolve(LAMBDA_JAR);
     }
 
-    /** Has the class path from which the {@link #lambdaJar} was made. */
+    /** Has the {@link #libraryStamps} of the time when the {@link #lambdaJar} was made. */
     Path lambdaSources() {
         return home.resolve("classes.path");
     }

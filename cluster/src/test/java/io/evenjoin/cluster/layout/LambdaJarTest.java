@@ -1,5 +1,6 @@
 package io.evenjoin.cluster.layout;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -78,14 +79,36 @@ class LambdaJarTest {
                 Files.createFile(Files.createDirectory(folder.resolve("jars")).resolve("spark-1.jar"));
         Files.setLastModifiedTime(library, FileTime.fromMillis(1000));
         Files.setLastModifiedTime(Files.createFile(installation.lambdaJar()), FileTime.fromMillis(2000));
-        Files.writeString(installation.lambdaSources(), installation.libraries());
-        assertThat(installation.archivedJars()).isEqualTo(installation.lambdaJar() + File.pathSeparator + library);
+        Files.writeString(installation.lambdaSources(), installation.libraryStamps());
+        assertClassPath(installation.lambdaJar() + File.pathSeparator + library);
 
         Path upgraded = Files.move(library, library.resolveSibling("spark-2.jar"));
-        assertThat(installation.archivedJars()).isEqualTo(upgraded.toString());
+        assertClassPath(upgraded.toString());
 
         Files.setLastModifiedTime(Files.move(upgraded, library), FileTime.fromMillis(3000));
-        assertThat(installation.archivedJars()).isEqualTo(library.toString());
+        assertClassPath(library.toString());
+
+        Files.setLastModifiedTime(library, FileTime.fromMillis(0));
+        assertClassPath(library.toString());
+
+        Files.setLastModifiedTime(Files.writeString(library, "patched"), FileTime.fromMillis(1000));
+        assertClassPath(library.toString());
+    }
+
+    /** The launcher must agree. Its JVM here is a script that prints the class path. */
+    private void assertClassPath(String expected) throws IOException {
+        Installation installation = new Installation(folder);
+        Path java = Files.createDirectories(folder.resolve("bin")).resolve("java");
+        assertThat(Files.writeString(java, "echo -n \"$CLASSPATH\"").toFile().setExecutable(true))
+                .isTrue();
+        Files.copy(Path.of("../cli/src/main/dist/bin/evenjoin"), installation.launcher(), REPLACE_EXISTING);
+        ProcessBuilder launcher =
+                new ProcessBuilder("bash", installation.launcher().toString());
+        launcher.environment().keySet().retainAll(List.of("PATH"));
+        launcher.environment().put("JAVA_HOME", folder.toString());
+
+        assertThat(launcher.start().getInputStream()).hasContent(expected + ":");
+        assertThat(installation.archivedJars()).isEqualTo(expected);
     }
 
     private Path write(Predicate<String> isWanted) throws IOException {
