@@ -171,7 +171,7 @@
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
-          <version>3.5.3</version>
+          <version>3.5.5</version>
           <configuration>
             <argLine>
               @${maven.multiModuleProjectDirectory}/config/spark-jvm.options ${test.jit}

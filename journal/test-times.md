@@ -25,6 +25,8 @@ On 32 idle cores, `mvn -Dquick test` took 34 s with nothing to compile and 59 s 
 one test failing for a reason since mended, and `.ci/run` 13:35. Each is one run, and other work overlapped part of `.ci/run`. With the tests of 0.2, on a new and busy machine, `.ci/run` took 38 minutes.
 At `b2a6aaec` it took 42. With the plans and the local commit among the fast tests, `mvn -Dquick test` took 133 s in one run on eight idle cores, once built. The goal is 120.
 The modules run one after another: 46 s in `core`, 38 in `storage` and 30 in `spark`.
+`storage` waits for `LocalCommitTest` alone, and two sweeps of faults over a resumable job were 96 of that class's 220 s on a busy disk. Two tests of the load bound were 20 of the 36 s of `AsOfTest`.
+Those four are now tagged `exhaustive`, like their kin, and `mvn verify` still runs them. More forks would help only `core`, since the other two modules wait for one class.
 
 Before that, the 32-core machine was shared with other work, so the comparisons below that come from it are in CPU seconds, user and system,
 and again of one run each.
@@ -80,3 +82,18 @@ by which we had chosen processes for `jstack`, whose signal ends a shell. So giv
 One run of `.ci/run` failed in `.ci/tests IT`, after 1,727 s where those tests had needed 1,122. Only the end of the output was kept, so we do not know which test failed. The output now ends with the failed tests.
 On the same commit, all 87 tests passed twice beside other work, once on six shared cores. An earlier run under heavier load had failed when YARN could not start a second executor within a minute.
 So we suspect starvation, but have not shown it. The checks that can fill every core now run under `nice`. No test's limits changed.
+
+## The longest classes first
+
+`.ci/run` took 48 to 54 minutes, and its end waited for the tests of `spark` on three versions of Spark. Surefire starts classes in the order of the file system, which put `DeltaWriteTest` nearly last.
+We replayed the times of one run's classes on its six or eight forks, in several orders. These are seconds until the last fork ends. They are no measurement: a class that runs last has an idler machine.
+
+| order | Spark 4.3 | 3.5 | 4.1 |
+| --- | --- | --- | --- |
+| as it ran | 1,971 | 1,895 | 2,049 |
+| alphabetical | 1,996 | 1,869 | 1,975 |
+| the reverse | 1,822 | 1,681 | 1,825 |
+| longest first | 1,619 | 1,612 | 1,728 |
+
+The reverse order needs one line, but it starts nearly all classes that have clusters at once, and we feared for the memory. Splitting `DeltaWriteTest` would leave `InterruptedAppendTest`, of up to 850 s, to chance.
+So `.ci/longest-first` writes the file of times that Surefire's order `balanced` reads. Only Surefire 3.5.5 lets us name that file, so the build now uses that version.

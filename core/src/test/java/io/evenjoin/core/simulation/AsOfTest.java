@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,7 @@ class AsOfTest {
 
     @ParameterizedTest
     @MethodSource("attacks")
+    @Tag("exhaustive")
     void theLoadBoundHoldsAgainst(KeySet attack) {
         for (Condition condition : List.of(BEFORE, LEFT_IN_WINDOW)) {
             for (boolean blind : new boolean[] {false, true}) {
@@ -101,6 +103,7 @@ class AsOfTest {
     /** No right row is known to pass such a filter, so a left row's partner may be in any block. */
     @ParameterizedTest
     @MethodSource("giantsOnTheRight")
+    @Tag("exhaustive")
     void underAFilterTheLoadBoundHoldsAgainst(KeySet attack) {
         for (Condition condition : List.of(BEFORE_AND_FILTER, BEFORE_AND_NEAR)) {
             for (boolean blind : new boolean[] {false, true}) {

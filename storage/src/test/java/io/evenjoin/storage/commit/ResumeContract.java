@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,7 @@ abstract class ResumeContract extends PartitionContract {
     /** @param earlier how many buckets a run before the faulty one has finished */
     @ParameterizedTest
     @CsvSource({"CRASH, 0", "CRASH, 1", "REPLY_LOST, 1", "DISK_FULL, 1"})
+    @Tag("exhaustive")
     void aFaultAtAnyCallOfAResumableJobLeavesATrueRecord(Fault fault, int earlier) throws IOException {
         Set<Integer> redone = new HashSet<>();
         for (int call = 0; ; call += callsBetweenFaults()) {
@@ -58,6 +60,7 @@ abstract class ResumeContract extends PartitionContract {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    @Tag("exhaustive")
     void aSecondDriverAtAnyCallAndTheOneThatWakesCommitOneResult(boolean leaseExpires) throws IOException {
         for (int call = 0; ; call += callsBetweenFaults()) {
             CommitFixture fixture = after(1);
