@@ -44,7 +44,7 @@ public enum FallbackCode {
             "The condition is not deterministic, or that of a semi or anti join calls a UDF.",
             "Compute the value as a column before the join."),
     SHARED_SIDE(
-            "The query uses a side twice that may come out differently, and Spark would broadcast it or the join has no key.",
+            "The query uses a side twice that may come out differently, and Spark would broadcast it, the join has no key, or another extension may shuffle it.",
             "Write that side as Parquet first."),
     PICKED_TWICE(
             "The query has two uses of a `first`, `row_number`, `LIMIT` or the like over the join, which read different columns"

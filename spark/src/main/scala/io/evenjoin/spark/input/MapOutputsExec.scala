@@ -8,7 +8,7 @@ import org.apache.spark.sql.execution.{
   InputAdapter, PartialMapperPartitionSpec, ProjectExec, ShufflePartitionSpec, SparkPlan, UnaryExecNode,
   WholeStageCodegenExec}
 import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
-import org.apache.spark.sql.execution.exchange.ShuffleExchangeLike
+import org.apache.spark.sql.execution.exchange.{ShuffleExchangeExec, ShuffleExchangeLike}
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -42,9 +42,12 @@ final case class MapOutputsExec(child: SparkPlan) extends UnaryExecNode {
 
 object MapOutputsExec {
 
-  /** @param byPartition is read instead at sites that turn local reads off, where a remote shuffle service makes them slow */
+  /**
+   * @param byPartition is read instead at sites that turn local reads off, where a remote shuffle service makes them slow,
+   *                    and for another engine's shuffle, which may not hold rows
+   */
   private[input] def read(shuffle: ShuffleExchangeLike, byPartition: SparkPlan): RDD[InternalRow] =
-    if (!byPartition.conf.getConf(SQLConf.LOCAL_SHUFFLE_READER_ENABLED)) byPartition.execute()
+    if (!byPartition.conf.getConf(SQLConf.LOCAL_SHUFFLE_READER_ENABLED) || !shuffle.isInstanceOf[ShuffleExchangeExec]) byPartition.execute()
     else {
       val tasks = Array.tabulate[ShufflePartitionSpec](shuffle.numMappers)(PartialMapperPartitionSpec(_, 0, shuffle.numPartitions))
       shuffle.getShuffleRDD(tasks).asInstanceOf[RDD[InternalRow]]

@@ -46,8 +46,14 @@ object JoinPolicy extends SQLConfHelper {
 
   private def decidedByUser(join: Join): Option[Decision] = unsupported(join).map(Left(_)).orElse(UserChoice.of(join))
 
+  /** The other use may read the side's shuffle after the join has ended. Only a checksum in Spark's own would see a change. */
+  private def sharesUncheckedSide(join: Join): Option[Decision] =
+    if (OtherExtensions.areInActiveSession && kept(join).isEmpty && mayTake(join) && TagSharedSides.isKnownToShareRows(join))
+      Some(Left(SHARED_SIDE.because("the query uses a side twice, and another extension may shuffle it")))
+    else None
+
   /** For a join whose rows go to Spark's operators. */
-  def underSparksOperators(join: Join): Decision = settled(join).getOrElse {
+  def underSparksOperators(join: Join): Decision = sharesUncheckedSide(join).orElse(settled(join)).getOrElse {
     // The same rows may be written too, and must then get the same values. So both decisions must be the same.
     if (TagNumberedRows.hasRepeatableValues(join)) Benefit.bySizeOrEvidence(join, AsWritten)
     else if (TagLimitedPlans.isTagged(join)) Left(UNDER_LIMIT.because("a limit above it may need only its first rows"))

@@ -37,8 +37,9 @@ object FetchInOrder extends ColumnarRule {
 }
 
 final case class FetchInOrderExec(child: SparkPlan) extends RowCheckExec {
+  /** Another extension may have replaced the exchange since. */
   override protected def doExecute(): RDD[InternalRow] =
-    new MapperOrderRdd(child.execute().asInstanceOf[ShuffledRowRDD], FetchInOrder.sparksExchange(child).get)
+    FetchInOrder.sparksExchange(child).fold(child.execute())(new MapperOrderRdd(child.execute().asInstanceOf[ShuffledRowRDD], _))
 
   override protected def withNewChildInternal(newChild: SparkPlan): FetchInOrderExec = copy(child = newChild)
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.rerun
 
+import io.evenjoin.spark.plan.OtherExtensions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -18,8 +19,9 @@ private[spark] object NewPlan {
     if (OtherExtensions.areIn(spark)) new WithoutOtherExtensions(spark, query).executedPlan
     else ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, query))
 
-  /** With adaptive execution, where the session uses it. */
-  def adaptive(spark: SparkSession, query: LogicalPlan): SparkPlan = new Optimized(spark, query).executedPlan
+  /** With adaptive execution, where the session uses it and has no other extension's columnar rules. */
+  def adaptive(spark: SparkSession, query: LogicalPlan): SparkPlan =
+    if (OtherExtensions.areIn(spark)) of(spark, query) else new Optimized(spark, query).executedPlan
 
   private class Optimized(spark: SparkSession, query: LogicalPlan) extends QueryExecution(spark, query, mode = CommandExecutionMode.SKIP) {
     override lazy val analyzed: LogicalPlan = query

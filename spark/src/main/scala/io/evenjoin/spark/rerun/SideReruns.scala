@@ -1,7 +1,6 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.spark.plan.TagSharedSides
-import io.evenjoin.spark.shim.MapOutputs
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeLike
 
@@ -11,7 +10,8 @@ import org.apache.spark.sql.execution.exchange.BroadcastExchangeLike
  *  - A shuffle that the query reads outside the join too has run again, and has other rows. That reader may have the old
  *    ones. It may also come after the join has ended, so from the join's start such a map task fails by itself.
  *  - The other reader is a broadcast or a subquery under the join. It keeps the old rows, so the join must be planned anew.
- *  - The outputs of shuffles have no ages, so that `StaleShuffles` is blind. The join must then be planned anew.
+ *  - The outputs of shuffles have no ages, so that `StaleShuffles` is blind, or they are another engine's. The join must
+ *    then be planned anew.
  */
 private[spark] final class SideReruns(join: JoinOperator) {
 
@@ -23,7 +23,7 @@ private[spark] final class SideReruns(join: JoinOperator) {
       throw MapChecksums.changed()
     if (alsoCollected.exists(_.freeze())) throw StaleBroadcasts.lossUnderResult
     StaleBroadcasts.nodes(join).collect { case scan: CheckCachedBlocksExec => scan }.foreach(_.checkUnderShuffles())
-    if (!MapOutputs.areNamedByAttempt) StaleBroadcasts.requireNoLossWithoutAges(join)
+    StaleBroadcasts.requireNoUnseenLoss(join)
   }
 
   /** A subquery shows its shuffles only once it has run, so each check looks anew. */

@@ -4,7 +4,7 @@ import io.evenjoin.core.error.ErrorCode
 import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.plan.{StockJoin, TagSharedSides, WithoutOurJoins}
 import io.evenjoin.spark.scan.ScannedFiles
-import io.evenjoin.spark.shim.{FixedPointRules, MapOutputs, SessionScope}
+import io.evenjoin.spark.shim.{FixedPointRules, SessionScope}
 import org.apache.spark.internal.Logging
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, Literal}
@@ -70,8 +70,8 @@ private[spark] object SparksRun extends Logging {
     case _ => plan.children.foreach(runStages)
   }
 
-  /** Throws if such a plan has lost a shuffle, where outputs have no ages to show whether that has done harm. */
-  def requireNoUnseenLoss(plan: SparkPlan): Unit = if (!MapOutputs.areNamedByAttempt) StaleBroadcasts.requireNoLossWithoutAges(plan)
+  /** Throws if such a plan has lost a shuffle, where nothing shows whether that has done harm. */
+  def requireNoUnseenLoss(plan: SparkPlan): Unit = StaleBroadcasts.requireNoUnseenLoss(plan)
 
   def isOfExpression(failure: Throwable): Boolean = JobFailures.of(failure).code == ErrorCode.BAD_CONDITION
 

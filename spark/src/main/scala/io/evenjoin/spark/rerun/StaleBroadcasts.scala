@@ -1,15 +1,14 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.execution.RepeatedShuffles
-import io.evenjoin.spark.plan.TagSharedSides
+import io.evenjoin.spark.plan.OtherExtensions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.MapOutputs
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
-import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeLike}
 
 /**
  * Finds a broadcast or a subquery of Spark's that may hold a mixture of two computations, because a shuffle under it was
@@ -53,14 +52,24 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
       plan.setTagValue(Mixed, ())
       rddScans(plan).foreach(RddLeaves.mendsLoss)
     }
+    requireUnmixed(cache)
+    built
+  }
+
+  private def requireUnmixed(cache: InMemoryRelation): Unit =
     if (cachedPlans(cache).exists(_.getTagValue(Mixed).nonEmpty))
       throw new EvenJoinException(
         ErrorCode.NOT_REPEATABLE,
         "A shuffle under a broadcast, a subquery or a lazy checkpoint was lost while a cache was filled, " +
           "and may have come out differently again.",
         "Unpersist the cached DataFrames that the query reads, cache them again, and run the query again.")
-    built
-  }
+
+  /** Another engine's scan fills a cache unseen, so any loss inside that cache counts, whenever it came. */
+  private def checkForeignScan(scan: SparkPlan): Unit =
+    scan.logicalLink.toSeq.flatMap(ScannedFiles.withoutStages(_).collect { case cache: InMemoryRelation => cache }).foreach { cache =>
+      cachedPlans(cache).filter(plan => isInDoubt(plan) || rddScans(plan).exists(RddLeaves.hasLoss)).foreach(_.setTagValue(Mixed, ()))
+      requireUnmixed(cache)
+    }
 
   private def cachedPlans(cache: InMemoryRelation): Seq[SparkPlan] =
     cache.cachedPlan +: nodes(cache.cachedPlan).collect { case scan: InMemoryTableScanExec => cachedPlans(scan.relation) }.flatten
@@ -70,11 +79,18 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     requireNoLossUnder(result)
   }
 
-  /** Any loss under the join counts then, also one inside a cache or an RDD. */
-  private[rerun] def requireNoLossWithoutAges(join: SparkPlan): Unit = {
-    val mended = nodes(join).count(AgelessLineage.mendsLoss)
-    requireNoLossUnder(join)
-    if (mended > 0) throw lossUnderResult
+  /**
+   * Throws after any loss in the plan, also one inside a cache or an RDD, where nothing shows whether it has done harm:
+   * if the outputs of shuffles have no ages, or if the plan has another engine's shuffles.
+   */
+  private[rerun] def requireNoUnseenLoss(plan: SparkPlan): Unit = {
+    val all = nodes(plan)
+    all.filter(node => node.children.isEmpty && OtherExtensions.haveMade(node)).foreach(checkForeignScan)
+    if (!MapOutputs.areNamedByAttempt || all.exists(PlannedShuffles.isForeign)) {
+      val mended = all.count(AgelessLineage.mendsLoss)
+      requireNoLossUnder(plan)
+      if (mended > 0) throw lossUnderResult
+    }
   }
 
   private def requireNoLossUnder(result: SparkPlan): Unit =
@@ -87,24 +103,17 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     new Found)
 
   private def isInDoubt(result: SparkPlan): Boolean = {
-    val shuffles = differing(result).flatMap(nodes).collect { case shuffle: ShuffleExchangeExec if hasRun(shuffle) => shuffle }
-    shuffles.exists(each => !MapOutputs.lost(each.shuffleDependency).isEmpty) &&
-      !shuffles.forall(each => RepeatedShuffles.hasOneContent(each.shuffleDependency))
+    val shuffles = differing(result).flatMap(nodes).collect { case shuffle: ShuffleExchangeLike => shuffle }
+    shuffles.exists(PlannedShuffles.dependencyOf(_).exists(!MapOutputs.lost(_).isEmpty)) && !shuffles.forall(PlannedShuffles.hasOneContent)
   }
 
   private def rddScans(result: SparkPlan): Seq[SparkPlan] = nodes(result).filter(RddLeaves.hasShuffles)
 
-  private def differing(result: SparkPlan): Seq[ShuffleExchangeExec] = nodes(result).collect {
-    case shuffle: ShuffleExchangeExec if mayDiffer(shuffle) => shuffle
+  private def differing(result: SparkPlan): Seq[ShuffleExchangeLike] = nodes(result).collect {
+    case shuffle: ShuffleExchangeLike if PlannedShuffles.mayDiffer(shuffle) => shuffle
   }
 
-  private def mayDiffer(shuffle: ShuffleExchangeExec): Boolean =
-    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).forall(TagSharedSides.mayDiffer)
-
-  /** Asking any other for its dependency would begin to compute it. */
-  private[rerun] def hasRun(shuffle: ShuffleExchangeExec): Boolean = shuffle.metrics("dataSize").value > 0
-
-  private[rerun] def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
+  def nodes(plan: SparkPlan): Seq[SparkPlan] = collectWithSubqueries(plan) {
     case reused: ReusedExchangeExec => nodes(reused.child)
     case node => Seq(node)
   }.flatten

@@ -1,13 +1,12 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.execution.RepeatedShuffles
 import io.evenjoin.spark.shim.{MapTaskReports, ShuffleStatistics}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.trees.TreePattern.LIMIT
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
 import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, ShuffleQueryStageExec}
-import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ShuffleExchangeLike}
 
 /**
  * Finds a plan that rests on the first content of a shuffle which may since have had another. Running its stages again
@@ -25,13 +24,13 @@ private[spark] object StalePlans {
       case result @ (_: BroadcastExchangeLike | _: SubqueryExec) => StaleBroadcasts.nodes(result)
       case _ => Nil
     }
-    if (trusted.collect { case shuffle: ShuffleExchangeExec => shuffle }.exists(mayHaveChanged))
+    if (trusted.collect { case shuffle: ShuffleExchangeLike => shuffle }.exists(mayHaveChanged))
       throw new EvenJoinException(
         ErrorCode.NOT_REPEATABLE,
         "A shuffle was lost after the plan was adapted to its rows, and may have come out differently again.",
         "Run the query again.")
   }
 
-  private def mayHaveChanged(shuffle: ShuffleExchangeExec): Boolean = StaleBroadcasts.hasRun(shuffle) &&
-    MapTaskReports.hasLoss(shuffle.shuffleDependency) && !RepeatedShuffles.hasOneContent(shuffle.shuffleDependency)
+  private def mayHaveChanged(shuffle: ShuffleExchangeLike): Boolean =
+    PlannedShuffles.dependencyOf(shuffle).exists(MapTaskReports.hasLoss(_)) && !PlannedShuffles.hasOneContent(shuffle)
 }

@@ -1,7 +1,8 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.failure.JobFailures
-import io.evenjoin.spark.rerun.{NewPlan, OtherExtensions}
+import io.evenjoin.spark.plan.OtherExtensions
+import io.evenjoin.spark.rerun.{NewPlan, StaleBroadcasts}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.version.FileVersion
@@ -30,7 +31,7 @@ private object StartOver extends Logging {
 
   /** A written join does the work of the operators above and below it, so those must be Spark's own. */
   def ifChangedByOthers(write: EvenJoinWriteExec): EvenJoinWriteExec =
-    if (!OtherExtensions.mayHaveChanged(write)) write
+    if (!StaleBroadcasts.nodes(write).exists(OtherExtensions.haveMade)) write
     else plannedAnew(write, ScannedFiles.withoutStages).collect { case again: EvenJoinWriteExec => again }.getOrElse(write)
 
   private def mayHelp(write: CommittingExec, failure: Throwable): Boolean =

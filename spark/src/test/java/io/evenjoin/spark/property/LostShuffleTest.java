@@ -1,5 +1,7 @@
 package io.evenjoin.spark.property;
 
+import static io.evenjoin.spark.LostOutputs.OLD_PROTOCOL;
+import static io.evenjoin.spark.LostOutputs.loseEveryOtherMapOutput;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
@@ -26,7 +28,6 @@ import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
@@ -36,7 +37,6 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
@@ -87,7 +87,6 @@ class LostShuffleTest {
 
     private static final String SUMS =
             "SELECT %s id, sum(1 + salt(id) * 1e-12D) d FROM (SELECT /*+ REPARTITION(5) */ id FROM %s) GROUP BY id";
-    private static final String OLD_PROTOCOL = "spark.shuffle.useOldFetchProtocol";
     private static final List<String> CHECKSUMS = List.of(
             "spark.sql.shuffle.orderIndependentChecksum.enabled",
             "spark.sql.shuffle.orderIndependentChecksum.enableFullRetryOnMismatch");
@@ -1149,28 +1148,6 @@ class LostShuffleTest {
         for (int cache :
                 new JavaSparkContext(spark.sparkContext()).getPersistentRDDs().keySet()) {
             SparkEnv.get().blockManager().removeBlock(new RDDBlockId(cache, 5), true);
-        }
-    }
-
-    private static void loseEveryOtherMapOutput() {
-        MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
-        for (ShuffleStatus shuffle :
-                CollectionConverters.asJavaCollection(tracker.shuffleStatuses().values())) {
-            MapStatus[] outputs = shuffle.mapStatuses();
-            for (int mapper = 1; mapper < outputs.length; mapper += 2) {
-                if (outputs[mapper] != null) {
-                    shuffle.removeMapOutput(mapper, outputs[mapper].location());
-                }
-            }
-        }
-        tracker.incrementEpoch();
-        if (SparkEnv.get().conf().contains(OLD_PROTOCOL)) {
-            // A rerun keeps the files of the same name that it finds.
-            CollectionConverters.asJava(
-                            SparkEnv.get().blockManager().diskBlockManager().getAllFiles())
-                    .stream()
-                    .filter(file -> file.getName().matches("shuffle_\\d+_[135]_0\\.(data|index)"))
-                    .forEach(FileUtils::deleteQuietly);
         }
     }
 }

@@ -18,6 +18,8 @@ import org.apache.spark.sql.execution.ProjectExec;
 import org.apache.spark.sql.execution.RowToColumnarExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.aggregate.HashAggregateExec;
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
 import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec;
 import scala.collection.immutable.IndexedSeq;
 import scala.collection.immutable.Seq;
@@ -32,7 +34,9 @@ final class OffloadingRule extends ColumnarRule {
             FilterExec.class,
             ProjectExec.class,
             BroadcastHashJoinExec.class,
-            HashAggregateExec.class);
+            HashAggregateExec.class,
+            InMemoryTableScanExec.class,
+            ShuffleExchangeExec.class);
 
     @Override
     public Rule<SparkPlan> preColumnarTransitions() {
@@ -53,7 +57,8 @@ final class OffloadingRule extends ColumnarRule {
         if (!KNOWN.contains(node.getClass())) {
             return node;
         }
-        SparkPlan offloaded = new OffloadedExec(node);
+        SparkPlan offloaded =
+                node instanceof ShuffleExchangeExec shuffle ? OffloadedExchange.of(shuffle) : new OffloadedExec(node);
         offloaded.copyTagsFrom(node);
         return offloaded;
     }
@@ -112,6 +117,11 @@ final class OffloadingRule extends ColumnarRule {
         @SuppressWarnings("MissingOverride")
         public SparkPlan withNewChildrenInternal(scala.collection.IndexedSeq<SparkPlan> children) {
             return withNewChildrenInternal(children.toIndexedSeq());
+        }
+
+        @Override
+        public SparkPlan doCanonicalize() {
+            return original.canonicalized();
         }
 
         @Override

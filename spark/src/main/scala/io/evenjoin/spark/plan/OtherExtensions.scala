@@ -1,4 +1,4 @@
-package io.evenjoin.spark.rerun
+package io.evenjoin.spark.plan
 
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
@@ -12,10 +12,10 @@ private[spark] object OtherExtensions {
 
   def isOurs(rule: ColumnarRule): Boolean = jarOf(rule.getClass) == jarOf(getClass)
 
-  def mayHaveChanged(plan: SparkPlan): Boolean = areIn(plan.session) && {
-    val known = Set(jarOf(classOf[SparkPlan]), jarOf(getClass))
-    StaleBroadcasts.nodes(plan).exists(node => !known(jarOf(node.getClass)))
-  }
+  def areInActiveSession: Boolean = SparkSession.getActiveSession.exists(areIn)
+
+  def haveMade(node: SparkPlan): Boolean = Option(node.session).exists(areIn) &&
+    !Set(jarOf(classOf[SparkPlan]), jarOf(getClass)).contains(jarOf(node.getClass))
 
   private def jarOf(kind: Class[_]): Option[String] =
     Option(kind.getProtectionDomain.getCodeSource).map(source => String.valueOf(source.getLocation))
