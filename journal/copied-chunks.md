@@ -50,8 +50,33 @@ The first four results had the count and the hash of DuckDB's, and pyarrow and P
 
 ## Damage
 
-A page with a checksum is checked and never decompressed. One without, as DuckDB and pyarrow write them, is decompressed on trial, unless the task decodes it anyway. Otherwise a damaged input would be committed as
-a result that cannot be read. The trial takes about 7.7 of `long-text`'s 11.1 seconds, and we chose to pay that. Damage that still decompresses, and would show only when the values are decoded, is passed on.
+Every copied chunk passes through the usual decoder, which drops the values and hands the writer the pages that it has fetched (`StoredPages`). Only the columns that the join has just decoded in full are exempt.
+
+At first a page with a checksum was only checked against that, and one without was decompressed on trial. Damage that still decompressed was then committed as a result that could not be read, where decoding would have failed the job.
+`CopiedDamageTest` flips one bit of each byte of a small file, which has a number, text, a list and a struct. These are its counts before the fix:
+
+| the file | flips that decoding refused | flips that copying passed on, or that gave other rows |
+| --- | --- | --- |
+| uncompressed, with dictionaries | 255 | 105 |
+| Snappy, plain | 353 | 75 |
+| zstd, with dictionaries | 409 | 80 |
+| zstd, the first 200 bytes of a file with a giant page | 134 | 16 |
+| Snappy, with dictionaries **and checksums** | 509 | 15 |
+
+Now there are none, also with all eight bits of each byte (`-Dbits=8`).
+
+*We had meant to trust checksums.* But they cover only a page's body, and not the sizes, counts and encodings in its header or the footer. Comparing those with each other would miss a dictionary's count, which nothing repeats.
+
+These are the tasks' CPU seconds before and after, from one pair of cold profiles on busy cores. Equal runs differ by more than these pairs do.
+
+| `bid-requests` | `sparse` | `long-text` 0.4 |
+| --- | --- | --- |
+| 20.1, 20.2 | 18.3, 19.4 | 10.6, 10.7 |
+
+Those inputs have no checksums, and were decompressed already. `sparse` now decompresses a chunk once more if it has a row with further pairs.
+An input with checksums, as Spark writes them, now pays for decompressing too. We did not time one; on `long-text` that work is 5.8 of the 10.7 seconds.
+
+Damage that no reader can notice still passes, as it does through decoding. A copied chunk also keeps its input's bounds and count of nulls, so damage to those stays.
 
 ## What is not copied
 

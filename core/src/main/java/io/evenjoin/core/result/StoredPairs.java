@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  *
  * @param present the stored rows that occur
  * @param partnerOf for each of those, an id among the {@code partners}, or {@link RowPairs#PADDING}
- * @param decoded what the task decodes anyway, and so finds any damage in
+ * @param decodedColumns those of which the task has decoded every value, and so has found any damage in
  */
 public record StoredPairs(
         Side side,
@@ -25,15 +25,12 @@ public record StoredPairs(
         BitSet present,
         PartnerRows partners,
         int[] partnerOf,
-        Decoded decoded,
+        List<Integer> decodedColumns,
         double bytes)
         implements OutputBatch {
 
-    /** All the values of these columns, and all the values of these rows. */
-    public record Decoded(List<Integer> columns, BitSet rows) {}
-
     public StoredPairs with(StoredRows sameRows) {
-        return new StoredPairs(side, sameRows, present, partners, partnerOf, decoded, bytes);
+        return new StoredPairs(side, sameRows, present, partners, partnerOf, decodedColumns, bytes);
     }
 
     /** Decodes some of the rows after all, and lists their pairs. */

@@ -54,11 +54,6 @@ final class FurtherPairs {
         ids[count++] = id;
     }
 
-    /** Every row that was ever added. */
-    BitSet rows() {
-        return allRows;
-    }
-
     int rowCount() {
         return rowCount;
     }

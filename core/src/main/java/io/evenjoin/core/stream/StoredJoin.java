@@ -126,8 +126,7 @@ public final class StoredJoin {
         CountCheck.require(partnerOf.length - readRows, "stored rows were not read");
         if (presentRows > 0) {
             double bytes = splitBytes * presentRows / readRows + (double) partnerBytes;
-            StoredPairs.Decoded decoded = new StoredPairs.Decoded(tested, further.rows());
-            output.accept(new StoredPairs(side, stored, present, partners, partnerOf, decoded, bytes));
+            output.accept(new StoredPairs(side, stored, present, partners, partnerOf, tested, bytes));
         }
         further.emit();
         return true;

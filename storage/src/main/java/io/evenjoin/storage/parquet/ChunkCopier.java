@@ -1,8 +1,8 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.error.CountCheck;
 import io.evenjoin.storage.parquet.EncodedRowGroup.Page;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,8 +36,19 @@ final class ChunkCopier {
         compressor = groups.pageEncoder().compressor();
     }
 
+    /** What a chunk's pages have added up to so far. */
+    private static final class Totals {
+        private final Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
+        private final PageIndex index = new PageIndex();
+        private long entries;
+        private long bytes;
+        private long rawBytes;
+        private int dictionaryBytes;
+        private boolean knowsRows = true;
+    }
+
     /**
-     * @param decodedRows see {@link InputChunks.Pages#compressed}
+     * @param wasDecoded see {@link InputChunks.Chunk#forEachPage}
      * @param charge is told the memory that each page takes, since the input decides that
      */
     void copy(
@@ -45,50 +56,47 @@ final class ChunkCopier {
             int rows,
             PrimitiveType type,
             boolean keepsCompression,
-            BitSet decodedRows,
+            boolean wasDecoded,
             LongConsumer charge) {
         ColumnMetaData stored = chunk.metadata();
-        Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
-        long bytes = 0;
-        long rawBytes = 0;
-        int dictionaryBytes = 0;
-        PageIndex index = new PageIndex();
-        boolean knowsRows = true;
-        InputChunks.Pages pages = chunk.pages();
-        for (PageHeader stated = pages.next(); stated != null; stated = pages.next()) {
+        Totals totals = new Totals();
+        chunk.forEachPage(wasDecoded, input -> {
+            PageHeader stated = input.header();
             charge.accept(2L * stated.getCompressed_page_size()
                     + (keepsCompression ? 0 : 3L * stated.getUncompressed_page_size()));
-            PageHeader header = headerFor(stated, encodings);
+            PageHeader header = headerFor(stated, totals.encodings);
             Page page = keepsCompression
-                    ? compressor.copiedPage(
-                            header, stated.getUncompressed_page_size(), pages.compressed(decodedRows), memory)
-                    : compressAnew(header, chunk, pages.decompressed());
+                    ? compressor.copiedPage(header, stated.getUncompressed_page_size(), input.compressed(), memory)
+                    : compressAnew(header, chunk, input.decompressed());
             if (header.isSetDictionary_page_header()) {
-                dictionaryBytes = page.bytes();
+                totals.dictionaryBytes = page.bytes();
             } else {
                 // Within a list, nothing says which rows a page has, unless it has all.
                 int entries = header.getData_page_header().getNum_values();
-                knowsRows &= entries == stored.getNum_values() || (entries > 0 && stored.getNum_values() == rows);
-                index.addCopied(page.bytes(), Math.min(rows, entries));
+                totals.knowsRows &=
+                        entries == stored.getNum_values() || (entries > 0 && stored.getNum_values() == rows);
+                totals.index.addCopied(page.bytes(), Math.min(rows, entries));
+                totals.entries += entries;
             }
-            bytes += page.bytes();
-            rawBytes += page.rawBytes();
+            totals.bytes += page.bytes();
+            totals.rawBytes += page.rawBytes();
             add(page);
-        }
+        });
+        CountCheck.require(stored.getNum_values() - totals.entries, "values of a column chunk were not copied");
         files.endChunk(
                 new ColumnMetaData()
                         .setType(stored.getType())
-                        .setEncodings(List.copyOf(encodings))
+                        .setEncodings(List.copyOf(totals.encodings))
                         .setCodec(keepsCompression ? stored.getCodec() : compressor.codec())
                         .setNum_values(stored.getNum_values())
-                        .setTotal_uncompressed_size(rawBytes)
-                        .setTotal_compressed_size(bytes)
+                        .setTotal_uncompressed_size(totals.rawBytes)
+                        .setTotal_compressed_size(totals.bytes)
                         .setStatistics(
                                 stored.isSetStatistics()
                                         ? ColumnChunkStatistics.restate(stored.getStatistics(), type)
                                         : null),
-                dictionaryBytes,
-                knowsRows ? Optional.of(index) : Optional.empty());
+                totals.dictionaryBytes,
+                totals.knowsRows ? Optional.of(totals.index) : Optional.empty());
     }
 
     /** Names a dictionary's encodings as the writer does in its own pages. The older name means the same bytes. */

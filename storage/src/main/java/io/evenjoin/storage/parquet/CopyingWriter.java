@@ -84,9 +84,7 @@ final class CopyingWriter {
     }
 
     private void write(StoredPairs pairs, CopyPlan plan, Group group, ColumnChunk[] encoded, long heldBytes) {
-        BitSet someRows = rowsOf(group, pairs.decoded().rows());
-        BitSet allRows = rowsOf(group, pairs.present());
-        List<Chunk> decodedChunks = pairs.decoded().columns().stream()
+        List<Chunk> decodedChunks = pairs.decodedColumns().stream()
                 .map(pairs.stored().places()::get)
                 .filter(place -> place >= 0)
                 .flatMap(place -> group.chunks().get(place).stream())
@@ -102,7 +100,7 @@ final class CopyingWriter {
                         group.rows(),
                         leaves.get(leaf).getPrimitiveType(),
                         plan.keepsCompression(stored.get()),
-                        decodedChunks.contains(stored.get()) ? allRows : someRows,
+                        decodedChunks.contains(stored.get()),
                         pageBytes -> {
                             // As in a reader, a page must be held whatever is granted.
                             var unused = moreMemory.test(heldBytes + pageBytes);

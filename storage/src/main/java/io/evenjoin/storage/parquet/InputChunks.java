@@ -2,9 +2,9 @@ package io.evenjoin.storage.parquet;
 
 import io.evenjoin.core.batch.StoredRows;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 
@@ -49,20 +49,20 @@ public interface InputChunks extends StoredRows.Files {
         /** False for a flat column that allows no nulls. Any other has the levels of a result, in which all may be null. */
         boolean hasLevels();
 
-        /** Only one chunk of a stretch can be read at a time. */
-        Pages pages();
+        /**
+         * Hands over its dictionary page and its data pages. It fails on any damage that decoding finds, though perhaps
+         * only after the damaged page. Only one chunk of a stretch can be read at a time.
+         *
+         * @param wasDecoded whether the task has decoded all of it already
+         */
+        void forEachPage(boolean wasDecoded, Consumer<Page> pages);
     }
 
-    /** A chunk's dictionary page and data pages. After each header, take the body in one of the two ways. */
-    interface Pages {
-        /** Returns null after the last page. The previous body is no longer valid. */
-        PageHeader next();
+    /** It is valid only while it is handed over. */
+    interface Page {
+        PageHeader header();
 
-        /**
-         * Returns the body as it is stored. It has matched its checksum. If it has none, it has been decompressed on
-         * trial, unless it holds one of the {@code decodedRows} of its row group.
-         */
-        ByteBuffer compressed(BitSet decodedRows);
+        ByteBuffer compressed();
 
         ByteBuffer decompressed();
     }

@@ -60,6 +60,12 @@ final class ColumnChunkInput extends InputStream {
         return new ByteCursor(buffer.bytes(), position - length, position);
     }
 
+    /** The same without moving past them. */
+    ByteCursor peek(int length) {
+        fetch(length);
+        return new ByteCursor(buffer.bytes(), position, position + length);
+    }
+
     /** Gives the buffer up if all of it has been taken, or if it is too large to keep. Another column then uses it. */
     void trim() {
         if (position == limit || heldBytes() > keptBytes) {

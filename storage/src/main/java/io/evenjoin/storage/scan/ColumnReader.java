@@ -41,9 +41,17 @@ final class ColumnReader {
 
     /** @param columns how many are read side by side */
     ColumnReader(ScanColumn column, int windowRows, int columns, Decompressor decompressor, Presence presence) {
-        holdsBytes = column.holdsBytes();
         // A list's dictionary is of whole rows, and not of the values in its pages.
-        pages = new PageReader(decompressor, column.isRepeated() ? null : column.dictionary(), columns);
+        this(
+                column,
+                windowRows,
+                new PageReader(decompressor, column.isRepeated() ? null : column.dictionary(), columns),
+                presence);
+    }
+
+    ColumnReader(ScanColumn column, int windowRows, PageReader pages, Presence presence) {
+        holdsBytes = column.holdsBytes();
+        this.pages = pages;
         chunk = pages;
         dictionary = column.dictionary();
         ids = new int[dictionary == null ? 0 : windowRows];

@@ -35,6 +35,13 @@ final class PageReader implements Pages, AutoCloseable {
     private long rowsLeft;
     private long dataPages;
     private StreamingDecoder stream;
+    private Observer observer;
+
+    /** Sees each dictionary page and each data page of version 1 before it is decoded. */
+    interface Observer {
+        /** @param content the body decompressed, or null if the reader does not hold that */
+        void accept(PageHeader header, ByteCursor body, ByteCursor content);
+    }
 
     /**
      * @param rowsSkipped the rows of the pages before this one that were not read
@@ -77,6 +84,10 @@ final class PageReader implements Pages, AutoCloseable {
 
     static int capacityFor(int bytes) {
         return bytes > OVERSIZED_BYTES ? bytes : Math.min(OVERSIZED_BYTES, bytes + bytes / 8);
+    }
+
+    void observe(Observer other) {
+        observer = other;
     }
 
     /** Opens a chunk whose data pages will not be decoded. */
@@ -184,8 +195,12 @@ final class PageReader implements Pages, AutoCloseable {
         levelBuffer.release();
     }
 
-    private void skipStream() {
+    /** Moves past a page that is being streamed. An observer has seen all of it, so its end is then checked too. */
+    void skipStream() {
         if (stream != null) {
+            if (observer != null) {
+                stream.checkRest();
+            }
             stream.skipRest();
             closeStream();
         }
@@ -238,8 +253,7 @@ final class PageReader implements Pages, AutoCloseable {
     }
 
     private void readDictionary(PageHeader header) {
-        ByteCursor page = dictionary.reserve(header.getUncompressed_page_size());
-        decompress(chunk.getCodec(), body(header), page);
+        ByteCursor page = content(header, dictionary.reserve(header.getUncompressed_page_size()));
         dictionary.read(column, page, header.getDictionary_page_header().getNum_values());
     }
 
@@ -248,8 +262,7 @@ final class PageReader implements Pages, AutoCloseable {
      */
     private Page version1(PageHeader header, long rowsSkipped) {
         DataPageHeader data = header.getData_page_header();
-        ByteCursor page =
-                decompress(chunk.getCodec(), body(header), buffer.reserve(header.getUncompressed_page_size()));
+        ByteCursor page = content(header, buffer.reserve(header.getUncompressed_page_size()));
         MalformedFileException.check(hasRleLevels(data), "its repetition or definition levels are not RLE-encoded");
         ByteCursor repetitions = isRepeated() ? repetitionBuffer.copy(page, page.readInt()) : null;
         ByteCursor levels = levelBuffer.copy(page, allowsNulls() ? page.readInt() : 0);
@@ -273,6 +286,9 @@ final class PageReader implements Pages, AutoCloseable {
     }
 
     private Page streamed(PageHeader header, long rowsSkipped) {
+        if (observer != null) {
+            observer.accept(header, input.peek(header.getCompressed_page_size()), null);
+        }
         stream = new StreamingDecoder(
                 column, input, header.getCompressed_page_size(), header.getUncompressed_page_size());
         RleBitPackingDecoder repetitions =
@@ -283,15 +299,19 @@ final class PageReader implements Pages, AutoCloseable {
 
     /** Reads a version 2 data page, whose levels come first and are not compressed. */
     private Page version2(PageHeader header, long rowsSkipped) {
+        MalformedFileException.check(observer == null, "its pages are of different versions");
         DataPageHeaderV2 data = header.getData_page_header_v2();
         ByteCursor body = body(header);
         ByteCursor repetitions = repetitionBuffer.copy(body, data.getRepetition_levels_byte_length());
         ByteCursor levels = levelBuffer.copy(body, data.getDefinition_levels_byte_length());
         int length = header.getUncompressed_page_size() - data.getRepetition_levels_byte_length() - levels.remaining();
-        ByteCursor values = decompress(
+        ByteCursor values = buffer.reserve(length);
+        decompressor.decompress(
                 data.isIs_compressed() ? chunk.getCodec() : CompressionCodec.UNCOMPRESSED,
                 body,
-                buffer.reserve(length));
+                values.bytes(),
+                length);
+        input.trim();
         return page(header, rowsSkipped, repetitions, levels, data.getEncoding(), values);
     }
 
@@ -325,8 +345,12 @@ final class PageReader implements Pages, AutoCloseable {
         return body;
     }
 
-    private ByteCursor decompress(CompressionCodec codec, ByteCursor source, ByteCursor target) {
-        decompressor.decompress(codec, source, target.bytes(), target.remaining());
+    private ByteCursor content(PageHeader header, ByteCursor target) {
+        ByteCursor body = body(header);
+        decompressor.decompress(chunk.getCodec(), body, target.bytes(), target.remaining());
+        if (observer != null) {
+            observer.accept(header, body, target);
+        }
         input.trim();
         return target;
     }

@@ -1,35 +1,27 @@
 package io.evenjoin.storage.scan;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.parquet.InputChunks;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.CompressionCodec;
-import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 
-/** Reads one file's pages for a writer that copies them. It decodes no value, but looks for damage. */
-final class StoredPages implements InputChunks.Pages, AutoCloseable {
-    private static final int PIECE_BYTES = 128 << 10;
+/**
+ * Reads one file's pages for a writer that copies them. The usual decoder reads each chunk, its values are dropped, and
+ * the writer gets the pages that it has fetched. Checksums cannot replace that: they cover neither a page's header nor
+ * the footer, which say what its bytes mean.
+ */
+final class StoredPages implements AutoCloseable {
+    private static final int WINDOW_ROWS = 1024;
 
     private final InputParquetFile file;
     private final Decompressor decompressor;
     private final PageReader reader;
+    private final Presence presence = new Presence(WINDOW_ROWS);
     private final PageBuffer buffer = new PageBuffer();
-    private ColumnMetaData chunk;
-    private long rows;
-    private boolean hasLevels;
-    private PageHeader header;
-
-    // The entries of the chunk that the latest page has.
-    private long firstEntry;
-    private long endEntry;
 
     StoredPages(InputParquetFile file, Decompressor decompressor) {
         this.file = file;
@@ -37,42 +29,28 @@ final class StoredPages implements InputChunks.Pages, AutoCloseable {
         reader = new PageReader(decompressor);
     }
 
-    StoredPages open(ColumnMetaData opened, long groupRows, boolean withLevels) {
-        chunk = opened;
-        rows = groupRows;
-        hasLevels = withLevels;
-        header = null;
-        endEntry = 0;
-        return withFileErrors(() -> {
-            reader.open(file, null, chunk);
-            return this;
-        });
-    }
-
     boolean beginsWithVersion1(ColumnMetaData other) {
         reader.open(file, null, other);
         return reader.firstDataPageType() == PageType.DATA_PAGE;
     }
 
-    @Override
-    public PageHeader next() {
-        return endEntry == chunk.getNum_values() ? null : withFileErrors(this::nextHeader);
-    }
-
-    @Override
-    public ByteBuffer compressed(BitSet decodedRows) {
-        return withFileErrors(() -> {
-            ByteCursor body = reader.body(header);
-            if (!header.isSetCrc() && !isDecoded(decodedRows)) {
-                decompressOnTrial(body);
+    /** See {@link InputChunks.Chunk#forEachPage}. */
+    void read(StoredChunk chunk, boolean wasDecoded, Consumer<InputChunks.Page> pages) {
+        Handover handover = new Handover(chunk.metadata(), pages);
+        try {
+            reader.observe(handover);
+            if (wasDecoded) {
+                passOn(chunk.metadata(), handover);
+            } else if (chunk.column().isRepeated()) {
+                decodeEntries(chunk);
+            } else {
+                decodeRows(chunk);
             }
-            return wrap(body);
-        });
-    }
-
-    @Override
-    public ByteBuffer decompressed() {
-        return withFileErrors(() -> wrap(decompress(reader.body(header))));
+            reader.skipStream();
+        } catch (RuntimeException failure) {
+            // A failure to write says nothing about the input.
+            throw handover.isWriting ? failure : file.explain(failure);
+        }
     }
 
     @Override
@@ -82,74 +60,94 @@ final class StoredPages implements InputChunks.Pages, AutoCloseable {
         decompressor.close();
     }
 
-    /** No checksum covers a header, so it must at least agree with the footer. */
-    private PageHeader nextHeader() {
-        boolean isFirst = header == null;
-        header = reader.nextHeader();
-        firstEntry = endEntry;
-        endEntry += reader.takeRows(header);
-        MalformedFileException.check(
-                header.getType() == PageType.DICTIONARY_PAGE
-                        ? isFirst && header.isSetDictionary_page_header()
-                        : header.getType() == PageType.DATA_PAGE
-                                && chunk.getEncodings()
-                                        .contains(header.getData_page_header().getEncoding())
-                                && (!hasLevels
-                                        || header.getData_page_header().getDefinition_level_encoding() == Encoding.RLE),
-                "a page is not of the kind that its footer and its other pages say");
-        return header;
+    private void passOn(ColumnMetaData chunk, Handover handover) {
+        reader.open(file, null, chunk);
+        for (long left = chunk.getNum_values(); left > 0; ) {
+            PageHeader header = reader.nextHeader();
+            left -= reader.takeRows(header);
+            handover.accept(header, reader.body(header), null);
+        }
     }
 
-    /** A reader may stop within a giant page. Within a list, nothing says which rows a page has, unless it has all. */
-    private boolean isDecoded(BitSet decodedRows) {
-        if (isGiant()) {
-            return false;
+    private void decodeRows(StoredChunk chunk) {
+        ColumnReader column = new ColumnReader(chunk.column().with(null), WINDOW_ROWS, reader, presence);
+        column.open(file, chunk.source(), chunk.group());
+        for (long left = chunk.group().getNum_rows(); left > 0; ) {
+            int rows = column.nextWindowRows(left);
+            column.decode(rows, null, rows);
+            left -= rows;
         }
-        if (header.getType() == PageType.DICTIONARY_PAGE || endEntry - firstEntry == chunk.getNum_values()) {
-            return !decodedRows.isEmpty();
-        }
-        int next = chunk.getNum_values() == rows ? decodedRows.nextSetBit((int) firstEntry) : -1;
-        return next >= 0 && next < endEntry;
     }
 
-    private boolean isGiant() {
-        return header.getUncompressed_page_size() > PageReader.OVERSIZED_BYTES
-                && chunk.getCodec() == CompressionCodec.ZSTD;
+    /** Putting a list's entries together as rows would check nothing more. */
+    private void decodeEntries(StoredChunk chunk) {
+        StoredLeaf leaf = chunk.source().leaf();
+        int maxRepetition = leaf.path().maxRepetition();
+        reader.open(file, chunk.source().element(), chunk.metadata(), maxRepetition, leaf.maxDefinition());
+        EntryBlock block = new EntryBlock(
+                reader,
+                leaf,
+                new EntryFormat(maxRepetition, leaf.path().maxDefinition()),
+                chunk.metadata().getNum_values(),
+                chunk.group().getNum_rows());
+        while (block.advance()) {
+            // Each block checks itself.
+        }
     }
 
-    private void decompressOnTrial(ByteCursor body) {
-        if (!isGiant()) {
-            var unused = decompress(body);
-            return;
+    private final class Handover implements PageReader.Observer, InputChunks.Page {
+        private final ColumnMetaData chunk;
+        private final Consumer<InputChunks.Page> writer;
+        private boolean isWriting;
+        private PageHeader header;
+        private ByteCursor body;
+        private ByteCursor content;
+
+        Handover(ColumnMetaData chunk, Consumer<InputChunks.Page> writer) {
+            this.chunk = chunk;
+            this.writer = writer;
         }
-        byte[] piece = buffer.reserve(PIECE_BYTES).bytes();
-        long missing = header.getUncompressed_page_size();
-        try (InputStream zstd = new ZstdInputStreamNoFinalizer(
-                new ByteArrayInputStream(body.bytes(), body.position(), body.remaining()))) {
-            for (int read = 0; read >= 0 && missing >= 0; read = zstd.read(piece, 0, PIECE_BYTES)) {
-                missing -= read;
+
+        @Override
+        public void accept(PageHeader next, ByteCursor nextBody, ByteCursor nextContent) {
+            MalformedFileException.check(
+                    next.getType() == PageType.DICTIONARY_PAGE
+                            ? header == null && next.isSetDictionary_page_header()
+                            : next.getType() == PageType.DATA_PAGE
+                                    && chunk.getEncodings()
+                                            .contains(next.getData_page_header().getEncoding()),
+                    "a page is not of the kind that its footer and its other pages say");
+            header = next;
+            body = nextBody;
+            content = nextContent;
+            isWriting = true;
+            writer.accept(this);
+            isWriting = false;
+        }
+
+        @Override
+        public PageHeader header() {
+            return header;
+        }
+
+        @Override
+        public ByteBuffer compressed() {
+            return wrap(body);
+        }
+
+        @Override
+        public ByteBuffer decompressed() {
+            if (content == null) {
+                isWriting = false;
+                content = buffer.reserve(header.getUncompressed_page_size());
+                decompressor.decompress(chunk.getCodec(), body, content.bytes(), content.remaining());
+                isWriting = true;
             }
-        } catch (IOException failure) {
-            throw new MalformedFileException("a page cannot be decompressed", failure);
+            return wrap(content);
         }
-        MalformedFileException.check(missing == 0, "a page is not as long as its header says");
-    }
-
-    private ByteCursor decompress(ByteCursor body) {
-        ByteCursor page = buffer.reserve(header.getUncompressed_page_size());
-        decompressor.decompress(chunk.getCodec(), body, page.bytes(), page.remaining());
-        return page;
     }
 
     private static ByteBuffer wrap(ByteCursor bytes) {
         return ByteBuffer.wrap(bytes.bytes(), bytes.position(), bytes.remaining());
-    }
-
-    private <T> T withFileErrors(Supplier<T> step) {
-        try {
-            return step.get();
-        } catch (RuntimeException failure) {
-            throw file.explain(failure);
-        }
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnMetaData;
@@ -27,7 +28,8 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
         return new OpenRange(ranges.get(stretch), columns, hadoop);
     }
 
-    private record StoredChunk(ColumnMetaData metadata, Footer.Source source, long rows, StoredPages reader)
+    record StoredChunk(
+            ColumnMetaData metadata, ScanColumn column, Footer.Source source, RowGroup group, StoredPages reader)
             implements Chunk {
         @Override
         public int typeLength() {
@@ -40,8 +42,8 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
         }
 
         @Override
-        public InputChunks.Pages pages() {
-            return reader.open(metadata, rows, hasLevels());
+        public void forEachPage(boolean wasDecoded, Consumer<Page> pages) {
+            reader.read(this, wasDecoded, pages);
         }
     }
 
@@ -115,8 +117,8 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
                             sources.stream()
                                     .map(source -> ColumnChunkSizes.decodedBytes(metadataOf(source, group)))
                                     .toList(),
-                            sources.stream()
-                                    .map(source -> chunk(source, group, writer, isOfSpark))
+                            IntStream.range(0, columns.size())
+                                    .mapToObj(i -> chunk(columns.get(i), sources.get(i), group, writer, isOfSpark))
                                     .toList()));
                 }
                 first += rows;
@@ -124,7 +126,8 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
             return groups;
         }
 
-        private Optional<Chunk> chunk(Footer.Source source, RowGroup group, KnownWriter writer, boolean isOfSpark) {
+        private Optional<Chunk> chunk(
+                ScanColumn column, Footer.Source source, RowGroup group, KnownWriter writer, boolean isOfSpark) {
             ColumnMetaData stated = metadataOf(source, group);
             if (!hasValuesAsRead(source, isOfSpark)
                     || !hasResultsLevels(source.leaf())
@@ -132,7 +135,7 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
                 return Optional.empty();
             }
             ColumnMetaData safe = stated.deepCopy().setStatistics(writer.safeStatistics(stated, source.leaf() != null));
-            return Optional.of(new StoredChunk(safe, source, group.getNum_rows(), pages));
+            return Optional.of(new StoredChunk(safe, column, source, group, pages));
         }
 
         private static ColumnMetaData metadataOf(Footer.Source source, RowGroup group) {

@@ -70,6 +70,16 @@ final class StreamingDecoder implements Decoder, AutoCloseable {
         return buffer.bytes();
     }
 
+    /** Decompresses whatever follows the values, and checks that the page ends where its header says. */
+    void checkRest() {
+        try {
+            zstd.skipNBytes(undecompressedBytes);
+            MalformedFileException.check(zstd.read() < 0, "a page is not as long as its header says");
+        } catch (IOException failure) {
+            throw new MalformedFileException("a page cannot be decompressed", failure);
+        }
+    }
+
     /** Moves the input to the end of the page. */
     void skipRest() {
         input.skip(unfetchedBytes);

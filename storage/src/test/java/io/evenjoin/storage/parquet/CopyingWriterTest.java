@@ -223,8 +223,7 @@ class CopyingWriterTest {
         int[] partnerOf = IntStream.range(first, ROWS)
                 .map(id -> id % 3 == 0 ? RowPairs.PADDING : id / 2)
                 .toArray();
-        return new StoredPairs(
-                LEFT, stored, present, partners, partnerOf, new StoredPairs.Decoded(List.of(), new BitSet()), 0);
+        return new StoredPairs(LEFT, stored, present, partners, partnerOf, List.of(), 0);
     }
 
     private Path write(Path input, ResultLayout layout) throws Exception {
