@@ -7,7 +7,7 @@ import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.guard.GuardRules
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, RestateUuidFilters, StagedTableStrategy}
 import io.evenjoin.spark.operator.OperatorRules
-import io.evenjoin.spark.plan.{PlanRules, UnlessOff}
+import io.evenjoin.spark.plan.{AddInFixedPoint, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.RerunRules
 import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
@@ -57,9 +57,9 @@ import org.apache.spark.sql.SparkSessionExtensions
  *                  FillCaches, FillLateCaches            execution. The rules go from the leaves to the root: scans,
  *                  OrderPartialResults, ColumnarOutput   caches, the join's sides and output, and the write above it.
  *                  FetchInOrder, JoinBeforeOverwrite     Spark runs their postColumnarTransitions in reverse order.
- *                  CheckCachedBlocks,                    So these three, which are injected before FillCaches, run last,
+ *                  CheckCachedBlocks,                    So these four, which are injected before FillCaches, run last,
  *                  ChecksumSharedShuffles,               and no other rule meets their operators.
- *                  RecordWrittenShuffles
+ *                  RecordWrittenShuffles, AddInFixedPoint
  * }}}
  */
 private object EvenJoinRules {
@@ -91,6 +91,7 @@ private object EvenJoinRules {
     AsOfRules.plan(extensions)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
+    extensions.injectColumnar(_ => AddInFixedPoint)
     RerunRules.checkRows(extensions)
     RerunRules.fillCaches(extensions)
     SqlRules.fillLateCaches(extensions)

@@ -1,29 +1,80 @@
 package io.evenjoin.spark.plan;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.math.BigInteger;
 
-/** An integer times a power of two. Sums and products of such numbers need no rounding. */
+/** An integer times a power of two. Every finite double is one, and so are their sums and products, without rounding. */
 record Dyadic(BigInteger digits, int exponent) {
-    static Dyadic of(long integer) {
-        return new Dyadic(BigInteger.valueOf(integer), 0);
+    static final Dyadic ZERO = new Dyadic(BigInteger.ZERO, 0);
+
+    /** Stands for any number that an infinity or a NaN went into. */
+    static final Dyadic NOT_FINITE = new Dyadic(BigInteger.ZERO, Short.MIN_VALUE);
+
+    static final int FRACTION_BITS = 52;
+    private static final int LEAST_EXPONENT = Double.MIN_EXPONENT - FRACTION_BITS;
+
+    /** A power of two has the digit 1. */
+    static Dyadic of(double value) {
+        if (value == 0 || !Double.isFinite(value)) {
+            return value == 0 ? ZERO : NOT_FINITE;
+        }
+        int exponent = Math.getExponent(value) - FRACTION_BITS;
+        long digits = (long) Math.scalb(value, -exponent);
+        int zeros = Long.numberOfTrailingZeros(digits);
+        return new Dyadic(BigInteger.valueOf(digits >> zeros), exponent + zeros);
     }
 
     Dyadic plus(Dyadic other) {
+        if (!isFinite() || !other.isFinite()) {
+            return NOT_FINITE;
+        }
         int lower = Math.min(exponent, other.exponent);
         return new Dyadic(
                 digits.shiftLeft(exponent - lower).add(other.digits.shiftLeft(other.exponent - lower)), lower);
     }
 
     Dyadic times(Dyadic other) {
-        return new Dyadic(digits.multiply(other.digits), exponent + other.exponent);
+        return isFinite() && other.isFinite()
+                ? new Dyadic(digits.multiply(other.digits), exponent + other.exponent)
+                : NOT_FINITE;
     }
 
-    Dyadic pow(int power) {
-        return new Dyadic(digits.pow(power), exponent * power);
+    Dyadic times(BigInteger integer) {
+        return times(new Dyadic(integer, 0));
     }
 
-    double dividedBy(double divisor) {
-        int excess = Math.max(digits.bitLength() - Double.MAX_EXPONENT, 0);
-        return Math.scalb(digits.shiftRight(excess).doubleValue() / divisor, exponent + excess);
+    /** The double that is nearest to the quotient by a positive number, and the even one of two. */
+    double dividedBy(BigInteger divisor) {
+        if (digits.signum() == 0) {
+            return isFinite() ? 0 : Double.NaN;
+        }
+        // The quotient gets 61 or 62 bits. Its last one also tells of a remainder.
+        int shift = 61 + divisor.bitLength() - digits.abs().bitLength();
+        BigInteger[] division =
+                digits.abs().shiftLeft(Math.max(shift, 0)).divideAndRemainder(divisor.shiftLeft(Math.max(-shift, 0)));
+        long quotient = division[0].longValueExact() | division[1].signum();
+        int excess = Math.max(division[0].bitLength() - 1 - FRACTION_BITS, LEAST_EXPONENT - (exponent - shift));
+        int dropped = Math.min(excess, Long.SIZE - 1);
+        long rounded = (quotient + (1L << (dropped - 1)) - 1 + ((quotient >>> dropped) & 1)) >>> dropped;
+        return digits.signum() * Math.scalb((double) rounded, exponent - shift + dropped);
+    }
+
+    void write(DataOutput out) throws IOException {
+        byte[] bytes = digits.toByteArray();
+        out.writeShort(bytes.length);
+        out.write(bytes);
+        out.writeShort(exponent);
+    }
+
+    static Dyadic read(DataInput in) throws IOException {
+        byte[] bytes = new byte[in.readShort()];
+        in.readFully(bytes);
+        return new Dyadic(new BigInteger(bytes), in.readShort());
+    }
+
+    private boolean isFinite() {
+        return exponent != NOT_FINITE.exponent;
     }
 }

@@ -1,83 +1,142 @@
 package io.evenjoin.spark.plan;
 
-import static io.evenjoin.spark.plan.BinnedSum.BASE;
-import static io.evenjoin.spark.plan.BinnedSum.DIGIT_BITS;
-import static io.evenjoin.spark.plan.BinnedSum.NOT_FINITE;
-
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.math.BigInteger;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 
-/** Derives the state of Spark's aggregates that add doubles from sums of the powers of x and y. Each is the state of a {@link BinnedSum}. */
+/** Exact sums of the powers of x and y, from which follows the state of each of Spark's aggregates that add doubles. */
 public final class PowerSums {
-    private PowerSums() {}
+    /** The factors of each sum's terms. A function of one argument has 0 for y. */
+    static final List<String> PRODUCTS = List.of("x", "xx", "y", "xy", "yy", "xxx", "xxxx");
 
-    /** It rounds only once, unless the sum is over a hundred times its largest term. */
-    public static double total(ArrayData x) {
-        if (!isFinite(x)) {
-            return (x.getLong(1) > 0 ? Double.POSITIVE_INFINITY : 0)
-                    - (x.getLong(2) > 0 ? Double.POSITIVE_INFINITY : 0);
-        }
-        long fourth = x.getLong(4);
-        long third = x.getLong(3) + fourth / BASE;
-        long second = x.getLong(2) + third / BASE;
-        long first = x.getLong(1) + second / BASE;
-        double high = (double) first * BASE + (double) (second % BASE);
-        double low = (double) (third % BASE * BASE + fourth % BASE);
-        return Math.scalb(high * BASE * BASE + low, exponent(x));
+    private static final int X = PRODUCTS.indexOf("x");
+    private static final int XX = PRODUCTS.indexOf("xx");
+    private static final int Y = PRODUCTS.indexOf("y");
+    private static final int XY = PRODUCTS.indexOf("xy");
+    private static final int YY = PRODUCTS.indexOf("yy");
+    private static final int XXX = PRODUCTS.indexOf("xxx");
+    private static final int XXXX = PRODUCTS.indexOf("xxxx");
+
+    /** A field of Spark's state, which needs the sums up to {@code lastSum}. */
+    record Field(int lastSum, Function<PowerSums, Object> value) {}
+
+    /** By their names in Spark. Each is the double nearest to its true value. */
+    static final Map<String, Field> FIELDS = Map.ofEntries(
+            field("count", X, all -> all.count),
+            field("n", X, all -> (double) all.count),
+            field("sum", X, all -> all.total(1)),
+            field("avg", X, all -> all.total(all.count)),
+            field("xAvg", X, all -> all.perRow(all.sums[X], 1)),
+            field("yAvg", Y, all -> all.perRow(all.sums[Y], 1)),
+            field("m2", XX, all -> all.comoment(XX, X, X)),
+            field("xMk", XX, all -> all.comoment(XX, X, X)),
+            field("ck", XY, all -> all.comoment(XY, X, Y)),
+            field("yMk", YY, all -> all.comoment(YY, Y, Y)),
+            field("m3", XXX, all -> all.moment(new int[] {X, XX, XXX}, 2, -3, 1)),
+            field("m4", XXXX, all -> all.moment(new int[] {X, XX, XXX, XXXX}, -3, 6, -4, 1)));
+
+    private final Dyadic[] sums;
+    private long count;
+
+    /** The sum of x's infinities and NaNs, which is the same in any order. */
+    private double notFinite;
+
+    PowerSums(int lastSum) {
+        sums = new Dyadic[lastSum + 1];
+        Arrays.fill(sums, Dyadic.ZERO);
     }
 
-    public static double mean(long count, ArrayData x) {
-        return isFinite(x) ? value(x).dividedBy((double) count) : Double.NaN;
+    /** The bytes for rows whose values have these units, from the state of a {@link FixedPointSum} for each product. */
+    public static byte[] ofFixedPoint(long count, double xUnit, double yUnit, ArrayData states) throws IOException {
+        PowerSums all = new PowerSums(states.numElements() - 1);
+        all.add(xUnit, yUnit);
+        all.count = count;
+        Arrays.setAll(all.sums, sum -> all.sums[sum].times(FixedPointSum.units(states.getArray(sum))));
+        return all.toBytes();
+    }
+
+    void add(double x, double y) {
+        count++;
+        notFinite += Double.isFinite(x) ? 0 : x;
+        Dyadic[] variables = {Dyadic.of(x), Dyadic.of(y)};
+        for (int sum = 0; sum < sums.length; sum++) {
+            String factors = PRODUCTS.get(sum);
+            Dyadic term = variables[factors.charAt(0) - 'x'];
+            for (int i = 1; i < factors.length(); i++) {
+                term = term.times(variables[factors.charAt(i) - 'x']);
+            }
+            sums[sum] = sums[sum].plus(term);
+        }
+    }
+
+    void addAll(PowerSums other) {
+        count += other.count;
+        notFinite += other.notFinite;
+        Arrays.setAll(sums, sum -> sums[sum].plus(other.sums[sum]));
+    }
+
+    /** A stream's checkpoint may hold these bytes. */
+    byte[] toBytes() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        DataOutputStream out = new DataOutputStream(bytes);
+        out.writeLong(count);
+        out.writeFloat((float) notFinite);
+        for (Dyadic sum : sums) {
+            sum.write(out);
+        }
+        return bytes.toByteArray();
+    }
+
+    static PowerSums fromBytes(int lastSum, byte[] bytes) throws IOException {
+        DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
+        PowerSums all = new PowerSums(lastSum);
+        all.count = in.readLong();
+        all.notFinite = in.readFloat();
+        for (int sum = 0; sum <= lastSum; sum++) {
+            all.sums[sum] = Dyadic.read(in);
+        }
+        return all;
+    }
+
+    private Double total(long divisor) {
+        if (count == 0) {
+            return null;
+        }
+        return notFinite == 0 ? sums[X].dividedBy(BigInteger.valueOf(divisor)) : notFinite;
     }
 
     /** The sum of the products of two variables' distances from their means. */
-    public static double comoment(long count, ArrayData x, ArrayData y, ArrayData xy) {
-        if (!isFinite(xy)) {
-            return Double.NaN;
+    private double comoment(int product, int one, int other) {
+        Dyadic ofMeans = sums[one].times(sums[other]).times(BigInteger.valueOf(-1));
+        return perRow(sums[product].times(BigInteger.valueOf(count)).plus(ofMeans), 1);
+    }
+
+    /** The sum of a power of x's distance from its mean, by the binomial theorem and Horner's rule. */
+    private double moment(int[] powers, int... coefficients) {
+        Dyadic scaled = Dyadic.ZERO;
+        for (int i = 0; i < powers.length; i++) {
+            BigInteger factor = BigInteger.valueOf(count).pow(i).multiply(BigInteger.valueOf(coefficients[i]));
+            scaled = scaled.times(sums[X]).plus(sums[powers[i]].times(factor));
         }
-        Dyadic scaled =
-                value(xy).times(Dyadic.of(count)).plus(value(x).times(value(y)).times(Dyadic.of(-1)));
-        return scaled.dividedBy((double) Math.max(count, 1));
+        return perRow(scaled, powers.length - 1);
     }
 
-    public static double thirdMoment(long count, ArrayData x, ArrayData xx, ArrayData xxx) {
-        return moment(count, new ArrayData[] {x, xx, xxx}, 2, -3, 1);
+    /** Divides by a power of the count. */
+    private double perRow(Dyadic value, int power) {
+        return notFinite == 0
+                ? value.dividedBy(BigInteger.valueOf(Math.max(count, 1)).pow(power))
+                : Double.NaN;
     }
 
-    public static double fourthMoment(long count, ArrayData x, ArrayData xx, ArrayData xxx, ArrayData xxxx) {
-        return moment(count, new ArrayData[] {x, xx, xxx, xxxx}, -3, 6, -4, 1);
-    }
-
-    /** The sum of a power of x's distance from its mean, by the binomial theorem. */
-    private static double moment(long count, ArrayData[] powers, int... coefficients) {
-        if (!isFinite(powers[0])) {
-            return Double.NaN;
-        }
-        return IntStream.range(0, powers.length)
-                .mapToObj(i -> Dyadic.of(coefficients[i])
-                        .times(value(powers[i]))
-                        .times(Dyadic.of(count).pow(i))
-                        .times(value(powers[0]).pow(powers.length - 1 - i)))
-                .reduce(Dyadic::plus)
-                .orElseThrow()
-                .dividedBy(StrictMath.pow((double) Math.max(count, 1), powers.length - 1));
-    }
-
-    private static boolean isFinite(ArrayData sum) {
-        return sum.getLong(0) != NOT_FINITE;
-    }
-
-    private static Dyadic value(ArrayData sum) {
-        BigInteger digits = BigInteger.ZERO;
-        for (int bin = 1; bin < sum.numElements(); bin++) {
-            digits = digits.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(sum.getLong(bin)));
-        }
-        return new Dyadic(digits, digits.signum() == 0 ? 0 : exponent(sum));
-    }
-
-    /** That of the lowest bin. */
-    private static int exponent(ArrayData sum) {
-        return (int) (sum.getLong(0) - (sum.numElements() - 2)) * DIGIT_BITS;
+    private static Map.Entry<String, Field> field(String name, int lastSum, Function<PowerSums, Object> value) {
+        return Map.entry(name, new Field(lastSum, value));
     }
 }

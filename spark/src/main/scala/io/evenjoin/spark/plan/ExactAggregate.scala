@@ -1,52 +1,33 @@
 package io.evenjoin.spark.plan
 
-import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{AttributeReference, BindReferences, Expression, Literal}
 import org.apache.spark.sql.catalyst.expressions.aggregate._
-import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
-import org.apache.spark.sql.types.{DataType, DoubleType, LongType}
+import org.apache.spark.sql.types.{DataType, DoubleType}
 
 /**
- * A sum, an average or a moment of doubles that is exactly the same in any order of its rows. Its buffer is a few longs, the
- * states of some [[BinnedSum]]s, so Spark runs it in the same generated hash aggregate as its own function.
+ * A sum, an average or a moment of doubles that rounds only at its end, and so is the same in any order of its rows.
+ * [[AddInFixedPoint]] makes most of its partial results faster.
  *
  * @param function Spark's own, without its arguments. It makes the result from the state that [[PowerSums]] gives it.
  */
-final case class ExactAggregate(function: DeclarativeAggregate, children: Seq[Expression]) extends DeclarativeAggregate {
-  import ExactAggregate._
+final case class ExactAggregate(
+    function: DeclarativeAggregate,
+    children: Seq[Expression],
+    mutableAggBufferOffset: Int = 0,
+    inputAggBufferOffset: Int = 0)
+    extends TypedImperativeAggregate[PowerSums] {
 
-  @transient private lazy val fields = function.aggBufferAttributes.filter(function.evaluateExpression.references.contains).map(_.name)
+  /** Spark's average divides a sum that has been rounded, or has overflowed. */
+  @transient private lazy val formula =
+    if (function.isInstanceOf[Average]) AttributeReference("avg", DoubleType)() else function.evaluateExpression
+  @transient private lazy val state = formula.references.toSeq
+  @transient private lazy val fields = state.map(field => PowerSums.FIELDS.get(field.name))
+  @transient private lazy val result = BindReferences.bindReference(formula, state)
+  @transient private[plan] lazy val lastSum: Int = fields.map(_.lastSum).max
 
-  /** A plain sum needs none. */
-  private lazy val count = Seq(long("count")).filter(_ => fields != Seq("sum"))
-
-  /** Each product, such as xy, and the state of its sum. */
-  private lazy val sums: Seq[(String, Seq[AttributeReference])] = fields.flatMap(Fields(_).products).distinct.map { product =>
-    product -> Seq.tabulate(BinnedSum.width(product.length))(i => long(product + i))
-  }
-
-  override lazy val aggBufferAttributes: Seq[AttributeReference] = count ++ sums.flatMap(_._2)
-
-  @transient override lazy val initialValues: Seq[Expression] =
-    (count.map(_ => 0L) ++ sums.flatMap { case (_, state) => BinnedSum.EMPTY +: state.tail.map(_ => 0L) }).map(Literal(_))
-
-  @transient override lazy val updateExpressions: Seq[Expression] = {
-    val isSkipped = children.map(IsNull(_): Expression).reduce(Or)
-    val values = children.map(Cast(_, DoubleType)).map(value => if (children.size == 1) value else If(isSkipped, NoValue, value))
-    val xThenY = if (isRegression(function)) values.reverse else values
-    count.map(rows => If(isSkipped, rows, Add(rows, Literal(1L)))) ++
-      sums.flatMap { case (product, state) => plus(state, product.toList.map(variable => xThenY("xy".indexOf(variable.toInt)))) }
-  }
-
-  @transient override lazy val mergeExpressions: Seq[Expression] =
-    count.map(rows => Add(rows, rows.right)) ++ sums.flatMap { case (_, state) => plus(state, state.map(_.right)) }
-
-  @transient override lazy val evaluateExpression: Expression = function.evaluateExpression.transformUp { case field: Attribute =>
-    val states = Fields(field.name).products.map(sums.toMap)
-    def call(first: Seq[Expression]) = StaticInvoke(classOf[PowerSums], DoubleType, Fields(field.name).method, first ++ states.map(CreateArray(_)))
-    if (states.isEmpty) Cast(count.head, field.dataType)
-    else if (field.name == "sum") If(EqualTo(states.head.head, Literal(BinnedSum.EMPTY)), NoValue, call(Nil))
-    else call(count)
-  }
+  /** x, and then y if there is one. */
+  @transient private[plan] lazy val variables: Seq[Expression] = if (ExactAggregate.isRegression(function)) children.reverse else children
 
   override def dataType: DataType = DoubleType
 
@@ -56,29 +37,34 @@ final case class ExactAggregate(function: DeclarativeAggregate, children: Seq[Ex
 
   override protected def stringArgs: Iterator[Any] = children.iterator
 
+  override def createAggregationBuffer(): PowerSums = new PowerSums(lastSum)
+
+  override def update(sums: PowerSums, row: InternalRow): PowerSums = {
+    val x = variables.head.eval(row)
+    val y = if (x == null) null else if (children.size == 1) 0.0 else variables.last.eval(row)
+    if (y != null) sums.add(x.asInstanceOf[Number].doubleValue, y.asInstanceOf[Number].doubleValue)
+    sums
+  }
+
+  override def merge(sums: PowerSums, other: PowerSums): PowerSums = {
+    sums.addAll(other)
+    sums
+  }
+
+  override def eval(sums: PowerSums): Any = result.eval(InternalRow.fromSeq(fields.map(_.value.apply(sums))))
+
+  override def serialize(sums: PowerSums): Array[Byte] = sums.toBytes
+
+  override def deserialize(bytes: Array[Byte]): PowerSums = PowerSums.fromBytes(lastSum, bytes)
+
+  override def withNewMutableAggBufferOffset(offset: Int): ExactAggregate = copy(mutableAggBufferOffset = offset)
+
+  override def withNewInputAggBufferOffset(offset: Int): ExactAggregate = copy(inputAggBufferOffset = offset)
+
   override protected def withNewChildrenInternal(arguments: IndexedSeq[Expression]): ExactAggregate = copy(children = arguments)
 }
 
 object ExactAggregate {
-  /** A field of Spark's state: the method of [[PowerSums]] that gives it, and the products whose sums that takes. */
-  private final case class Field(method: String, products: String*)
-
-  /** By their names in Spark. */
-  private val Fields = Map(
-    "count" -> Field("count"),
-    "n" -> Field("count"),
-    "sum" -> Field("total", "x"),
-    "avg" -> Field("mean", "x"),
-    "xAvg" -> Field("mean", "x"),
-    "yAvg" -> Field("mean", "y"),
-    "m2" -> Field("comoment", "x", "x", "xx"),
-    "xMk" -> Field("comoment", "x", "x", "xx"),
-    "yMk" -> Field("comoment", "y", "y", "yy"),
-    "ck" -> Field("comoment", "x", "y", "xy"),
-    "m3" -> Field("thirdMoment", "x", "xx", "xxx"),
-    "m4" -> Field("fourthMoment", "x", "xx", "xxx", "xxxx"))
-
-  private val NoValue = Literal(null, DoubleType)
 
   /** Whether the function's last digits depend on the order of its rows. */
   def addsDoubles(function: AggregateFunction): Boolean = function match {
@@ -88,25 +74,10 @@ object ExactAggregate {
 
   private[plan] def of(function: AggregateFunction): Option[ExactAggregate] = Some(function).collect {
     case exact: ExactAggregate => exact
-    case sparks: DeclarativeAggregate if addsDoubles(sparks) && sparks.aggBufferAttributes.forall(field => Fields.contains(field.name)) =>
-      ExactAggregate(sparks.mapChildren(_ => NoValue).asInstanceOf[DeclarativeAggregate], sparks.children)
-  }
-
-  /** Spark may evaluate what the fields have in common ahead of the call's `FILTER`, so an argument that could fail repeats that. */
-  private[plan] def inPlaceOf(call: AggregateExpression): AggregateExpression = of(call.aggregateFunction).fold(call) { exact =>
-    val guard = call.filter.filter(_ => !call.isDistinct && (exact ne call.aggregateFunction))
-    call.copy(aggregateFunction = exact.copy(children = exact.children.map {
-      case column: Attribute => column
-      case value => guard.fold(value)(If(_, value, Literal(null, value.dataType)))
-    }))
+    case sparks: DeclarativeAggregate if addsDoubles(sparks) && sparks.aggBufferAttributes.forall(field => PowerSums.FIELDS.containsKey(field.name)) =>
+      ExactAggregate(sparks.mapChildren(_ => Literal(null, DoubleType)).asInstanceOf[DeclarativeAggregate], sparks.children)
   }
 
   /** These take y first. */
   private def isRegression(function: AggregateFunction): Boolean = function.isInstanceOf[RegrSlope] || function.isInstanceOf[RegrIntercept]
-
-  private def long(name: String) = AttributeReference(name, LongType, nullable = false)()
-
-  private def plus(state: Seq[Expression], term: Seq[Expression]): Seq[Expression] = state.indices.map { i =>
-    StaticInvoke(classOf[BinnedSum], LongType, "field", Seq(AddToBins(state.size, state ++ term), Literal(i)), returnNullable = false)
-  }
 }

@@ -20,7 +20,8 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     val compared = if (LateJoins.mayJoin(plan) && plan.containsAnyPattern(AGGREGATE, WINDOW)) new Query(plan).comparedSums else Set.empty[ExprId]
     if (compared.isEmpty) plan else plan.transformUpWithSubqueries { case node =>
       node.transformExpressions {
-        case sum: AggregateExpression if compared(sum.resultId) => ExactAggregate.inPlaceOf(sum)
+        case sum: AggregateExpression if compared(sum.resultId) =>
+          ExactAggregate.of(sum.aggregateFunction).fold(sum)(exact => sum.copy(aggregateFunction = exact))
       }
     }
   }

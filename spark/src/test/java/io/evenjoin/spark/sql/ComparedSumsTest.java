@@ -8,6 +8,7 @@ import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sum of doubles equals another use of itself. Each use is computed apart here, and gets its rows in another order. */
@@ -110,10 +112,47 @@ class ComparedSumsTest {
         spark.conf().set("spark.sql.codegen.wholeStage", evaluation.equals("CODEGEN_ONLY"));
         String sums = "SELECT sum(6D / id) FILTER (WHERE id > 0), var_pop(id) FROM range(0, 4, 1, 2)";
 
-        assertThat(TestSessions.sorted(spark.sql(sums + " INTERSECT " + sums))).containsExactly("[11.0,1.25]");
-        assertThat(TestSessions.explain(spark, sums + " INTERSECT " + sums))
-                .contains("exact_sum")
-                .doesNotContain("ObjectHashAggregate", "SortAggregate");
+        Dataset<Row> both = spark.sql(sums + " INTERSECT " + sums);
+
+        assertThat(both.collectAsList()).hasToString("[[11.0,1.25]]");
+        assertThat(both.queryExecution().executedPlan().toString().split("Initial Plan", -1)[0])
+                .contains("exact_sum", "partial_fixed_point_sums")
+                .doesNotContain("partial_exact_sum", "SortAggregate");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.adaptive.enabled | true
+            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.adaptive.enabled | false
+            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.codegen.wholeStage | false
+            sum(x), avg(x), count(x), covar_pop(x, k) FROM far GROUP BY k      | spark.sql.TungstenAggregate.testFallbackStartsAt | 1, 2
+            sum(x), avg(x) FROM far GROUP BY k                                 | spark.sql.execution.useObjectHashAggregateExec | false
+            sum(x), avg(x), max(string(x)) FROM far GROUP BY k                 | spark.sql.adaptive.enabled | true
+            sum(x), avg(x), count(DISTINCT x) FROM far GROUP BY k              | spark.sql.adaptive.enabled | true
+            sum(x) OVER (PARTITION BY k), avg(x) OVER (PARTITION BY k) FROM far | spark.sql.adaptive.enabled | true
+            """)
+    void sumsAndAveragesAreTheTrueOnesRoundedOnce(String sums, String setting, String value) {
+        spark.conf().set(setting, value);
+        spark.sql("""
+                SELECT k, explode(cast(split(terms, ' ') AS array<double>)) x FROM VALUES
+                  (0, '1e30 -1e30 1 2'), (1, '1e308 4.9e-324 -1e308'), (2, '1.5e308 1.5e308 -1.5e308'), (3, '-1.5e308 -1.5e308'),
+                  (4, '9007199254740992 1 1e-300 0'), (5, '-0.0 -0.0'), (6, 'inf 1e308 1'), (7, 'inf -inf'), (8, 'NaN 1'),
+                  (9, '0.1 0.1 0.1') v(k, terms)""").createOrReplaceTempView("far");
+
+        assertThat(spark.sql("(SELECT k, %s) INTERSECT (SELECT k, %1$s) ORDER BY k".formatted(sums))
+                        .collectAsList())
+                .map(row -> row.get(1) + " " + row.get(2))
+                .containsExactly(
+                        "3.0 0.75",
+                        "4.9E-324 0.0",
+                        "1.5E308 5.0E307",
+                        "-Infinity -1.5E308",
+                        "9.007199254740994E15 2.2517998136852485E15",
+                        "0.0 0.0",
+                        "Infinity Infinity",
+                        "NaN NaN",
+                        "NaN NaN",
+                        "0.30000000000000004 0.1");
     }
 
     @ParameterizedTest
