@@ -57,8 +57,15 @@ Each is one run of a full join of 6 and 1.8 million rows, on six executors of on
 
 What the record and the smaller files cost a long job without faults was not measured.
 
+## A window did not resume
+
+The look-back on 16 machines recorded nothing. Its `+ INTERVAL` can overflow, so the bound is wrapped in `NullOnError`, whose accumulator the digest did not know. The property test had such conditions,
+but only asked that some of its cases resume. Leaving the accumulator out is safe, since a rerun evaluates those columns on all rows again and so counts the same errors; a test has the failing row in finished work.
+The new test then found a second cause: `BETWEEN` has an id that differs each time that it is analysed. A write that cannot be resumed now logs the reason.
+
 ## Limits
 
+- A streamed join does not record its stage `pad table`. In a test whose table had 45% of the result as unpaired rows, the rerun wrote those again. The table fits in memory, which bounds that work.
 - A hot key that needs the stage `spread` or `pad`, and a bucket that defers rows, are finished only with their wave. One hot key is never finished in part.
 - A resumed run, and each wave, decodes all the rows again before it drops those of other keys.
 - Waves are planned once. They do not foresee that the result, or another job, fills the same disks.

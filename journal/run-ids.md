@@ -23,6 +23,15 @@ A driver that wakes records its moves, then looks for another record with its id
 The last was chosen, since only it neither loses nor doubles rows. The first draft overlooked a loop that runs one statement on a new DataFrame each time, whose text is always the same.
 So an application that has seen a statement succeed may repeat it under the same id only on provably equal inputs.
 
+## What proves that it is the same statement?
+
+The first id was a coarse digest, to which details were added as they were missed: a struct's field, `DISTINCT`, a sort's direction. Reading then found three more, each of which skipped a load
+and reported success: a function's code, a reader's options and an RDD's rows. So did a sample's seed, the second insert of one statement, and a snapshot named on the command line. A list of what to include cannot be finished.
+
+`StatementIdentity` now digests every field of the analysed plan, and has a list of what it may leave out: the files' versions, the names of views, and the numbers that a session gives to `WITH` and `BETWEEN`.
+A part that it does not know gives the statement no identity, so its retry gets an error and is never skipped. A function counts with the bytes of its classes, since two shells give their lambdas the same names.
+The statement's number in its application was considered again as a proof for RDDs. Two applications under one id both have a first statement, so it proves nothing.
+
 ## Limits
 
 Only evenjoin's own commit knows the id. A write of a join is therefore taken whatever its size, but a statement that Spark or a table format commits runs again in a retry. So does an overwrite on an object store.

@@ -1,6 +1,10 @@
 package io.evenjoin.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -32,17 +36,34 @@ public record UnfinishedWrite(Path out) {
 
     /** Keeps this part of the record's entries, rounded up, and returns their number. */
     public int keep(double part) {
-        List<File> entries = folders("fenced")
-                .flatMap(job -> list(new File(job, "progress")))
-                .sorted()
-                .toList();
+        List<File> entries = entries();
         int kept = (int) Math.ceil(part * entries.size());
         entries.subList(kept, entries.size()).forEach(File::delete);
         return kept;
     }
 
+    /** Keeps as many of the record's entries as have at most so many rows in their files. */
+    public void keepRows(double most) throws IOException {
+        long rows = 0;
+        for (File entry : entries()) {
+            for (JsonNode file : new ObjectMapper().readTree(entry).required("files")) {
+                rows += file.required("rows").asLong();
+            }
+            if (rows > most) {
+                Files.delete(entry.toPath());
+            }
+        }
+    }
+
     public boolean hasLeftovers() {
         return Stream.of("staging", "fenced").flatMap(this::folders).findAny().isPresent();
+    }
+
+    private List<File> entries() {
+        return folders("fenced")
+                .flatMap(job -> list(new File(job, "progress")))
+                .sorted()
+                .toList();
     }
 
     private Stream<File> folders(String state) {

@@ -345,6 +345,13 @@ public final class JobOptions {
                 runId.orElseGet(() -> Setting.RUN_ID.text(spark.sessionState().conf()));
         if (!run.isEmpty()) {
             options.put(JobDescription.RUN_ID, run);
+            // A retry may find a newer snapshot, but a command that names another one is another job.
+            for (Side side : Side.values()) {
+                String table = definition().path(side);
+                if (IcebergCatalog.holds(table) && table.contains("@")) {
+                    options.put(side.of("left-snapshot", "right-snapshot"), table.substring(table.indexOf('@') + 1));
+                }
+            }
         } else if (runId.isPresent()) {
             throw new EvenJoinException(
                     ErrorCode.BAD_OPTION, "--run-id is empty.", "Give it a value, or leave it out.");

@@ -52,9 +52,23 @@ class OwnInputTest {
         assertThat(total()).isEqualTo("2700");
     }
 
-    private Run join(String left, String columns) {
+    @Test
+    void aRunIdTellsARetryFromAJoinOfAnotherSnapshot() throws Exception {
+        for (String snapshot : List.of(snapshotAfter("k, v + w AS v"), snapshotAfter("k, v + 2 * w AS v"))) {
+            join(snapshot, "k, v + w AS v", "--run-id=monday").succeeded();
+        }
+
+        assertThat(total()).isEqualTo("3600");
+    }
+
+    private String snapshotAfter(String columns) {
+        join("iceberg:db.totals", columns).succeeded();
+        return join("iceberg:db.totals", columns).err().replaceFirst("(?s).*(iceberg:db.totals@\\d+).*", "$1");
+    }
+
+    private Run join(String left, String columns, String... more) {
         List<String> options = List.of("--on=k", "--out-table=db.totals", "--overwrite", "--master=local[2]", catalog);
-        return Run.of("join", left, night.work().path("right"), "--select", columns, options);
+        return Run.of("join", left, night.work().path("right"), "--select", columns, options, List.of(more));
     }
 
     private String total() {

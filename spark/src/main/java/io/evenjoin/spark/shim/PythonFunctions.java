@@ -42,6 +42,10 @@ public final class PythonFunctions implements Serializable {
         return udf.func().command().mkString(" ");
     }
 
+    public static boolean hasBroadcast(PythonUDF udf) {
+        return !udf.func().broadcastVars().isEmpty();
+    }
+
     /** The arguments that the JVM computes. */
     public static Seq<Expression> argumentsOf(PythonUDF udf) {
         return chain(udf).get(0).children().toList();

@@ -10,17 +10,27 @@ import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.scan.ScannedFiles;
 import io.evenjoin.spark.statement.RepeatableRows;
 import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.commit.ProgressLog;
 import io.evenjoin.storage.commit.StagingFolder;
+import io.evenjoin.storage.commit.WorkId;
 import io.evenjoin.storage.parquet.DataFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Writes the batches of any {@link BatchProducer} with our Parquet writer, and checks that no input has changed meanwhile. */
 final class BatchFiles implements FileProducer {
+    private static final String NO_RECORD = "only a folder on a local disk or HDFS keeps a record of finished work";
+    private static final String NOT_BY_KEYS =
+            "its rows come through Spark's operators, are packed, have random values, or are those of"
+                    + " a semi or anti join whose condition can fail";
+
     private final SparkSession spark;
     private final LogicalPlan query;
     private final List<ScannedFiles> scans;
@@ -77,21 +87,35 @@ final class BatchFiles implements FileProducer {
 
     /** Takes over the work of a dead run, and is empty if this write can neither do that nor record its own. */
     private Optional<RecordedFiles> resume(PendingCommit commit, BatchProducer producer, boolean parksRows) {
-        if (Resumption.Mode.of(spark.sessionState().conf()) == Resumption.Mode.OFF
-                || !(commit.staging() instanceof StagingFolder)) {
+        Resumption.Mode mode = Resumption.Mode.of(spark.sessionState().conf());
+        if (mode == Resumption.Mode.OFF) {
             return Optional.empty();
         }
-        return producer.resumableParts()
-                .flatMap(parts -> RepeatableRows.idOf(
-                        spark,
-                        query,
-                        List.of(
-                                Expressions.seq(parts),
-                                request.partitioning().toString(),
-                                request.files().toString(),
-                                parksRows)))
-                .flatMap(commit::resume)
-                .map(log -> new RecordedFiles(log, request.out()));
+        Consumer<String> whyNot = reason -> LoggerFactory.getLogger(BatchFiles.class)
+                .atLevel(mode == Resumption.Mode.ALWAYS ? Level.WARN : Level.INFO)
+                .log("The write to {} starts over if its driver dies, because {}", request.out(), reason);
+        if (!(commit.staging() instanceof StagingFolder)) {
+            whyNot.accept(NO_RECORD);
+            return Optional.empty();
+        }
+        Optional<List<Object>> ofJoin = producer.resumableParts();
+        if (ofJoin.isEmpty()) {
+            whyNot.accept(NOT_BY_KEYS);
+        }
+        Optional<WorkId> work = ofJoin.flatMap(parts -> RepeatableRows.idOf(
+                spark,
+                query,
+                List.of(
+                        Expressions.seq(parts),
+                        request.partitioning().toString(),
+                        request.files().toString(),
+                        parksRows),
+                whyNot));
+        Optional<ProgressLog> log = work.flatMap(commit::resume);
+        if (work.isPresent() && log.isEmpty()) {
+            whyNot.accept(NO_RECORD);
+        }
+        return log.map(opened -> new RecordedFiles(opened, request.out()));
     }
 
     private Written complete(StagingSinks sinks, JoinOutcome<? extends List<DataFile>> outcome) {

@@ -61,7 +61,11 @@ final class FolderTarget private (
 
   private lazy val receipt = runId.map { id =>
     val change = Seq(write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
-    new RunReceipt(spark, id, query, change, hadoop, root)
+    // One statement may have several inserts.
+    val written = RunningStatement.analyzed(spark).toSeq.flatMap(_.collect {
+      case own: InsertIntoHadoopFsRelationCommand if own.outputPath == write.outputPath && own.staticPartitions == write.staticPartitions => own.query
+    })
+    new RunReceipt(spark, id, query, written.headOption.filter(_ => written.size == 1), change, hadoop, root)
   }
 
   /** An overwrite on an object store cannot be completed, and simply runs again. */
@@ -93,8 +97,10 @@ final class FolderTarget private (
     }
   }
 
-  private def isResultOfThisRun =
-    !isOnObjectStore && receipt.exists(own => folder.durableManifest.toScala.exists(_.options.get(JobDescription.RUN_ID) == own.id))
+  private def isResultOfThisRun = receipt.exists(own => idOfResult.contains(own.id))
+
+  private def idOfResult: Option[String] =
+    if (isOnObjectStore) None else folder.durableManifest.toScala.flatMap(result => Option(result.options.get(JobDescription.RUN_ID)))
 
   private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
@@ -142,6 +148,7 @@ final class FolderTarget private (
 
   override def finishInterrupted(): Option[Committed] = {
     receipt.foreach(_.requireNoLoop())
+    for (own <- receipt if !leavesReceipt && mayReadItsFolder) own.requireNoSimilar(idOfResult)
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
     if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && (mayRestOnAPart || mayReadItsFolder)) {
       throughCommitter.requireNoInterruptedOverwrite()
@@ -149,7 +156,7 @@ final class FolderTarget private (
     val finished = if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
     if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
     finished.orElse(receipt.filter(_ => leavesReceipt).flatMap { own =>
-      if (!own.exists) own.requireNoOtherConstants()
+      if (!own.exists) own.requireNoSimilar(own.receipts)
       val isDone = own.exists && !(isOnObjectStore && hasInterruptedRun)
       if (isDone) own.requireItsFiles()
       Some(RunReceipt.nothingWritten).filter(_ => isDone)
@@ -334,9 +341,9 @@ object FolderTarget extends SQLConfHelper {
     try new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).hasInterruptedRun
     catch { case refusal: EvenJoinException if refusal.code.kind == USER => false }
 
-  /** Whether the write has a run id, under which it has already added its rows. */
+  /** Whether the write has a run id, under which it may already have added its rows. */
   private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).receipt.exists(_.exists)
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).receipt.exists(_.receipts.nonEmpty)
 
   private[sql] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.statement
 
 import java.util.Optional
+import java.util.function.Consumer
 
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, LeafNode, LogicalPlan, Project, ResolvedHint, SubqueryAlias, Union, View}
@@ -19,17 +20,21 @@ object RepeatableRows {
    * Empty unless the query only filters, projects, joins and unites versioned files, by functions that evenjoin knows.
    *
    * @param parts all else that decides the written files, as plain data, types and expressions
+   * @param whyNot is told why the result is empty
    */
-  def idOf(spark: SparkSession, query: LogicalPlan, parts: java.util.List[AnyRef]): Optional[WorkId] = {
+  def idOf(spark: SparkSession, query: LogicalPlan, parts: java.util.List[AnyRef], whyNot: Consumer[String]): Optional[WorkId] = {
     val whole = ScannedFiles.withoutStages(query).transformUp {
       case view: View => view.child
       case alias: SubqueryAlias => alias.child
     }
-    if (whole.exists(!isAllowed(_)) || picksAmongTies(whole) || whole.containsAnyPattern(CURRENT_LIKE, PLAN_EXPRESSION)) Optional.empty[WorkId]
-    else {
-      val ofRun = Seq(settings(spark), spark.version, spark.sparkContext.sparkUser)
-      Optional.ofNullable(StatementDigest.ofRepeatable(spark, whole, ofRun ++ Expressions.seq(parts)).orNull)
-    }
+    val obstacle = whole.find(!isAllowed(_)).map(_.nodeName)
+      .orElse(Some("an as-of join among other joins").filter(_ => picksAmongTies(whole)))
+      .orElse(Some("the current time or user").filter(_ => whole.containsPattern(CURRENT_LIKE)))
+      .orElse(Some("a subquery").filter(_ => whole.containsPattern(PLAN_EXPRESSION)))
+    val ofRun = Seq(settings(spark), spark.version, spark.sparkContext.sparkUser)
+    val id = obstacle.toLeft(()).flatMap(_ => StatementDigest.ofRepeatable(spark, whole, ofRun ++ Expressions.seq(parts)))
+    id.left.foreach(part => whyNot.accept(s"another run might not give the same rows: its plan has $part"))
+    Optional.ofNullable(id.toOption.orNull)
   }
 
   /** Another run's as-of join may pick another of two equally near rows, which would then have another key in the next join. */

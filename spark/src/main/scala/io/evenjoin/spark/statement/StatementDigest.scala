@@ -1,6 +1,6 @@
 package io.evenjoin.spark.statement
 
-import io.evenjoin.spark.rows.JavaSerialized
+import io.evenjoin.spark.rows.{JavaSerialized, NullOnError}
 import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
 import io.evenjoin.spark.shim.PythonFunctions
 import io.evenjoin.storage.commit.Statement.{Digest, Reads}
@@ -40,18 +40,24 @@ import scala.util.Try
  * Its ''form'' is a coarser digest, of the query before the optimizer: its operators and the user's constants, but no
  * files, no time and no function's code. Runs with the same form are runs of one statement, which may give other rows.
  * Its ''shape'' leaves out the constants too, since a program may put the id or the time of each run into its query.
+ *
+ * @param standIns gives what is digested in the place of some parts
  */
-private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: Boolean = true) {
+private[spark] final class StatementDigest(
+    clock: Option[ClockUse], takesRows: Boolean = true, standIns: PartialFunction[Any, Any] = PartialFunction.empty) {
   import StatementDigest._
 
   private val digest = MessageDigest.getInstance("SHA-256")
   private var reads = Reads.FILES
 
+  /** Names the part that has decided [[reads]]. */
+  private var cause = ""
+
   /**
    * Ids are numbered as they appear. Spark's canonical plan keeps some of them, and orders operands by hashes that
    * differ between runs.
    */
-  private val ids = mutable.Map.empty[ExprId, Int]
+  private val ids = mutable.Map.empty[Product, Int]
 
   private def of(parts: Any*): String = {
     add(parts)
@@ -98,10 +104,11 @@ private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: B
       expression.children.foreach(addShape)
   }
 
-  private def add(part: Any): Unit = {
+  private def add(part: Any): Unit = if (standIns.isDefinedAt(part)) add(standIns(part)) else {
     part match {
-      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.FUNCTIONS)
-      case expression: Expression if !expression.deterministic => note(Reads.CHANCE)
+      case _: UserDefinedExpression | _: ScriptTransformation | _: CallMethodViaReflection => note(Reads.FUNCTIONS, part)
+      case expression: Expression if !expression.deterministic =>
+        note(Reads.CHANCE, expression.find(inner => !inner.deterministic && inner.children.forall(_.deterministic)).get)
       case _ =>
     }
     part match {
@@ -109,6 +116,8 @@ private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: B
         text(part)
       case kind: DataType => text(kind.json)
       case id: ExprId => text(ids.getOrElseUpdate(id, ids.size))
+      // Since Spark 4.0, BETWEEN and others have such ids until the optimizer rewrites them.
+      case id: Product if id.productPrefix == "CommonExpressionId" && isKnown(id.getClass) => text(ids.getOrElseUpdate(id, ids.size))
       case constant: Literal if clock.exists(_.mayBeNow(constant)) => all("now", constant.dataType)
       case constant: Literal if !constant.dataType.isInstanceOf[ObjectType] =>
         // A time is printed in the session's zone, in which different times may look the same.
@@ -121,6 +130,7 @@ private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: B
         val code = Try(HexFormat.of.formatHex(new JavaSerialized(udf.function).bytes)).getOrElse(udf.function)
         all(code, udf.dataType, udf.children)
       case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
+      case guarded: NullOnError => all(guarded.nodeName, guarded.child, guarded.errors.nonEmpty)
       case _: JoinHint =>
       case leaf: LeafNode => addSource(leaf)
       case metadata: Metadata => text(metadata.json)
@@ -132,7 +142,7 @@ private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: B
         parts.foreach(add)
       case node: Product if isKnown(node.getClass) || node.getClass.getName.startsWith("scala.Tuple") =>
         all(node.getClass.getName, node.productIterator.toList)
-      case _ => note(Reads.UNVERSIONED)
+      case _ => note(Reads.UNVERSIONED, part)
     }
   }
 
@@ -144,11 +154,14 @@ private[spark] final class StatementDigest(clock: Option[ClockUse], takesRows: B
       case (values: LocalRelation, _) if takesRows => values.data.foreach(row => add(Literal(row, values.schema)))
       case (range: Range, _) => all(range.start, range.end, range.step)
       case (_: OneRowRelation, _) =>
-      case _ => note(Reads.UNVERSIONED)
+      case _ => note(Reads.UNVERSIONED, leaf)
     }
   }
 
-  private def note(found: Reads): Unit = if (found.compareTo(reads) > 0) reads = found
+  private def note(found: Reads, part: Any): Unit = if (found.compareTo(reads) > 0) {
+    reads = found
+    cause = Some(part).collect { case unknown: Unknown => unknown.description }.getOrElse(part.getClass.getName.split('.').last)
+  }
 
   private def all(parts: Any*): Unit = add(parts)
 
@@ -186,19 +199,26 @@ private[spark] object StatementDigest {
     coarsest.addShape(written.getOrElse(whole))
     val shape = coarsest.of(effect)
     val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
-    if (isInDoubt) exact.note(Reads.UNVERSIONED)
-    sources.foreach(known => exact.note(known.reads))
+    if (isInDoubt) exact.note(Reads.UNVERSIONED, query)
+    sources.foreach(known => exact.note(known.reads, query))
     val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
     new Digest(shape, form, filesWithout(_ => false), text, exact.reads)
   }
 
-  /** None unless every run of the query, with these further parts, gives the same rows from the same files. */
-  def ofRepeatable(spark: SparkSession, query: LogicalPlan, parts: Seq[Any]): Option[WorkId] = {
+  /** Left: what may keep a run of the query, with these further parts, from giving the same rows from the same files. */
+  def ofRepeatable(spark: SparkSession, query: LogicalPlan, parts: Seq[Any]): Either[String, WorkId] = {
     val coarse = new StatementDigest(None, takesRows = false)
     coarse.addForm(query)
     val exact = new StatementDigest(None, takesRows = false)
     val rows = exact.of(query, parts, ScannedFiles.of(spark, query).asScala.map(_.describe(_ => false)).toSeq)
-    Some(WorkId.of(coarse.of(), rows)).filter(_ => exact.reads == Reads.FILES)
+    Either.cond(exact.reads == Reads.FILES, WorkId.of(coarse.of(), rows), exact.cause)
+  }
+
+  /** A digest that leaves nothing out. Left: a part that it does not know. */
+  private[statement] def ofAll(parts: Seq[Any])(standIns: PartialFunction[Any, Any]): Either[String, String] = {
+    val exact = new StatementDigest(None, standIns = standIns)
+    val text = exact.of(parts)
+    Either.cond(exact.reads != Reads.UNVERSIONED, text, exact.cause)
   }
 
   /**

@@ -19,6 +19,7 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Manifest;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,8 @@ class ResumeTest {
     private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
     private static final Map<Setting, Integer> SIZES =
             Map.of(Setting.CORES, 3, Setting.BATCH_ROWS, 64, Setting.MIN_TASK_ROWS, 64);
+    private static final Query WINDOW =
+            new Query(JoinType.FULL, "l_k0 = r_k0 AND r_time BETWEEN l_time AND l_time + INTERVAL 30 DAY", "*");
     private static final JoinProgress NEVER_STARTS_OVER =
             (stage, fraction) -> assertThat(stage).doesNotStartWith("start over");
 
@@ -125,6 +128,50 @@ class ResumeTest {
         JoinReport report = trial.with(Setting.CORES, "" + cores).committed(JoinProgress.NONE);
 
         assertThat(written(report) < 1).isEqualTo(cores == 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KEYS_FIRST, never", "KEYS_FIRST, filter", "KEYS_FIRST, bits"})
+    void aJoinInAWindowThatDiesAtNineTenthsWritesAtMostAQuarterAgain(Setting path, String value) throws IOException {
+        Trial trial = trial(tables(0).writtenBy(spark), WINDOW).with(path, value);
+        stopAt(trial, "commit", ErrorCode.INTERRUPTED);
+        double rows = (double) Reference.rows(trial.tables(), WINDOW);
+        new UnfinishedWrite(trial.out()).keepRows(0.9 * rows);
+
+        assertThat(written(trial.committed(NEVER_STARTS_OVER))).isBetween(0.1, 0.25);
+    }
+
+    @Test
+    void aStreamedJoinRecordsAllButItsTablesRowsWithoutAPartner() {
+        Trial trial = trial(tables(0).writtenBy(spark), WINDOW).with(Setting.SHARED_TABLE, "right");
+        stopAt(trial, "commit", ErrorCode.INTERRUPTED);
+
+        JoinReport report = trial.committed(NEVER_STARTS_OVER);
+
+        assertThat(report.counts().resumed())
+                .isEqualTo(spark.read()
+                        .parquet(trial.out().toString())
+                        .where("l_id IS NOT NULL")
+                        .count());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WAVES, 2", "KEYS_FIRST, filter", "KEYS_FIRST, bits", "SHARED_TABLE, right"})
+    void anErrorOfTheConditionInFinishedRowsFailsTheRerun(Setting path, String value) {
+        Query failing = new Query(JoinType.FULL, "l_k0 = r_k0 AND r_id < l_id + l_id DIV (l_id - 3005)", "*");
+        Trial trial = trial(tables(0).writtenBy(spark), failing).with(path, value);
+        trial.spark().conf().set("spark.sql.ansi.enabled", true);
+        UnfinishedWrite write = new UnfinishedWrite(trial.out());
+        JoinProgress stop = failingAt(path == Setting.SHARED_TABLE ? "pad table" : "join 1", ErrorCode.INTERRUPTED);
+        double lastWave = path == Setting.WAVES ? 0.5 : 0;
+        assertThatThrownBy(() -> trial.committed((stage, done) -> stop.update(done > lastWave ? stage : "", done)))
+                .hasMessageContaining("stopped by the test");
+        assertThat(write.keep(1)).isPositive();
+
+        assertThatThrownBy(() -> trial.committed(NEVER_STARTS_OVER)).hasMessageContaining("Division by zero");
+
+        assertThat(trial.out()).doesNotExist();
+        assertThat(write.hasLeftovers()).isFalse();
     }
 
     @Test
@@ -221,7 +268,11 @@ class ResumeTest {
     }
 
     private static Trial trial(Tables tables, String columns) {
-        return Trial.of(spark, tables, new Query(JoinType.FULL, "l_k0 = r_k0", columns), SIZES)
+        return trial(tables, new Query(JoinType.FULL, "l_k0 = r_k0", columns));
+    }
+
+    private static Trial trial(Tables tables, Query query) {
+        return Trial.of(spark, tables, query, SIZES)
                 .with(Setting.SEED, "0")
                 .with(Setting.CLAIM_UNITS, "true")
                 .with(Setting.KEYS_FIRST, "never")

@@ -10,7 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -120,6 +126,59 @@ class RunIdTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "code, true",
+        "value, true",
+        "option, true",
+        "sample, true",
+        "with, true",
+        "rdd, false",
+        "broadcast, false",
+        "map, false"
+    })
+    void onlyAStatementThatIsProvablyTheSameIsSkipped(String difference, boolean isProvable) throws IOException {
+        write("monday", spark -> variant(spark, difference, 1), "append");
+        long first = count();
+        out = Files.move(out, folder.resolve("moved"));
+
+        assertThatThrownBy(() -> write("monday", spark -> variant(spark, difference, 2), "append"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        Runnable retry = () -> write("monday", spark -> variant(spark, difference, 1), "append");
+        if (isProvable) {
+            retry.run();
+        } else {
+            assertThatThrownBy(retry::run).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "cannot compare");
+        }
+
+        assertThat(count()).isPositive().isEqualTo(first);
+    }
+
+    @Test
+    void anotherOverwriteUnderAUsedIdRuns() throws IOException {
+        write("monday", spark -> variant(spark, "code", 1), "overwrite");
+        List<Path> first = files();
+        out = Files.move(out, folder.resolve("moved"));
+
+        write("monday", spark -> variant(spark, "code", 2), "overwrite");
+
+        assertThat(files()).isNotEqualTo(first);
+    }
+
+    @Test
+    void anOverwriteOfItsOwnCheckpointedRowsIsNotAppliedTwice() throws IOException {
+        write("sunday", JOIN, "overwrite");
+        Function<SparkSession, Dataset<Row>> raised = spark -> spark.read()
+                .parquet(out.toString())
+                .localCheckpoint()
+                .join(spark.table("r"), "b")
+                .selectExpr("a + 1 AS a", "b", "at", "day");
+        write("monday", raised, "overwrite");
+        out = Files.move(out, folder.resolve("moved"));
+
+        assertThatThrownBy(() -> write("monday", raised, "overwrite")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"append", "dynamic"})
     void aRetryThatHasFirstDroppedItsPartitionIsNotSkipped(String how) throws IOException {
         write("monday", JOIN, how);
@@ -149,8 +208,37 @@ class RunIdTest {
     }
 
     private void write(String id, String query, String how) {
-        session(id)
-                .sql(query)
+        write(id, spark -> spark.sql(query), how);
+    }
+
+    /** One of two joins that differ in nothing else. */
+    private Dataset<Row> variant(SparkSession spark, String difference, long which) {
+        Dataset<Row> source = spark.table("source");
+        Broadcast<Long> shared = new JavaSparkContext(spark.sparkContext()).broadcast(which);
+        UDF1<Long, Long> function = switch (difference) {
+            case "code" -> which == 1 ? value -> value + 1 : value -> value + 2;
+            case "value" -> value -> value + which;
+            case "broadcast" -> value -> value + shared.value();
+            default -> value -> value;
+        };
+        spark.udf().register("f", function, DataTypes.LongType);
+        Dataset<Row> side = switch (difference) {
+            case "option" ->
+                spark.read()
+                        .option("modifiedAfter", "200" + which + "-01-01T00:00:00")
+                        .parquet(folder.resolve("source").toString());
+            case "sample" -> source.sample(0.5, which);
+            case "with" ->
+                spark.sql("WITH s AS (SELECT * FROM source) SELECT * FROM s WHERE a BETWEEN 0 AND 90" + which);
+            case "rdd" -> spark.createDataFrame(source.where("a > " + which).rdd(), source.schema());
+            case "map" -> source.filter((FilterFunction<Row>) row -> row.size() > which);
+            default -> source;
+        };
+        return side.join(spark.table("r"), "k").selectExpr("f(a + b) AS c", "day");
+    }
+
+    private void write(String id, Function<SparkSession, Dataset<Row>> query, String how) {
+        query.apply(session(id))
                 .write()
                 .mode(how.replace("dynamic", "overwrite"))
                 .option("partitionOverwriteMode", how.equals("dynamic") ? how : "static")
