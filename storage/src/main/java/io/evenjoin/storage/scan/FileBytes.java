@@ -20,16 +20,23 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FutureDataInputStreamBuilder;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.util.functional.FutureIO;
 
 /**
- * The bytes of an open file. On an object store, each read is one request for just its range.
+ * The bytes of an open file. On an object store, each read is one request for just its range. So it is on HDFS, unless
+ * the {@link ReadPattern} is sequential.
  *
  * @param pinned the only version that the stream will read, if the store's client sees to that
  */
-record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned) implements Closeable {
+record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned, ReadPattern pattern)
+        implements Closeable {
     /** Fewer than the 50 connections that AWS's client has by default. */
     private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
+
+    FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned) {
+        this(stream, isObject, pinned, new ReadPattern());
+    }
 
     static FileBytes open(Path path, Configuration hadoop) throws IOException {
         FileSystem files = path.getFileSystem(hadoop);
@@ -55,7 +62,7 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersio
     }
 
     void read(long position, byte[] target, int offset, int length) throws IOException {
-        if (isObject) {
+        if (isObject || (stream instanceof HdfsDataInputStream && !pattern.continuesLongRun(position, length))) {
             stream.readFully(position, target, offset, length);
         } else {
             stream.seek(position);
