@@ -10,13 +10,17 @@ import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
 import io.evenjoin.storage.scan.CutCost;
 import io.evenjoin.storage.scan.Footer;
+import io.evenjoin.storage.scan.InputFile;
 import io.evenjoin.storage.scan.PageSizes;
 import io.evenjoin.storage.scan.PageSizes.Measured;
 import io.evenjoin.storage.scan.RowRange;
+import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
@@ -42,13 +46,14 @@ final class PageMeasurement {
 
     private final Tuning tuning;
     private final Inspector inspector;
-    private final List<RowRange> rowGroups = new ArrayList<>();
+    private final List<FileRows> doubtfulFiles = new ArrayList<>();
+    private final Map<InputFile, List<RowRange>> doubtfulGroups = new HashMap<>();
 
     /** At most what their pages take, uncompressed. */
     private long pageBytes;
 
-    /** The size of the other row groups. */
-    private long knownBytes;
+    /** The size of all row groups, by their footers. */
+    private final long statedBytes;
 
     private record Inspector(List<String> fields, long largeBytes, Broadcast<SerializableConfiguration> hadoop)
             implements Serializable {
@@ -60,13 +65,12 @@ final class PageMeasurement {
     PageMeasurement(
             List<Checked> files, List<String> fields, Tuning tuning, Broadcast<SerializableConfiguration> hadoop) {
         this.tuning = tuning;
-        long bytes = files.stream()
+        statedBytes = files.stream()
                 .flatMapToLong(file -> IntStream.range(0, file.rows().rowGroupBytes().length)
                         .filter(group -> !file.pruned().get(group))
                         .mapToLong(group -> file.rows().rowGroupBytes()[group]))
                 .sum();
-        inspector = new Inspector(fields, largeBytes(bytes), hadoop);
-        knownBytes = bytes;
+        inspector = new Inspector(fields, largeBytes(statedBytes), hadoop);
         files.forEach(this::addDoubtful);
     }
 
@@ -79,13 +83,14 @@ final class PageMeasurement {
     }
 
     List<Measured> onDriver() {
-        return sizesOf(ParquetScan.inParallel(merged(rowGroups), inspector::measure));
+        return sizesOf(ParquetScan.inParallel(merged(groupsOf(doubtfulFiles)), inspector::measure));
     }
 
     Measurement<List<Measured>> onWorkers(SparkContext spark, ScanListing listing, Consumer<List<Measured>> reader) {
+        List<RowRange> rowGroups = groupsOf(Splits.byHost(doubtfulFiles, whole -> listing.hosts(List.of(whole))));
         int count = Math.min(rowGroups.size(), tuning.cores());
         List<List<RowRange>> tasks = IntStream.range(0, count)
-                .mapToObj(task -> merged(rowGroups.subList(edge(task, count), edge(task + 1, count))))
+                .mapToObj(task -> merged(share(rowGroups, task, count)))
                 .toList();
         Inspector shipped = inspector;
         MappedRdd<RowRange, List<Measured>> stage =
@@ -109,6 +114,7 @@ final class PageMeasurement {
     private void addDoubtful(Checked file) {
         FileRows groups = file.rows();
         long fileRows = groups.rows();
+        List<RowRange> rowGroups = new ArrayList<>();
         long start = 0;
         for (int group = 0; group < groups.rowGroupRows().length; start += groups.rowGroupRows()[group++]) {
             Footer.Text text = file.text().get(group);
@@ -116,13 +122,22 @@ final class PageMeasurement {
             if (!file.pruned().get(group) && text.pageBytes() > 0 && (isLarge || text.mayBeFarLarger())) {
                 rowGroups.add(new RowRange(groups.file(), fileRows, start, start + groups.rowGroupRows()[group]));
                 pageBytes += text.pageBytes();
-                knownBytes -= groups.rowGroupBytes()[group];
             }
+        }
+        if (!rowGroups.isEmpty()) {
+            doubtfulFiles.add(groups);
+            doubtfulGroups.put(groups.file(), rowGroups);
         }
     }
 
-    private int edge(int task, int tasks) {
-        return (int) ((long) task * rowGroups.size() / tasks);
+    private List<RowRange> groupsOf(List<FileRows> files) {
+        return files.stream()
+                .flatMap(file -> doubtfulGroups.get(file.file()).stream())
+                .toList();
+    }
+
+    private static List<RowRange> share(List<RowRange> all, long task, int tasks) {
+        return all.subList((int) (task * all.size() / tasks), (int) ((task + 1) * all.size() / tasks));
     }
 
     /** Joins adjacent row groups, so that their file is opened once. */
@@ -150,14 +165,14 @@ final class PageMeasurement {
      */
     private List<Measured> sizesOf(List<List<Measured>> results) {
         List<Measured> groups = results.stream().flatMap(List::stream).toList();
-        long largeBytes = largeBytes(knownBytes
+        long largeBytes = largeBytes(statedBytes
                 + (long) groups.stream()
-                        .mapToDouble(group -> group.size().bytes())
+                        .mapToDouble(group -> group.size().bytes() - (double) group.statedBytes())
                         .sum());
         return groups.stream()
                 .map(group -> group.size().bytes() >= (double) largeBytes
                         ? group
-                        : new Measured(group.file(), group.rowGroup(), List.of(group.size())))
+                        : new Measured(group.file(), group.rowGroup(), group.statedBytes(), List.of(group.size())))
                 .toList();
     }
 }

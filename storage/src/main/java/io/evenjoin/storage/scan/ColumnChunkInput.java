@@ -52,6 +52,11 @@ final class ColumnChunkInput extends InputStream {
         readAheadBytes = HEADER_BYTES;
     }
 
+    /** Says that about so many bytes are needed next, and perhaps no others. */
+    void readAhead(long bytes) {
+        readAheadBytes = (int) Math.max(HEADER_BYTES, Math.min(usualReadAheadBytes, bytes));
+    }
+
     /** Returns the next bytes, which are valid until the next call. */
     ByteCursor take(int length) {
         fetch(length);

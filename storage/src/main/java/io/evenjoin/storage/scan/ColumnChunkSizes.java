@@ -57,6 +57,14 @@ final class ColumnChunkSizes {
      * Estimates dictionary-encoded values as the mean length of an entry for each row. Zero without a distinct count.
      */
     private static long byDictionary(ColumnMetaData chunk) {
+        long length = assumedLength(chunk);
+        return length == 0
+                ? 0
+                : length * (chunk.getNum_values() - chunk.getStatistics().getNull_count());
+    }
+
+    /** The length that {@link #decodedBytes} takes for each value of a dictionary, if the footer lacks their size. */
+    static long assumedLength(ColumnMetaData chunk) {
         if (!chunk.isSetDictionary_page_offset()
                 || !chunk.isSetStatistics()
                 || chunk.getStatistics().getDistinct_count() <= 0) {
@@ -67,8 +75,7 @@ final class ColumnChunkSizes {
                 chunk.getTotal_compressed_size() - (chunk.getData_page_offset() - chunk.getDictionary_page_offset());
         long meanLength = (chunk.getTotal_uncompressed_size() - dataBytes)
                 / chunk.getStatistics().getDistinct_count();
-        return Math.min(meanLength, plausibleLength(chunk))
-                * (chunk.getNum_values() - chunk.getStatistics().getNull_count());
+        return Math.min(meanLength, plausibleLength(chunk));
     }
 
     /**

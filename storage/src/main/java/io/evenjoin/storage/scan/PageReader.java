@@ -133,7 +133,7 @@ final class PageReader implements Pages, AutoCloseable {
 
     /** Reads the page that a column chunk begins with, if that is a dictionary of at most this size. It is valid until the next chunk is opened. */
     Optional<DecodedDictionary> dictionaryPage(int maxBytes) {
-        input.readLittleAhead();
+        input.readAhead(chunk.getData_page_offset() - Footer.startOf(chunk));
         PageHeader header = rowsLeft > 0 ? nextHeader() : new PageHeader();
         if (header.getType() != PageType.DICTIONARY_PAGE || header.getUncompressed_page_size() > maxBytes) {
             return Optional.empty();

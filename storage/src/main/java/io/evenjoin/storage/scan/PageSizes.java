@@ -42,8 +42,12 @@ public final class PageSizes {
     private final long largeBytes;
     private final Configuration hadoop;
 
-    /** The sizes of the consecutive parts of a row group. */
-    public record Measured(InputFile file, int rowGroup, List<Volume> parts) implements Serializable {
+    /**
+     * The sizes of the consecutive parts of a row group.
+     *
+     * @param statedBytes the row group's size by its footer
+     */
+    public record Measured(InputFile file, int rowGroup, long statedBytes, List<Volume> parts) implements Serializable {
         public Volume size() {
             return parts.stream().reduce(Volume.NONE, Volume::plus);
         }
@@ -59,7 +63,7 @@ public final class PageSizes {
     }
 
     /**
-     * Measures the row groups that begin in a range.
+     * Measures the row groups that begin in a range. It leaves out those of which it has learnt nothing new.
      *
      * @param largeBytes the size from which a row group or a page is divided
      */
@@ -96,7 +100,13 @@ public final class PageSizes {
         for (int index = 0; index < footer.rowGroups().size(); index++) {
             RowGroup group = footer.rowGroups().get(index);
             if (start >= range.fromRow() && start < range.toRow() && group.getNum_rows() > 0) {
-                measured.add(new Measured(range.file(), index, parts(group)));
+                List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+                long statedBytes =
+                        chunks.stream().mapToLong(PageSizes::estimate).sum();
+                List<Volume> parts = parts(group, chunks, statedBytes >= largeBytes);
+                if (parts.size() > 1 || Math.round(parts.get(0).bytes()) != statedBytes) {
+                    measured.add(new Measured(range.file(), index, statedBytes, parts));
+                }
             }
             start += group.getNum_rows();
         }
@@ -104,9 +114,7 @@ public final class PageSizes {
     }
 
     /** Bytes that the pages do not account for are assumed to be spread evenly. */
-    private List<Volume> parts(RowGroup group) {
-        List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
-        boolean isLarge = chunks.stream().mapToLong(PageSizes::estimate).sum() >= largeBytes;
+    private List<Volume> parts(RowGroup group, List<ColumnChunk> chunks, boolean isLarge) {
         // Several columns may be wide in the same rows.
         long largeChunk = largeBytes
                 / Math.max(1, chunks.stream().filter(PageSizes::isText).count());
@@ -141,7 +149,8 @@ public final class PageSizes {
             return List.of();
         }
         return RowWidths.of(file, footer, group, metadata, hadoop)
-                .filter(widths -> hasLargePage || widths.mayRepeatLongValues())
+                .filter(widths -> hasLargePage
+                        || widths.mayRepeatLongValues(matters ? 0 : ColumnChunkSizes.assumedLength(metadata)))
                 .map(widths -> widths.decode(largeChunk / PARTS_OF_LARGE))
                 .orElse(List.of());
     }

@@ -4,7 +4,6 @@ import io.evenjoin.core.batch.Volume;
 import io.evenjoin.storage.scan.Decoder.ByteRange;
 import io.evenjoin.storage.scan.ScanColumn.Kind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,8 +29,11 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
                 .map(column -> new RowWidths(file, footer.source(column).orElseThrow(), group, column, hadoop));
     }
 
-    /** Whether a few bytes of a page may stand for a long value: an id in a dictionary, or a prefix of the one before. */
-    boolean mayRepeatLongValues() {
+    /**
+     * Whether a few bytes of a page may stand for a long value: an id in a dictionary, or a prefix of the one before. A
+     * dictionary does not count if all its values have about the length that the caller has allowed for.
+     */
+    boolean mayRepeatLongValues(long assumedLength) {
         ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
         if (chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)) {
             return true;
@@ -39,10 +41,34 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
         try (Decompressor decompressor = new Decompressor(hadoop);
                 PageReader pages = new PageReader(decompressor)) {
             pages.open(file, source.element(), chunk);
-            return pages.dictionaryPage(Integer.MAX_VALUE).stream()
-                    .flatMapToLong(dictionary -> Arrays.stream(dictionary.entries(), 0, dictionary.size()))
-                    .anyMatch(entry -> ByteRange.length(entry) > MAX_SHORT_BYTES);
+            return pages.dictionaryPage(Integer.MAX_VALUE)
+                    .filter(RowWidths::mayHaveLongValues)
+                    .filter(dictionary -> hasUnexpectedLengths(dictionary, assumedLength))
+                    .isPresent();
         }
+    }
+
+    /** Most dictionaries end here. The loop runs before it is compiled, so it has no call and no branch. */
+    private static boolean mayHaveLongValues(DecodedDictionary dictionary) {
+        long[] entries = dictionary.entries();
+        long allBits = 0;
+        for (int entry = dictionary.size() - 1; entry >= 0; entry--) {
+            allBits |= entries[entry];
+        }
+        return ByteRange.length(allBits) > MAX_SHORT_BYTES;
+    }
+
+    private static boolean hasUnexpectedLengths(DecodedDictionary dictionary, long assumedLength) {
+        long[] entries = dictionary.entries();
+        int shortest = Integer.MAX_VALUE;
+        int longest = 0;
+        for (int entry = 0; entry < dictionary.size(); entry++) {
+            int length = ByteRange.length(entries[entry]);
+            shortest = Math.min(shortest, length);
+            longest = Math.max(longest, length);
+        }
+        return longest > MAX_SHORT_BYTES
+                && Math.max(longest - assumedLength, assumedLength - shortest) > MAX_SHORT_BYTES;
     }
 
     /** Returns the sizes of consecutive runs of rows. Each ends with the row that brings it to {@code partBytes}. */
