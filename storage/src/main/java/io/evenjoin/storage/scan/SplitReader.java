@@ -31,7 +31,9 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private long prefetchBytes = ChunkPrefetcher.SMALL_BUDGET_BYTES;
     private long leftInSplit;
 
+    private InputFile opened;
     private InputParquetFile file;
+    private Footer footer;
     private Iterator<RowGroup> groups;
     private long rowsToSkip;
     private long leftInRange;
@@ -197,13 +199,9 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     }
 
     private void openRange(RowRange range) {
-        closeFile();
-        file = new InputParquetFile(range.file(), hadoop);
-        Footer footer = file.footer()
-                .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == range.fileRows())
-                .orElseThrow(() -> file.changed(null));
-        early.openFile(file, footer);
-        late.openFile(file, footer);
+        if (file == null || !range.file().equals(opened)) {
+            openFile(range);
+        }
         file.announce(
                 () -> range.groupsAmong(footer.rowGroups()).stream()
                         .map(group -> List.of(early.spans(group), late.spans(group)))
@@ -212,6 +210,18 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         groups = footer.rowGroups().iterator();
         rowsToSkip = range.fromRow();
         leftInRange = range.rows();
+    }
+
+    private void openFile(RowRange range) {
+        closeFile();
+        opened = null;
+        file = new InputParquetFile(range.file(), hadoop);
+        footer = file.footer()
+                .filter(found -> Arrays.stream(found.rowGroupRows()).sum() == range.fileRows())
+                .orElseThrow(() -> file.changed(null));
+        early.openFile(file, footer);
+        late.openFile(file, footer);
+        opened = range.file();
     }
 
     private void closeFile() {

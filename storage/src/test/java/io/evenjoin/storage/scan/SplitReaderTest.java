@@ -218,6 +218,17 @@ class SplitReaderTest {
     }
 
     @Test
+    void opensAFileOnceForAllItsRanges() throws IOException {
+        write(100, id -> "text", builder -> builder);
+        List<RowRange> ranges = List.of(new RowRange(input(), 100, 60, 70), new RowRange(input(), 100, 20, 30));
+        try (SplitReader reader = new SplitReader(ranges, COLUMNS, LIMITS, hadoop)) {
+            assertThat(((LongColumn) reader.next().column(0)).values()).startsWith(60, 61);
+            Files.delete(file());
+            assertThat(((LongColumn) reader.next().column(0)).values()).startsWith(20, 21);
+        }
+    }
+
+    @Test
     void noticesAFileThatChangedAfterPlanning() throws IOException {
         write(100, id -> "text", builder -> builder);
         List<RowRange> planned = List.of(new RowRange(input(), 99, 0, 99));
