@@ -24,18 +24,18 @@ import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.util.functional.FutureIO;
 
 /**
- * The bytes of an open file. On an object store, each read is one request for just its range. So it is on HDFS, unless
- * the {@link ReadPattern} is sequential.
+ * The bytes of an open file. On an object store, each read is one request for just its range.
  *
  * @param pinned the only version that the stream will read, if the store's client sees to that
+ * @param hdfs null on any other file system
  */
-record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned, ReadPattern pattern)
+record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned, HdfsReader hdfs)
         implements Closeable {
     /** Fewer than the 50 connections that AWS's client has by default. */
     private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
 
     FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned) {
-        this(stream, isObject, pinned, new ReadPattern());
+        this(stream, isObject, pinned, stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null);
     }
 
     static FileBytes open(Path path, Configuration hadoop) throws IOException {
@@ -62,8 +62,10 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersio
     }
 
     void read(long position, byte[] target, int offset, int length) throws IOException {
-        if (isObject || (stream instanceof HdfsDataInputStream && !pattern.continuesLongRun(position, length))) {
+        if (isObject) {
             stream.readFully(position, target, offset, length);
+        } else if (hdfs != null) {
+            hdfs.read(position, target, offset, length);
         } else {
             stream.seek(position);
             stream.readFully(target, offset, length);
