@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.TaskMemory;
 import java.io.File;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +21,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.memory.MemoryConsumer;
+import org.apache.spark.memory.MemoryManager;
+import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.memory.TaskMemoryManager;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -29,6 +36,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** What running tasks do with an executor's disk, memory and cores, as seen by a function inside the join. */
@@ -127,6 +136,42 @@ class ExecutorResourcesTest {
                 .write()
                 .parquet(out + "/computed");
         assertThat(seenBytes().getMax()).isGreaterThan(bare + (4 << 20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void sparksOwnBuffersGetMemoryThoughWeHoldMoreThanATasksShare(int eighthsOfSorter) {
+        List<Long> granted = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1000L), 1)
+                .map(wanted -> {
+                    MemoryManager executor = SparkEnv.get().memoryManager();
+                    long eighth = executor.maxOnHeapStorageMemory() / 8;
+                    Sorter sorter = new Sorter(TaskContext.get().taskMemoryManager());
+                    Sorter ofLaterTask = new Sorter(new TaskMemoryManager(executor, -1));
+                    sorter.acquireMemory(1 + eighthsOfSorter * eighth);
+                    TaskMemory.reserve(TaskContext.get(), 5 * eighth);
+                    ofLaterTask.acquireMemory(1);
+                    long bytes = sorter.acquireMemory(wanted);
+                    sorter.spill();
+                    ofLaterTask.spill();
+                    return bytes;
+                })
+                .collect();
+
+        assertThat(granted).containsExactly(1000L);
+    }
+
+    private static final class Sorter extends MemoryConsumer {
+        Sorter(TaskMemoryManager task) {
+            super(task, MemoryMode.ON_HEAP);
+        }
+
+        @Override
+        public long spill(long bytes, MemoryConsumer trigger) {
+            long held = getUsed();
+            freeMemory(held);
+            return held;
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.shim;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.TaskContext;
@@ -10,15 +11,20 @@ import org.apache.spark.memory.MemoryMode;
 
 /**
  * Heap that is charged to Spark's memory manager until it is closed or the task ends. A task's memory manager is not
- * public. Our buffers are sized to what was granted and spill beyond it, so they have nothing to give back when Spark
- * asks.
+ * public. Our buffers are sized to what was granted and spill beyond it, or have the size that the data needs. So they
+ * have nothing to spill when Spark asks.
  */
 public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
     /** By task attempt, since one task runs many partitions under a coalesce. */
     private static final Map<Long, TaskMemory> MINIMUMS = new ConcurrentHashMap<>();
 
+    /** Each of Spark's own consumers may have a page, or this part of the task's memory, whatever we hold. */
+    private static final int LEAST_PART_OF_OTHERS = 8;
+
+    private final Thread owner = Thread.currentThread();
     private final TaskMetrics metrics;
     private long askedBytes;
+    private long cededBytes;
 
     private TaskMemory(TaskContext context) {
         super(context.taskMemoryManager(), MemoryMode.ON_HEAP);
@@ -59,16 +65,33 @@ public final class TaskMemory extends MemoryConsumer implements AutoCloseable {
      */
     public void growTo(long bytes) {
         if (bytes > askedBytes) {
-            acquireMemory(bytes - getUsed());
+            acquireMemory(bytes - cededBytes - getUsed());
             askedBytes = bytes;
             metrics.setPeakExecutionMemory(
                     Math.max(metrics.peakExecutionMemory(), taskMemoryManager.getMemoryConsumptionForThisTask()));
         }
     }
 
+    /**
+     * Cedes a part of the charge, though no heap, to a consumer that has next to nothing. A scan's pages may take the
+     * task's whole share, and Spark's shuffle writer would then fail the task.
+     */
     @Override
-    public long spill(long bytes, MemoryConsumer trigger) {
-        return 0;
+    public long spill(long bytes, MemoryConsumer trigger) throws IOException {
+        if (trigger instanceof TaskMemory || !owner.equals(Thread.currentThread())) {
+            return 0;
+        }
+        long least = Math.max(
+                taskMemoryManager.pageSizeBytes(),
+                taskMemoryManager.getMemoryConsumptionForThisTask() / LEAST_PART_OF_OTHERS);
+        if (trigger.getUsed() >= least) {
+            // Spark would do this last, and not ask us again. But it frees too little if the task's share has shrunk.
+            return trigger.spill(bytes, trigger);
+        }
+        long ceded = Math.min(bytes, getUsed());
+        freeMemory(ceded);
+        cededBytes += ceded;
+        return ceded;
     }
 
     @Override
