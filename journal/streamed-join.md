@@ -34,6 +34,9 @@ These are single cold runs at scale 1, on eight busy cores. They are the CPU sec
 
 The first three shuffled runs came before the footers' estimate of nested columns was corrected, and so had other splits. The collector took 1 to 4 s more with a table, nearly all in the kernel.
 
+**Records.** The table first had an array for each column. With all numbers, ids and null flags of a row in one record, gathering the 5 million partners of `labels` took 1.9 s instead of 3.3.
+On `enrichment`, whose partners lie in time order, it took 0.4 s either way.
+
 ## Wrong guesses
 
 - We took a row with a partner under a window to have about one. `look-back` was then streamed, and lost: each click was gathered and written beside several impressions.

@@ -1,5 +1,6 @@
 package io.evenjoin.core.stream;
 
+import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.DictionaryColumn;
@@ -7,89 +8,155 @@ import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.Words;
 import io.evenjoin.core.key.Key;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * One column of a {@link TableChunk}, in arrays of exactly its size. Its numbers, or its dictionary ids, take only as
- * many bytes each as their range needs.
+ * One column of a {@link TableChunk}. Its numbers or dictionary ids, in as many bytes as their range needs, and its null
+ * flags are fields of the chunk's records. So a row that is found at random costs one cache miss for all of them.
  *
- * @param numbers each less the {@code base}, in {@code width} bytes
+ * @param records shared by the chunk's columns, with {@code stride} bytes for each row
+ * @param numberAt where in a record the number is, less the {@code base}
+ * @param nullAt where the byte is that says whether it is null
+ * @param nullMask zero if no row is null, and then there is no such byte
  * @param offsets null if all texts have the {@code fixedLength}
- * @param nulls null if no row is
  */
 record StoredColumn(
-        byte[] numbers, int width, long mask, long base, int[] offsets, int fixedLength, byte[] text, boolean[] nulls) {
-    private static final byte[] NO_BYTES = new byte[BytesColumn.SLACK_BYTES];
-    private static final BytesColumn NO_TEXT = new BytesColumn(null, NO_BYTES, null, 0);
+        byte[] records,
+        int stride,
+        int numberAt,
+        long mask,
+        long base,
+        int nullAt,
+        int nullMask,
+        int[] offsets,
+        int fixedLength,
+        byte[] text) {
+    /** So many records stay in the first-level cache while one field after another is copied. */
+    static final int STEP_ROWS = 256;
 
-    /** @param column as a builder has made it, so that its text starts at zero */
-    static StoredColumn of(Column column, int rows, long[] scratch) {
-        boolean[] nulls = hasNulls(column.nulls(), rows) ? Arrays.copyOf(column.nulls(), rows) : null;
-        if (column instanceof LongColumn longs) {
-            return of(longs.values(), rows, NO_TEXT, nulls);
+    private static final BytesColumn NO_TEXT = new BytesColumn(null, new byte[BytesColumn.SLACK_BYTES], null, 0);
+
+    /** What one column needs of a record. */
+    private record Fields(long base, int width, boolean hasNulls) {
+        static Fields of(Column column, int rows, long[] scratch) {
+            long[] values = numbersOf(column, 0, rows, scratch);
+            long least = values == null ? 0 : values[0];
+            long greatest = least;
+            for (int row = 0; values != null && row < rows; row++) {
+                least = Math.min(least, values[row]);
+                greatest = Math.max(greatest, values[row]);
+            }
+            int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least) / Byte.SIZE;
+            return new Fields(least, width, any(column.nulls(), rows));
         }
-        if (column instanceof DictionaryColumn encoded) {
-            widen(encoded.ids(), rows, scratch);
-            return of(scratch, rows, trimmed(encoded.others(), rows), nulls);
+
+        int bytes() {
+            return width + (hasNulls ? 1 : 0);
         }
-        return of(scratch, 0, trimmed((BytesColumn) column, rows), nulls);
+    }
+
+    /** @param batch as a builder has made it, so that its texts start at zero. It has a row or more. */
+    static StoredColumn[] of(Batch batch, long[] scratch) {
+        int rows = batch.rows();
+        List<Fields> fields = batch.columns().stream()
+                .map(column -> Fields.of(column, rows, scratch))
+                .toList();
+        int stride = fields.stream().mapToInt(Fields::bytes).sum();
+        byte[] records = new byte[Math.toIntExact((long) rows * stride + Long.BYTES)];
+        StoredColumn[] stored = new StoredColumn[fields.size()];
+        for (int index = 0, at = 0;
+                index < stored.length;
+                at += fields.get(index++).bytes()) {
+            Fields own = fields.get(index);
+            BytesColumn text = textOf(batch.column(index), rows);
+            stored[index] = new StoredColumn(
+                    records,
+                    stride,
+                    at,
+                    Words.mask(own.width()),
+                    own.base(),
+                    at + own.width(),
+                    own.hasNulls() ? 1 : 0,
+                    text.offsets(),
+                    text.fixedLength(),
+                    text.bytes());
+        }
+        for (int from = 0; from < rows; from += STEP_ROWS) {
+            for (int index = 0; index < stored.length; index++) {
+                stored[index].pack(batch.column(index), from, Math.min(rows, from + STEP_ROWS), scratch);
+            }
+        }
+        return stored;
     }
 
     long number(int row) {
-        return base + (Words.get(numbers, row * width) & mask);
+        return base + (Words.get(records, row * stride + numberAt) & mask);
+    }
+
+    boolean isNull(int row) {
+        return (records[row * stride + nullAt] & nullMask) != 0;
     }
 
     int start(int row) {
         return offsets == null ? row * fixedLength : offsets[row];
     }
 
-    long heldBytes() {
-        return (long) numbers.length
-                + text.length
-                + (offsets == null ? 0L : (long) Integer.BYTES * offsets.length)
-                + (nulls == null ? 0 : nulls.length);
+    /** Its memory apart from the records. */
+    long textBytes() {
+        return text.length + (offsets == null ? 0L : (long) Integer.BYTES * offsets.length);
     }
 
+    /** Likewise leaves out the records' bytes. */
     long checksum() {
+        long layout = Key.mix(base + Key.mix(mask + nullMask));
+        return Key.mix(Key.mix(layout + Arrays.hashCode(offsets)) + crcOf(text));
+    }
+
+    static long crcOf(byte[] bytes) {
         CRC32C crc = new CRC32C();
-        crc.update(numbers);
-        crc.update(text);
-        long lengths = Key.mix((long) Arrays.hashCode(offsets) << Integer.SIZE ^ Arrays.hashCode(nulls));
-        return Key.mix(Key.mix(base + lengths) + crc.getValue());
+        crc.update(bytes);
+        return crc.getValue();
     }
 
-    private static StoredColumn of(long[] values, int count, BytesColumn text, boolean[] nulls) {
-        long least = count == 0 ? 0 : values[0];
-        long greatest = least;
-        for (int row = 0; row < count; row++) {
-            least = Math.min(least, values[row]);
-            greatest = Math.max(greatest, values[row]);
+    private void pack(Column column, int from, int to, long[] scratch) {
+        if (mask != 0) {
+            packNumbers(numbersOf(column, from, to, scratch), from, to);
         }
-        int width = Long.BYTES - Long.numberOfLeadingZeros(greatest - least) / Byte.SIZE;
-        byte[] numbers = width == 0 ? NO_BYTES : pack(values, count, least, width);
-        return new StoredColumn(
-                numbers, width, Words.mask(width), least, text.offsets(), text.fixedLength(), text.bytes(), nulls);
-    }
-
-    private static byte[] pack(long[] values, int count, long base, int width) {
-        byte[] packed = new byte[count * width + Long.BYTES];
-        for (int row = 0; row < count; row++) {
-            Words.put(packed, row * width, values[row] - base);
-        }
-        return packed;
-    }
-
-    private static void widen(int[] ids, int rows, long[] wide) {
-        for (int row = 0; row < rows; row++) {
-            wide[row] = ids[row];
+        if (nullMask != 0) {
+            packNulls(column.nulls(), from, to);
         }
     }
 
-    private static BytesColumn trimmed(BytesColumn values, int rows) {
-        int length = values.offsets()[rows];
-        if (length == 0) {
+    private void packNumbers(long[] values, int from, int to) {
+        for (int row = from, at = from * stride + numberAt; row < to; row++, at += stride) {
+            Words.put(records, at, Words.get(records, at) | (values[row] - base));
+        }
+    }
+
+    private void packNulls(boolean[] nulls, int from, int to) {
+        for (int row = from; row < to; row++) {
+            records[row * stride + nullAt] = (byte) Words.getBit(nulls, row);
+        }
+    }
+
+    /** Returns an array that has these rows' numbers or ids in their places, or null if the column has only text. */
+    private static long[] numbersOf(Column column, int from, int to, long[] scratch) {
+        if (column instanceof DictionaryColumn encoded) {
+            for (int row = from; row < to; row++) {
+                scratch[row] = encoded.ids()[row];
+            }
+            return scratch;
+        }
+        return column instanceof LongColumn longs ? longs.values() : null;
+    }
+
+    private static BytesColumn textOf(Column column, int rows) {
+        Column plain = column instanceof DictionaryColumn encoded ? encoded.others() : column;
+        if (!(plain instanceof BytesColumn values) || values.offsets()[rows] == 0) {
             return NO_TEXT;
         }
+        int length = values.offsets()[rows];
         byte[] bytes = Arrays.copyOf(values.bytes(), length + BytesColumn.SLACK_BYTES);
         Arrays.fill(bytes, length, bytes.length, (byte) 0);
         boolean varies = values.fixedLength() == BytesColumn.VARIABLE;
@@ -97,7 +164,7 @@ record StoredColumn(
                 varies ? Arrays.copyOf(values.offsets(), rows + 1) : null, bytes, null, values.fixedLength());
     }
 
-    private static boolean hasNulls(boolean[] nulls, int rows) {
+    private static boolean any(boolean[] nulls, int rows) {
         for (int row = 0; nulls != null && row < rows; row++) {
             if (nulls[row]) {
                 return true;

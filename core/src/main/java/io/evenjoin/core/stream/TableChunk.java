@@ -36,9 +36,7 @@ public final class TableChunk {
     final int[] partStarts;
 
     private TableChunk(JoinSpec spec, StreamPlan plan, Batch batch, KeyedRows keyed, long[] scratch) {
-        columns = batch.columns().stream()
-                .map(column -> StoredColumn.of(column, batch.rows(), scratch))
-                .toArray(StoredColumn[]::new);
+        columns = StoredColumn.of(batch, scratch);
         batch.sizeOfEachRow(scratch);
         rowBytes = new int[batch.rows()];
         Arrays.setAll(rowBytes, row -> (int) Math.min(Integer.MAX_VALUE, scratch[row]));
@@ -89,13 +87,14 @@ public final class TableChunk {
     long heldBytes() {
         return (long) ROW_OVERHEAD_BYTES * rows()
                 + (long) Integer.BYTES * partStarts.length
-                + Arrays.stream(columns).mapToLong(StoredColumn::heldBytes).sum();
+                + columns[0].records().length
+                + Arrays.stream(columns).mapToLong(StoredColumn::textBytes).sum();
     }
 
     long checksum() {
         return Arrays.stream(columns)
                 .mapToLong(StoredColumn::checksum)
-                .reduce(rows(), (sum, column) -> Key.mix(sum + column));
+                .reduce(StoredColumn.crcOf(columns[0].records()), (sum, column) -> Key.mix(sum + column));
     }
 
     private static int[] partStarts(KeyedRows keyed, int rows, int parts) {

@@ -16,8 +16,8 @@ import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Copies rows of a table into a batch, in arrays that it reuses. It belongs to one task. Each loop reads one array of
- * one column and hardly branches, so that its cache misses overlap.
+ * Copies rows of a table into a batch, in arrays that it reuses. It belongs to one task. Each loop reads one
+ * column and hardly branches, so that its cache misses overlap.
  */
 public final class TableGatherer {
     private static final int CACHES_PER_BATCH = 8;
@@ -28,13 +28,21 @@ public final class TableGatherer {
     private int[] starts = {};
     private long[] rowSizes = {};
 
-    /** The arrays of one column. Each is made when it is first needed. */
+    /** The arrays of one column. One that it does not need is null. */
     private static final class Target {
-        long[] numbers;
-        int[] ids;
-        int[] offsets;
-        boolean[] nulls;
+        final long[] numbers;
+        final int[] ids;
+        final int[] offsets;
+        final boolean[] nulls;
         byte[] text = new byte[BytesColumn.SLACK_BYTES];
+        boolean hasNulls;
+
+        Target(TableRows.TableColumn column, int rows) {
+            numbers = column.type() == ColumnType.LONG ? new long[rows] : null;
+            ids = column.dictionary() != null ? new int[rows] : null;
+            offsets = numbers == null ? new int[rows + 1] : null;
+            nulls = column.hasNulls() ? new boolean[rows] : null;
+        }
     }
 
     public TableGatherer(SharedTable table) {
@@ -50,7 +58,7 @@ public final class TableGatherer {
         this.table = table;
         this.wanted = wanted;
         targets = new Target[table.columns.size()];
-        Arrays.setAll(targets, column -> new Target());
+        Arrays.setAll(targets, column -> new Target(table.columns.get(column), starts.length));
     }
 
     /** The size at which a batch of gathered rows ends. */
@@ -64,10 +72,15 @@ public final class TableGatherer {
         if (starts.length < count) {
             starts = new int[Math.max(count, Math.min(2 * count, table.tuning.batchRows()))];
             rowSizes = new long[starts.length];
-            Arrays.setAll(targets, column -> new Target());
+            Arrays.setAll(targets, column -> new Target(table.columns.get(column), starts.length));
         }
         for (int i = from; i < to; i++) {
             rowSizes[i - from] = table.rowBytes(ids[i]);
+        }
+        for (int first = from; first < to; first += StoredColumn.STEP_ROWS) {
+            for (int index : wanted) {
+                gatherFields(index, ids, first, Math.min(to, first + StoredColumn.STEP_ROWS), from);
+            }
         }
         Column[] columns = new Column[targets.length];
         wanted.forEach(index -> columns[index] = gather(table.columns.get(index), targets[index], ids, from, to));
@@ -97,29 +110,34 @@ public final class TableGatherer {
         };
     }
 
-    private Column gather(TableRows.TableColumn column, Target target, int[] ids, int from, int to) {
-        if (column.hasNulls()) {
-            target.nulls = target.nulls == null ? new boolean[starts.length] : target.nulls;
+    /** @param origin the index among the ids of the batch's first row */
+    private void gatherFields(int column, int[] ids, int from, int to, int origin) {
+        StoredColumn[] chunks = table.columns.get(column).chunks();
+        Target target = targets[column];
+        if (target.nulls != null) {
+            target.hasNulls |= gatherNulls(chunks, ids, from, to, origin, target.nulls);
         }
-        boolean[] nulls =
-                column.hasNulls() && gatherNulls(column.chunks(), ids, from, to, target.nulls) ? target.nulls : null;
+        if (target.numbers != null) {
+            gatherNumbers(chunks, ids, from, to, origin, target.numbers);
+        }
+        if (target.ids != null) {
+            gatherIds(chunks, ids, from, to, origin, target.ids);
+        }
+    }
+
+    /** Adds the texts to the fields that have been gathered. */
+    private Column gather(TableRows.TableColumn column, Target target, int[] ids, int from, int to) {
+        boolean[] nulls = target.hasNulls ? target.nulls : null;
+        target.hasNulls = false;
         if (column.type() == ColumnType.LONG) {
-            target.numbers = target.numbers == null ? new long[starts.length] : target.numbers;
-            gatherNumbers(column.chunks(), ids, from, to, target.numbers);
             return new LongColumn(target.numbers, nulls);
         }
         BytesColumn text = gatherText(column, target, ids, from, to, nulls);
-        if (column.dictionary() == null) {
-            return text;
-        }
-        target.ids = target.ids == null ? new int[starts.length] : target.ids;
-        gatherIds(column.chunks(), ids, from, to, target.ids);
-        return new DictionaryColumn(column.dictionary(), target.ids, text);
+        return column.dictionary() == null ? text : new DictionaryColumn(column.dictionary(), target.ids, text);
     }
 
     private BytesColumn gatherText(
             TableRows.TableColumn column, Target target, int[] ids, int from, int to, boolean[] nulls) {
-        target.offsets = target.offsets == null ? new int[starts.length + 1] : target.offsets;
         if (column.fixedLength() == 0) {
             return new BytesColumn(target.offsets, target.text, nulls, 0);
         }
@@ -133,29 +151,26 @@ public final class TableGatherer {
         return new BytesColumn(target.offsets, target.text, nulls, length == 0 ? 0 : column.fixedLength());
     }
 
-    private static boolean gatherNulls(StoredColumn[] chunks, int[] ids, int from, int to, boolean[] nulls) {
+    private static boolean gatherNulls(
+            StoredColumn[] chunks, int[] ids, int from, int to, int origin, boolean[] nulls) {
         boolean any = false;
         for (int i = from; i < to; i++) {
-            boolean[] stored = chunks[ids[i] >>> TableChunk.ROW_BITS].nulls();
-            boolean isNull = false;
-            if (stored != null) {
-                isNull = stored[TableChunk.positionOf(ids[i])];
-            }
-            nulls[i - from] = isNull;
+            boolean isNull = chunks[ids[i] >>> TableChunk.ROW_BITS].isNull(TableChunk.positionOf(ids[i]));
+            nulls[i - origin] = isNull;
             any |= isNull;
         }
         return any;
     }
 
-    private static void gatherNumbers(StoredColumn[] chunks, int[] ids, int from, int to, long[] numbers) {
+    private static void gatherNumbers(StoredColumn[] chunks, int[] ids, int from, int to, int origin, long[] numbers) {
         for (int i = from; i < to; i++) {
-            numbers[i - from] = chunks[ids[i] >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(ids[i]));
+            numbers[i - origin] = chunks[ids[i] >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(ids[i]));
         }
     }
 
-    private static void gatherIds(StoredColumn[] chunks, int[] ids, int from, int to, int[] dictionaryIds) {
+    private static void gatherIds(StoredColumn[] chunks, int[] ids, int from, int to, int origin, int[] dictionaryIds) {
         for (int i = from; i < to; i++) {
-            dictionaryIds[i - from] =
+            dictionaryIds[i - origin] =
                     (int) chunks[ids[i] >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(ids[i]));
         }
     }

@@ -50,7 +50,7 @@ final class TableRows {
         for (int chunk = 0; chunk < chunks.length; chunk++) {
             stored[chunk] = chunks[chunk].columns[index];
             fixedLength = stored[chunk].fixedLength() == fixedLength ? fixedLength : BytesColumn.VARIABLE;
-            hasNulls |= stored[chunk].nulls() != null;
+            hasNulls |= stored[chunk].nullMask() != 0;
         }
         return new TableColumn(type, dictionary, stored, fixedLength, hasNulls);
     }
