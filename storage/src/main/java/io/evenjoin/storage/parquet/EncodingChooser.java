@@ -26,7 +26,7 @@ import org.apache.parquet.column.ColumnDescriptor;
 final class EncodingChooser {
     private static final double EXTRA_SIZE = 0.07;
     /** What it costs to send, encrypt and store a byte of a result that is not on a local disk. See journal/price-of-a-byte.md. */
-    private static final double NANOS_PER_REMOTE_BYTE = 20;
+    private static final double NANOS_PER_REMOTE_BYTE = 30;
 
     private static final int TYPICAL_BUFFERS_PER_CHUNK = 32;
     private static final int MIN_BUFFERS_PER_CHUNK = 4;
@@ -56,12 +56,9 @@ final class EncodingChooser {
     private final SharedChoices shared = new SharedChoices();
     private int writers = 1;
 
-    /**
-     * @param version2 whether the encodings that came with version 2 of Parquet may be used
-     * @param savesBytes see {@link FileOptions}
-     */
-    EncodingChooser(PageEncoder encoder, boolean version2, boolean savesBytes) {
-        this.nanosPerByte = savesBytes ? NANOS_PER_REMOTE_BYTE : 0;
+    /** @param version2 whether the encodings that came with version 2 of Parquet may be used */
+    EncodingChooser(PageEncoder encoder, boolean version2) {
+        this.nanosPerByte = encoder.savesBytes() ? NANOS_PER_REMOTE_BYTE : 0;
         this.encoder = encoder;
         this.version2 = version2;
     }

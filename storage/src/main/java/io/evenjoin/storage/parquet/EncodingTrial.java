@@ -166,7 +166,7 @@ final class EncodingTrial {
             attempt(ValueEncoding.PLAIN, Effort.SEARCH_AND_HUFFMAN);
             attempt(ValueEncoding.DELTA, Effort.NONE);
             boolean tooWide = encoder.bodyEncoding() == ValueEncoding.PLAIN;
-            attempt(ValueEncoding.DELTA_IN_WHOLE_BYTES, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
+            attemptInWholeBytes(ValueEncoding.DELTA_IN_WHOLE_BYTES, DictionaryCost.NONE);
             if (tooWide && rows.isExpanded()) {
                 // In a sorted column, only the steps between the sample's windows may be too wide.
                 sample.clear();
@@ -190,8 +190,19 @@ final class EncodingTrial {
                     rows.hasCycles() ? Effort.THOROUGH_SEARCH : Effort.KNOWN_MATCHES,
                     Effort.SEARCH,
                     Effort.SEARCH_AND_HUFFMAN);
+            if (encoder.savesBytes() && values.is(PrimitiveTypeName.INT64)) {
+                attempt(ValueEncoding.PLAIN, Effort.KNOWN_MATCHES_AND_HUFFMAN);
+            }
         } else {
             attemptBinaries(ValueEncoding.PLAIN);
+        }
+    }
+
+    private void attemptInWholeBytes(ValueEncoding encoding, DictionaryCost cost) {
+        if (encoder.savesBytes()) {
+            attempt(encoding, cost, Effort.KNOWN_MATCHES, Effort.KNOWN_MATCHES_AND_HUFFMAN, Effort.SEARCH_AND_HUFFMAN);
+        } else {
+            attempt(encoding, cost, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
         }
     }
 
@@ -363,7 +374,7 @@ final class EncodingTrial {
         } else {
             attempt(ValueEncoding.DICTIONARY, cost, Effort.SEARCH_AND_HUFFMAN);
         }
-        attempt(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, cost, Effort.KNOWN_MATCHES, Effort.SEARCH_AND_HUFFMAN);
+        attemptInWholeBytes(ValueEncoding.DICTIONARY_IN_WHOLE_BYTES, cost);
         return true;
     }
 

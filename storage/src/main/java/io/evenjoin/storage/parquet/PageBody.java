@@ -30,6 +30,8 @@ final class PageBody {
     private int matches;
     private int matchedBytes;
     private int valuesStart;
+    private int numbersStart;
+    private int lowBytes;
 
     ByteList literals() {
         return literals;
@@ -68,6 +70,21 @@ final class PageBody {
         valuesStart = literals.size();
     }
 
+    /** Says that plain 64-bit integers follow, with these {@link HighBytes#lowBytes}. */
+    void startNumbers(int low) {
+        numbersStart = literals.size();
+        lowBytes = low;
+    }
+
+    int numbersStart() {
+        return numbersStart;
+    }
+
+    /** Zero unless the body has numbers whose high bytes are to be matched. */
+    int lowBytes() {
+        return lowBytes;
+    }
+
     /** Appends a match to the literals so far. */
     void addMatch(int length, int distance) {
         matchedBytes = Math.addExact(matchedBytes, length);
@@ -83,6 +100,7 @@ final class PageBody {
         matches = 0;
         matchedBytes = 0;
         valuesStart = 0;
+        lowBytes = 0;
     }
 
     private void append(int length, int distance) {

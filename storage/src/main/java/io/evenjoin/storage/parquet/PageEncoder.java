@@ -23,6 +23,7 @@ final class PageEncoder implements AutoCloseable {
     record DataPage(Page page, Encoding encoding, long rows, int entries, int nulls) {}
 
     private final PageCompressor compressor;
+    private final boolean savesBytes;
     private final PageBody body = new PageBody();
     private final ByteList out = body.literals();
     private final BinaryEncoder binaries = new BinaryEncoder();
@@ -55,8 +56,14 @@ final class PageEncoder implements AutoCloseable {
 
     private IndexList previousPage = new IndexList();
 
-    PageEncoder(boolean snappy) {
-        compressor = new PageCompressor(snappy);
+    PageEncoder(FileOptions options) {
+        compressor = new PageCompressor(options.snappy());
+        savesBytes = options.savesBytes() && !options.snappy();
+    }
+
+    /** See {@link FileOptions}. Snappy's pages are made from zstd's, and would gain nothing by more work on those. */
+    boolean savesBytes() {
+        return savesBytes;
     }
 
     PageCompressor compressor() {
@@ -277,6 +284,9 @@ final class PageEncoder implements AutoCloseable {
         if (values.is(PrimitiveTypeName.BOOLEAN)) {
             writePlainBooleans(values.numbers(), indexes, count);
         } else if (values.areNumbers()) {
+            if (savesBytes && values.is(PrimitiveTypeName.INT64)) {
+                body.startNumbers(HighBytes.lowBytes(values.min(), values.max()));
+            }
             WholeByteEncoder.writePlain(values, indexes, count, repeats, body);
         } else {
             binaries.write(values, indexes, count, values.width() == 0, withMatches, body);

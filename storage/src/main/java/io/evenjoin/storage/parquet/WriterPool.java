@@ -36,9 +36,8 @@ public final class WriterPool implements AutoCloseable {
         this.layout = layout;
         this.limits = limits;
         this.maxWriters = maxWriters;
-        this.pageEncoder = new PageEncoder(layout.options().snappy());
-        this.chooser = new EncodingChooser(
-                pageEncoder, layout.allowsVersion2Encodings(), layout.options().savesBytes());
+        this.pageEncoder = new PageEncoder(layout.options());
+        this.chooser = new EncodingChooser(pageEncoder, layout.allowsVersion2Encodings());
     }
 
     /** The memory that a pool of that many writers needs. */

@@ -38,6 +38,8 @@ final class ZstdFrames {
     private static final int MAX_CONTENT_BYTES = MAX_BLOCK_BYTES - 64;
 
     private final ZstdLiterals literals = new ZstdLiterals();
+    private final ZstdSequences sequences = new ZstdSequences();
+    private final HighBytes highBytes = new HighBytes();
 
     interface Target {
         void write(byte[] bytes, int from, int length);
@@ -80,10 +82,29 @@ final class ZstdFrames {
             }
             to = from + Math.min(limit - matched, (end < body.matches() ? places[end] : allLiterals) - from);
             int headerAt = out.extend(BLOCK_HEADER_BYTES);
-            literals.write(body.literals().array(), from, to, huffman, out);
-            ZstdSequences.write(body, first, end, from, out);
+            if (body.lowBytes() == 0 || !writeNumbers(body, from, to, first, end, huffman, out)) {
+                literals.write(body.literals().array(), from, to, huffman, out);
+                sequences.clear();
+                for (int match = first, at = from; match < end; at = places[match++]) {
+                    sequences.add(places[match] - at, body.lengths()[match], body.distances()[match], 1);
+                }
+                sequences.write(out);
+            }
             endCompressedBlock(headerAt, to == allLiterals && end == body.matches(), out);
         }
+    }
+
+    /** Writes a block by {@link HighBytes}. Returns false, and writes nothing, unless that is smaller than its literals. */
+    private boolean writeNumbers(PageBody body, int from, int to, int first, int end, boolean huffman, ByteList out) {
+        int start = out.size();
+        sequences.clear();
+        ByteList rest = highBytes.match(body, from, to, first, end, sequences);
+        literals.write(rest.array(), 0, rest.size(), huffman, out);
+        sequences.writeFitted(out);
+        if (out.size() - start >= to - from) {
+            out.truncate(start);
+        }
+        return out.size() > start;
     }
 
     /**
@@ -102,17 +123,20 @@ final class ZstdFrames {
             writeBlockHeader(type, header >>> 3, false, out);
             out.write(frame.array(), at, size);
         }
+        ZstdSequences copy = new ZstdSequences();
         for (int blocks = blocksOf(copiedBytes), left = copiedBytes; blocks > 0; blocks--) {
             int length = left / blocks;
-            writeCopy(period, length, blocks == 1, out);
+            writeCopy(copy, period, length, blocks == 1, out);
             left -= length;
         }
     }
 
-    private static void writeCopy(int distance, int length, boolean last, ByteList out) {
+    private static void writeCopy(ZstdSequences copy, int distance, int length, boolean last, ByteList out) {
         int headerAt = out.extend(BLOCK_HEADER_BYTES);
         out.write(ZstdLiterals.NONE);
-        ZstdSequences.writeOne(length, distance, out);
+        copy.clear();
+        copy.add(0, length, distance, 1);
+        copy.write(out);
         endCompressedBlock(headerAt, last, out);
     }
 

@@ -3,8 +3,8 @@ package io.evenjoin.storage.parquet;
 import java.util.Arrays;
 
 /**
- * Writes the sequences of a zstd block (RFC 8878, section 3.1.1.3.2). Each says how many literals come next, and then
- * how many bytes to copy from how far back. They are few, so the format's predefined distributions will do.
+ * Collects and writes the sequences of a zstd block (RFC 8878, section 3.1.1.3.2). Each says how many literals come next, and then
+ * how many bytes to copy from how far back. Equal ones in a row are held once.
  */
 final class ZstdSequences {
     private static final int MIN_MATCH_BYTES = 3;
@@ -16,8 +16,15 @@ final class ZstdSequences {
     private static final int SAME_DISTANCE = 1;
 
     private static final int OFFSET_BIAS = 3;
-    private static final int MAX_SEQUENCE_BYTES = 10;
+    private static final int MAX_SEQUENCE_BYTES = 11;
+
+    // How a block states one of its three codes.
     private static final int PREDEFINED = 0;
+    private static final int ONE_SYMBOL = 1;
+    private static final int DESCRIBED = 2;
+
+    /** The literal length, the match length less its minimum, the offset, and how often the sequence occurs. */
+    private static final int FIELDS = 4;
 
     private static final Lengths LITERAL_LENGTHS = new Lengths(
             16,
@@ -69,55 +76,109 @@ final class ZstdSequences {
         }
     }
 
-    private ZstdSequences() {}
+    private final IntList fields = new IntList();
+    private int count;
+    private int latestDistance;
 
-    /** Writes the body's matches {@code [first, end)}, for a block that begins at that literal. */
-    static void write(PageBody body, int first, int end, int fromLiteral, ByteList out) {
-        write(body.places(), body.lengths(), body.distances(), first, end, fromLiteral, out);
+    void clear() {
+        fields.truncate(0);
+        count = 0;
+        latestDistance = 0;
     }
 
-    /** Writes one match without literals. */
-    static void writeOne(int length, int distance, ByteList out) {
-        write(new int[1], new int[] {length}, new int[] {distance}, 0, 1, 0, out);
+    /** Adds a sequence that many times, which may be none. */
+    void add(int literals, int length, int distance, int times) {
+        if (times > 0) {
+            append(literals, length, distance, 1);
+        }
+        if (times > 1) {
+            append(literals, length, distance, times - 1);
+        }
     }
 
-    private static void write(
-            int[] places, int[] lengths, int[] distances, int from, int to, int fromLiteral, ByteList out) {
-        writeCount(to - from, out);
-        if (to == from) {
+    /** Writes them in the format's predefined codes, which suit a few. */
+    void write(ByteList out) {
+        writeCount(count, out);
+        if (count > 0) {
+            out.write(PREDEFINED);
+            encode(LITERAL_LENGTHS.symbols, OFFSETS, MATCH_LENGTHS.symbols, out);
+        }
+    }
+
+    /** Writes them in codes of their own, in which a sequence that is nearly always the same takes next to no bits. */
+    void writeFitted(ByteList out) {
+        writeCount(count, out);
+        if (count == 0) {
             return;
         }
-        out.write(PREDEFINED);
-        BitWriter bits = new BitWriter(out, (to - from + 1L) * MAX_SEQUENCE_BYTES);
+        int[] literals = new int[LITERAL_LENGTHS.extraBits.length];
+        int[] copied = new int[MATCH_LENGTHS.extraBits.length];
+        int[] offsets = new int[Integer.SIZE];
+        int[] all = fields.array();
+        for (int at = 0; at < fields.size(); at += FIELDS) {
+            literals[LITERAL_LENGTHS.symbolOf(all[at])] += all[at + 3];
+            copied[MATCH_LENGTHS.symbolOf(all[at + 1])] += all[at + 3];
+            offsets[ZstdFrames.highestBit(all[at + 2])] += all[at + 3];
+        }
+        FseEncoder[] codes = {FseEncoder.fitting(literals), FseEncoder.fitting(offsets), FseEncoder.fitting(copied)};
+        int modes = 0;
+        for (FseEncoder code : codes) {
+            modes = (modes | (code.hasOneSymbol() ? ONE_SYMBOL : DESCRIBED)) << 2;
+        }
+        out.write(modes);
+        for (FseEncoder code : codes) {
+            code.describe(out);
+        }
+        encode(codes[0], codes[1], codes[2], out);
+    }
+
+    private void append(int literals, int length, int distance, int times) {
+        // Whether a distance is the same is hard to predict, so there is no branch on it.
+        int differs = (distance ^ latestDistance) | (literals - 1) >>> 31;
+        int at = fields.extend(FIELDS);
+        int[] all = fields.array();
+        all[at] = literals;
+        all[at + 1] = length - MIN_MATCH_BYTES;
+        all[at + 2] = SAME_DISTANCE + ((distance + OFFSET_BIAS - SAME_DISTANCE) & -differs >> 31);
+        all[at + 3] = times;
+        count += times;
+        latestDistance = distance;
+    }
+
+    private void encode(FseEncoder literalsCode, FseEncoder offsetCode, FseEncoder copiedCode, ByteList out) {
+        BitWriter bits = new BitWriter(out, (count + 1L) * MAX_SEQUENCE_BYTES);
+        int[] all = fields.array();
         int literalsStep = 0;
         int copiedStep = 0;
         int offsetStep = 0;
-        for (int i = to - 1; i >= from; i--) {
-            int literals = places[i] - (i == from ? fromLiteral : places[i - 1]);
-            int copied = lengths[i] - MIN_MATCH_BYTES;
-            // Whether a distance is the same is hard to predict, so there is no branch on it.
-            int differs = i == from ? 1 : (distances[i] ^ distances[i - 1]) | (literals - 1) >>> 31;
-            int offset = SAME_DISTANCE + ((distances[i] + OFFSET_BIAS - SAME_DISTANCE) & -differs >> 31);
-            int literalsSymbol = LITERAL_LENGTHS.symbolOf(literals);
-            int copiedSymbol = MATCH_LENGTHS.symbolOf(copied);
-            int offsetSymbol = ZstdFrames.highestBit(offset);
-            offsetStep = OFFSETS.step(offsetSymbol, offsetStep);
-            copiedStep = MATCH_LENGTHS.symbols.step(copiedSymbol, copiedStep);
-            literalsStep = LITERAL_LENGTHS.symbols.step(literalsSymbol, literalsStep);
-            if (i < to - 1) {
-                FseEncoder.write(offsetStep, bits);
-                FseEncoder.write(copiedStep, bits);
-                FseEncoder.write(literalsStep, bits);
+        boolean isLast = true;
+        for (int at = fields.size() - FIELDS; at >= 0; at -= FIELDS) {
+            int literalsSymbol = LITERAL_LENGTHS.symbolOf(all[at]);
+            int copiedSymbol = MATCH_LENGTHS.symbolOf(all[at + 1]);
+            int offsetSymbol = ZstdFrames.highestBit(all[at + 2]);
+            int literalsBits = LITERAL_LENGTHS.extraBits[literalsSymbol];
+            int lengthBits = literalsBits + MATCH_LENGTHS.extraBits[copiedSymbol];
+            long extra = LITERAL_LENGTHS.extraValue(literalsSymbol, all[at])
+                    | MATCH_LENGTHS.extraValue(copiedSymbol, all[at + 1]) << literalsBits
+                    | (all[at + 2] - (1L << offsetSymbol)) << lengthBits;
+            for (int times = all[at + 3]; times > 0; times--) {
+                offsetStep = offsetCode.step(offsetSymbol, offsetStep);
+                copiedStep = copiedCode.step(copiedSymbol, copiedStep);
+                literalsStep = literalsCode.step(literalsSymbol, literalsStep);
+                if (!isLast) {
+                    FseEncoder.write(offsetStep, copiedStep, literalsStep, bits);
+                }
+                if (lengthBits + offsetSymbol > Integer.SIZE) {
+                    bits.flush();
+                }
+                bits.add(extra, lengthBits + offsetSymbol);
                 bits.flush();
+                isLast = false;
             }
-            bits.add(LITERAL_LENGTHS.extraValue(literalsSymbol, literals), LITERAL_LENGTHS.extraBits[literalsSymbol]);
-            bits.add(MATCH_LENGTHS.extraValue(copiedSymbol, copied), MATCH_LENGTHS.extraBits[copiedSymbol]);
-            bits.add(offset - (1 << offsetSymbol), offsetSymbol);
-            bits.flush();
         }
-        MATCH_LENGTHS.symbols.writeState(copiedStep, bits);
-        OFFSETS.writeState(offsetStep, bits);
-        LITERAL_LENGTHS.symbols.writeState(literalsStep, bits);
+        copiedCode.writeState(copiedStep, bits);
+        offsetCode.writeState(offsetStep, bits);
+        literalsCode.writeState(literalsStep, bits);
         bits.finish();
     }
 

@@ -98,6 +98,33 @@ class EncodingsTest {
         result.assertExact();
     }
 
+    /** Listed once, in stretches that repeat, and in a tile; with and without nulls. */
+    @ParameterizedTest
+    @CsvSource({"-3000000000, 33", "0, 35", "1798761600000000, 37", "1798761600000000, 41"})
+    void wideIntegersAreSmallerWhereBytesAreDear(long min, int bits) throws Exception {
+        int rows = 4000;
+        SampleResult sample = new SampleResult(List.of(
+                field(ColumnKind.LONG, rows, row -> "" + (min + random.nextLong(1L << bits))),
+                field(ColumnKind.LONG, rows, row -> row % 9 == 0 ? null : "" + (min + random.nextLong(1L << bits)))));
+        sample.addPairs(
+                IntStream.range(0, rows).toArray(),
+                IntStream.range(0, rows).map(row -> RowPairs.PADDING).toArray());
+        sample.addPairs(
+                IntStream.range(0, 2 * rows)
+                        .map(i -> i / 128 * 64 + i % 64)
+                        .map(row -> row % rows)
+                        .toArray(),
+                new int[2 * rows]);
+        sample.addTile(rows, 3, random);
+        ResultLayout dear = sample.layout().with(FileOptions.DEFAULT.savingBytes());
+        Path other = folder.resolve("dear");
+
+        ReadBack result = new ReadBack(sample, other, sample.write(other, dear, dear.limits()));
+
+        result.assertExact();
+        assertThat(result.bytes()).isLessThan(write(sample, dear.limits()).bytes() * 95 / 100);
+    }
+
     /** Stretches of every length repeat from near and far, across the blocks of each encoding, and with nulls among them. */
     @ParameterizedTest
     @EnumSource(names = {"PLAIN", "DICTIONARY_IN_WHOLE_BYTES", "DELTA_IN_WHOLE_BYTES", "DELTA_LENGTHS"})

@@ -20,7 +20,8 @@ class RoundTripTest {
     void readersSeeTheRowsThatTheOutputBatchesRepresent(int seed, @TempDir Path folder) throws Exception {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         SampleResult sample = SampleResult.random(random);
-        new ReadBack(sample, folder, sample.write(folder, randomLimits(random))).assertExact();
+        ResultLayout layout = seed % 3 == 0 ? sample.layout().with(FileOptions.DEFAULT.savingBytes()) : sample.layout();
+        new ReadBack(sample, folder, sample.write(folder, layout, randomLimits(random))).assertExact();
     }
 
     @ParameterizedTest(name = "seed {0}")

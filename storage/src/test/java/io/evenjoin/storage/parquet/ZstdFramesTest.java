@@ -76,11 +76,7 @@ class ZstdFramesTest {
             for (int size = upTo(20, random), distance = 1; content.size() < size; ) {
                 addLiterals(upTo(literalBits, random), bytes, body, content);
                 distance = random.nextBoolean() ? distance : 1 + upTo(20, random) % content.size();
-                int length = PageBody.MIN_MATCH_BYTES + upTo(matchBits, random);
-                body.addMatch(length, distance);
-                for (int i = 0; i < length; i++) {
-                    content.write(content.array()[content.size() - distance]);
-                }
+                addMatch(PageBody.MIN_MATCH_BYTES + upTo(matchBits, random), distance, body, content);
             }
             addLiterals(upTo(literalBits, random), bytes, body, content);
             frame.truncate(0);
@@ -89,6 +85,57 @@ class ZstdFramesTest {
 
             assertContent(content);
         }
+    }
+
+    /** Ranges of every width, at any place and with either sign, among repeats of whole numbers. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void highBytesReadBack(int seed) throws IOException {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        ZstdFrames frames = new ZstdFrames();
+        for (int page = 0; page < 2; page++) {
+            PageBody body = new PageBody();
+            ByteList content = new ByteList();
+            addLiterals(1 + upTo(18, random), random::nextInt, body, content);
+            long range = 1L << random.nextInt(48);
+            long min = random.nextBoolean() ? -random.nextLong(range) : random.nextLong() >> 1;
+            body.startNumbers(HighBytes.lowBytes(min, min + range));
+            int newBits = random.nextInt(17);
+            int repeatBits = random.nextInt(17);
+            for (int numbers = 0, most = upTo(17, random); numbers <= most; ) {
+                for (int left = upTo(newBits, random); left > 0 || numbers == 0; left--, numbers++) {
+                    // Bounds affect only the size.
+                    long number = random.nextInt(5000) == 0 ? random.nextLong() : min + random.nextLong(range);
+                    body.literals().writeNumber(number, Long.BYTES);
+                    content.writeNumber(number, Long.BYTES);
+                }
+                int repeated = 1 + upTo(repeatBits, random);
+                addMatch(Long.BYTES * repeated, Long.BYTES * (1 + upTo(17, random) % numbers), body, content);
+                numbers += repeated;
+            }
+            addLiterals(upTo(5, random), random::nextInt, body, content);
+            frame.truncate(0);
+
+            frames.write(body, seed % 2 > 0, frame);
+
+            assertContent(content);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.25, 4.85", "1, 5.1", "30, 5.7"})
+    void timesInMillisecondsTakeFewBytes(double days, double bytesEach) {
+        long first = 1_798_761_600_000_000L;
+        long millis = (long) (days * 86_400_000);
+        PageBody body = new PageBody();
+        body.startNumbers(HighBytes.lowBytes(first, first + 1000 * millis));
+        new Random(1)
+                .longs(50_000, 0, millis)
+                .forEach(at -> body.literals().writeNumber(first + 1000 * at, Long.BYTES));
+
+        new ZstdFrames().write(body, true, frame);
+
+        assertThat(frame.size() / 50_000.0).isLessThan(bytesEach);
     }
 
     @Test
@@ -125,6 +172,13 @@ class ZstdFramesTest {
             int next = bytes.getAsInt();
             body.literals().write(next);
             content.write(next);
+        }
+    }
+
+    private static void addMatch(int length, int distance, PageBody body, ByteList content) {
+        body.addMatch(length, distance);
+        for (int i = 0; i < length; i++) {
+            content.write(content.array()[content.size() - distance]);
         }
     }
 
