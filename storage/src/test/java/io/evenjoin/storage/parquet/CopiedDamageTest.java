@@ -40,7 +40,6 @@ import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Tag;
@@ -209,8 +208,8 @@ class CopiedDamageTest {
 
     private Path input(CompressionCodecName codec, boolean dictionaries, boolean checksums, int pageRows, String text)
             throws IOException {
-        Path file = folder.resolve("input");
-        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+        Path file = folder.resolve("written");
+        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new org.apache.hadoop.fs.Path(file.toUri()))
                 .withConf(HADOOP)
                 .withType(SCHEMA)
                 .withCompressionCodec(codec)
@@ -235,6 +234,7 @@ class CopiedDamageTest {
                 writer.write(row);
             }
         }
-        return file;
+        // This leaves Hadoop's file of checksums behind, which would find all damage by itself.
+        return Files.move(file, folder.resolve("input"));
     }
 }
