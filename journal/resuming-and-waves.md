@@ -63,6 +63,9 @@ The look-back on 16 machines recorded nothing. Its `+ INTERVAL` can overflow, so
 but only asked that some of its cases resume. Leaving the accumulator out is safe, since a rerun evaluates those columns on all rows again and so counts the same errors; a test has the failing row in finished work.
 The new test then found a second cause: `BETWEEN` has an id that differs each time that it is analysed. A write that cannot be resumed now logs the reason.
 
+At the default settings, three logs still recorded nothing: `look-back`, `bid-requests` and `decoy` have under five million rows, though each took 20 to 42 s on one busy core.
+A job now also counts as large with fifty million values.
+
 ## Limits
 
 - A streamed join does not record its stage `pad table`. In a test whose table had 45% of the result as unpaired rows, the rerun wrote those again. The table fits in memory, which bounds that work.

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.profile.Profile;
@@ -25,8 +26,10 @@ import org.apache.spark.sql.internal.SQLConf;
 public final class Resumption<R> {
     private static final Duration LONG_JOB = Duration.ofSeconds(10);
 
-    /** A job with fewer rows is slow only because it has waited for something. */
+    /** A job with fewer rows and values is slow only because it has waited for something. */
     private static final long MIN_ROWS = 5_000_000;
+
+    private static final long MIN_VALUES = 10 * MIN_ROWS;
 
     /** An attempt may take up to twice its part, so at most a sixth of the stage is in open files. */
     private static final int STEPS = 12;
@@ -42,7 +45,7 @@ public final class Resumption<R> {
     private final Mode mode;
     private final JoinSpec spec;
     private final long startNanos;
-    private final long rows;
+    private final boolean isLarge;
     private final List<R> unrecorded = new ArrayList<>();
     private Optional<KeysFirstPlan> keysFirst = Optional.empty();
     private Optional<StreamPlan> stream = Optional.empty();
@@ -67,7 +70,10 @@ public final class Resumption<R> {
         this.spec = spec;
         this.startNanos = startNanos;
         recordedNanos = startNanos;
-        rows = profile.rows().left() + profile.rows().right();
+        Both<Long> rows = profile.rows();
+        Both<Double> values = Both.of(
+                side -> (double) rows.on(side) * spec.columnTypes().on(side).size());
+        isLarge = rows.left() + rows.right() >= MIN_ROWS || values.left() + values.right() >= MIN_VALUES;
     }
 
     Optional<FinishedWork> earlier() {
@@ -106,7 +112,7 @@ public final class Resumption<R> {
     }
 
     boolean mayRecord() {
-        return record.isPresent() && (mode == Mode.ALWAYS || rows >= MIN_ROWS);
+        return record.isPresent() && (mode == Mode.ALWAYS || isLarge);
     }
 
     /** See {@link io.evenjoin.core.round.Stages#recordedSteps}. */
