@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.FailableFunction;
 
 /** A batch's driver in a process of its own. Closing it kills the process. */
 final class DriverProcess implements AutoCloseable {
@@ -21,9 +22,13 @@ final class DriverProcess implements AutoCloseable {
     private final Process process;
 
     DriverProcess(Night night, String lines) throws IOException {
+        this(night, own -> own.start(lines));
+    }
+
+    DriverProcess(Night night, FailableFunction<Night, Process, IOException> start) throws IOException {
         this.night = night;
         earlierCommits = commits();
-        process = night.start(lines);
+        process = start.apply(night);
     }
 
     /** Returns a moment after one of its first commits has begun, or once it has ended with nothing left to do. */
@@ -39,6 +44,13 @@ final class DriverProcess implements AutoCloseable {
                     .as(Files.readString(night.work().path("log")))
                     .isZero();
         }
+    }
+
+    void awaitItsOwnPause() throws IOException {
+        await().atMost(PATIENCE).ignoreExceptions().until(() -> !process.isAlive() || isStopped());
+        assertThat(process.isAlive())
+                .as(Files.readString(night.work().path("log")))
+                .isTrue();
     }
 
     /** A local disk keeps a paused process's locks. Without their files, it behaves as HDFS does after a minute. */

@@ -37,11 +37,16 @@ record Night(Workspace work) {
 
     /** Starts the same as {@link #run} in a process of its own, whose output goes to the file {@code log}. */
     Process start(String lines) throws IOException {
+        return start(arguments(lines, CHECKPOINT));
+    }
+
+    /** Likewise, for any command. */
+    Process start(List<String> arguments) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-        command.addAll(arguments(lines, CHECKPOINT));
+        command.addAll(arguments);
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(work.path("log").toFile())

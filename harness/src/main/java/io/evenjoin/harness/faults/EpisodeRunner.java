@@ -16,6 +16,7 @@ import io.evenjoin.harness.faults.schedule.Scenario;
 import io.evenjoin.harness.faults.schedule.Submission;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,8 @@ import java.util.stream.IntStream;
  * </pre>
  */
 record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Path logFolder, Episode episode) {
+    private static final Duration LEASE = Duration.ofMinutes(1);
+
     /** Returns whether the cluster became healthy again. */
     boolean run() throws IOException, InterruptedException {
         CountDownLatch over = new CountDownLatch(1);
@@ -77,8 +80,13 @@ record EpisodeRunner(Cluster cluster, Reference reference, Recorder recorder, Pa
     }
 
     /** Jobs take turns. The first must have the first turn, or the others would be over before its faults. */
-    private List<RunningJob> submitOthersBehind(RunningJob first) throws IOException {
+    private List<RunningJob> submitOthersBehind(RunningJob first) throws IOException, InterruptedException {
         first.await(episode.scenario() == Scenario.OVERWRITE_RACE ? InjectionPoint.START : InjectionPoint.PROFILE);
+        if (episode.scenario() == Scenario.TAKEOVER) {
+            PlannedFault fault = episode.plannedFaults().get(0);
+            first.await(fault.point());
+            Thread.sleep(fault.delay().plus(LEASE).toMillis());
+        }
         List<RunningJob> jobs = new ArrayList<>(List.of(first));
         for (Submission submission :
                 episode.submissions().subList(1, episode.submissions().size())) {

@@ -59,7 +59,7 @@ record FaultGenerator(RandomChoices random, Setup setup, List<String> clients) {
                         random.oneOf(List.of(KILL, KILL, TERMINATE, FREEZE, PARTITION, DEAFEN)),
                         clients.get(0),
                         anyHold()));
-            case SECOND_DRIVER -> List.of(onWritingDriver());
+            case SECOND_DRIVER, TAKEOVER -> List.of(onWritingDriver());
             case COORDINATOR -> List.of(onCoordinator());
             case MAJORITY -> List.of(onMajority(minority, LASTING));
             case BRIEF_MAJORITY -> List.of(onMajority(minority, briefHold()));

@@ -55,7 +55,9 @@ public enum Scenario {
      * Every client runs the same command. The first one's driver is killed, paused or cut off once it has written some
      * rows. It wakes while the next one runs, or after that has committed.
      */
-    SECOND_DRIVER(0);
+    SECOND_DRIVER(0),
+    /** Likewise, but the others begin only as the first one's lease expires, so that they can take its work over. */
+    TAKEOVER(0);
 
     private final int weight;
 

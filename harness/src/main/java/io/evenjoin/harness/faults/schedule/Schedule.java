@@ -46,7 +46,7 @@ public final class Schedule {
                 clients.stream()
                         .map(client -> intoNew(client, SubmitMode.FOLDER, calmQuery()))
                         .toList();
-            case SECOND_DRIVER -> {
+            case SECOND_DRIVER, TAKEOVER -> {
                 Submission first = intoNew(clients.get(0), SubmitMode.FOLDER, calmQuery());
                 yield clients.stream()
                         .map(client -> new Submission(client, first.mode(), first.query(), first.out(), false))
