@@ -32,7 +32,18 @@ and reported success: a function's code, a reader's options and an RDD's rows. S
 A part that it does not know gives the statement no identity, so its retry gets an error and is never skipped. A function counts with the bytes of its classes, since two shells give their lambdas the same names.
 The statement's number in its application was considered again as a proof for RDDs. Two applications under one id both have a first statement, so it proves nothing.
 
+## Writes that evenjoin's writer does not take
+
+The id once had no effect on these, so a retry added their rows again although the user had set it. That included every append without a join, and the inserts of a statement that has several.
+
+| option | outcome |
+| --- | --- |
+| A marker in the table's folder, made before the statement runs. | Not built. Most retries follow a failure in the middle of a statement, and the marker cannot say whether that had committed. |
+| Spark's writer with evenjoin's commit, as a batch has it. | Chosen for appends to folders and tables of files. It showed that this path failed under Kryo, in a batch too. |
+| Delta's `txnAppId`, or a property of Iceberg's snapshot. | Not built. Each stays after the rows are deleted, so a retry that first deletes the day would skip its append and lose it. That needs a walk through the later commits. Iceberg's property would not fence a woken driver either. |
+| Refuse the statement in its first run. | Chosen for all other appends, `MERGE` and `UPDATE`. The user learns of it while writing the job, and not in a retry. |
+
 ## Limits
 
-Only evenjoin's own commit knows the id. A write of a join is therefore taken whatever its size, but a statement that Spark or a table format commits runs again in a retry. So does an overwrite on an object store.
+An overwrite that Spark or a table format commits runs again in a retry, and so does one on an object store. If it reads its own table, it applies its change twice.
 A later overwrite of the folder removes the id with the rows.

@@ -11,6 +11,7 @@ import io.evenjoin.spark.plan.{AddInFixedPoint, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.RerunRules
 import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
+import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.SqlRules
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import io.evenjoin.spark.warmup.WarmUp
@@ -45,7 +46,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |         5 KeepRerunOurs, PinInputVersions,      The query has its final shape, so it is known whose write it is.
  *      |           and the table formats' rules          Only the inputs of evenjoin's write are pinned.
  *      v
- *   planner      6 the table formats' strategies         Spark takes the first plan that a strategy offers,
+ *   planner      6 RunIdStrategy, the table formats'     Spark takes the first plan that a strategy offers,
  *      |           ReplaceTableStrategy                  so special writes come before the general one.
  *      |           EvenJoinStrategy
  *      |           PartialAggregationStrategy, AsOfJoins
@@ -84,6 +85,7 @@ private object EvenJoinRules {
 
     SqlRules.settleWrite(extensions) // 5
 
+    extensions.injectPlannerStrategy(_ => RunIdStrategy)
     injectTableFormats(extensions) // The end of 5, and the start of 6 and 7.
 
     SqlRules.plan(extensions) // 6

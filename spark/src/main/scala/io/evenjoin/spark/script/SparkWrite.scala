@@ -25,8 +25,10 @@ import scala.jdk.CollectionConverters._
  *
  * @param write analysed, and not optimized
  * @param id names the statement in the manifest
+ * @param unsafe makes that error from its reason
  */
-private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsRelationCommand, val target: FolderTarget, id: String) {
+private final class SparkWrite(
+    spark: ClassicSession, write: InsertIntoHadoopFsRelationCommand, val target: FolderTarget, id: String, unsafe: String => Exception) {
   private val job = {
     val nothing = new InputDescription("", 0, 0, "")
     new JobDescription(nothing, nothing, Map(WriteRequest.SQL -> "INSERT", WriteRequest.STATEMENT -> id).asJava)
@@ -37,11 +39,11 @@ private final class SparkWrite(spark: ClassicSession, write: InsertIntoHadoopFsR
       val found = target.output(spark)
       found.preview(job, ifExists)
       found
-    } catch { case refusal: EvenJoinException if refusal.code.kind == USER => throw Script.unsafe(refusal.problem.stripSuffix(".")) }
+    } catch { case refusal: EvenJoinException if refusal.code.kind == USER => throw unsafe(refusal.problem.stripSuffix(".")) }
 
   if (write.fileFormat.getClass != classOf[ParquetFileFormat] || write.bucketSpec.nonEmpty) {
-    if (output.isInstanceOf[CommitterOutput]) throw Script.unsafe("it is on an object store, and is not plain Parquet")
-    if (write.bucketSpec.nonEmpty && write.catalogTable.exists(DDLUtils.isHiveTable)) throw Script.unsafe("it is bucketed in Hive's way")
+    if (output.isInstanceOf[CommitterOutput]) throw unsafe("it is on an object store, and is not plain Parquet")
+    if (write.bucketSpec.nonEmpty && write.catalogTable.exists(DDLUtils.isHiveTable)) throw unsafe("it is bucketed in Hive's way")
   }
 
   /** @param precondition may throw, just before the commit changes what a reader sees */

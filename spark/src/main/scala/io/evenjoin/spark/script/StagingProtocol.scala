@@ -1,6 +1,7 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.rows.JavaSerialized
 import io.evenjoin.spark.write.PartitionText
 import io.evenjoin.storage.commit.{FileKind, StagingArea, StagingFolder}
 import io.evenjoin.storage.parquet.{DataFile, NewFile}
@@ -29,7 +30,7 @@ private final class StagingProtocol(staging: StagingArea, constantFolder: String
   override def setupJob(job: JobContext): Unit = ()
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit =
-    winners = tasks.flatMap(_.obj.asInstanceOf[Array[DataFile]])
+    winners = tasks.flatMap(_.obj.asInstanceOf[JavaSerialized[Array[DataFile]]].deserialize())
 
   override def abortJob(job: JobContext): Unit = ()
 
@@ -38,7 +39,8 @@ private final class StagingProtocol(staging: StagingArea, constantFolder: String
   override def newTaskTempFile(task: TaskAttemptContext, folder: Option[String], name: FileNameSpec): String =
     s"${StagingFileSystem.SCHEME}:/${TaskFiles.ofThisTask.add(folder.getOrElse(""), name.suffix)}"
 
-  override def commitTask(task: TaskAttemptContext): TaskCommitMessage = new TaskCommitMessage(TaskFiles.ofThisTask.written.toArray)
+  override def commitTask(task: TaskAttemptContext): TaskCommitMessage =
+    new TaskCommitMessage(new JavaSerialized[Array[DataFile]](TaskFiles.ofThisTask.written.toArray))
 
   override def abortTask(task: TaskAttemptContext): Unit = ()
 }

@@ -51,7 +51,7 @@ final class StatementRun private[script] (statement: Statement) {
 
   private lazy val inSpark: Option[SparkWrite] = write.filter(_ => join.isLeft).map { found =>
     val optimized = ReadWholeCommits.planning(write)(execution.get.optimizedPlan).asInstanceOf[InsertIntoHadoopFsRelationCommand]
-    new SparkWrite(spark, found, FolderTarget.ofAnyFormat(optimized, once), record.identity)
+    new SparkWrite(spark, found, FolderTarget.ofAnyFormat(optimized, Some(once)), record.identity, Script.unsafe)
   }
 
   private lazy val target: Option[WriteTarget] = join.toOption.map(_.target).orElse(inSpark.map(_.target))

@@ -100,5 +100,5 @@ object DirectWrite {
   private val Submitted = TreeNodeTag[Baseline]("evenjoin.baseline")
 
   /** Whether an earlier plan of the command was our write. */
-  private[sql] def wasOurs(command: LogicalPlan): Boolean = command.getTagValue(Submitted).nonEmpty
+  private[spark] def wasOurs(command: LogicalPlan): Boolean = command.getTagValue(Submitted).nonEmpty
 }

@@ -61,11 +61,7 @@ final class FolderTarget private (
 
   private lazy val receipt = runId.map { id =>
     val change = Seq(write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
-    // One statement may have several inserts.
-    val written = RunningStatement.analyzed(spark).toSeq.flatMap(_.collect {
-      case own: InsertIntoHadoopFsRelationCommand if own.outputPath == write.outputPath && own.staticPartitions == write.staticPartitions => own.query
-    })
-    new RunReceipt(spark, id, query, written.headOption.filter(_ => written.size == 1), change, hadoop, root)
+    new RunReceipt(spark, id, query, RunningStatement.asAnalysed(spark, write).map(_.query), change, hadoop, root)
   }
 
   /** An overwrite on an object store cannot be completed, and simply runs again. */
@@ -333,8 +329,8 @@ object FolderTarget extends SQLConfHelper {
   }
 
   /** The target of a write whose files Spark's writer makes, so that only the commit is ours. */
-  def ofAnyFormat(write: InsertIntoHadoopFsRelationCommand, once: Once): FolderTarget =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, Some(once))
+  def ofAnyFormat(write: InsertIntoHadoopFsRelationCommand, once: Option[Once]): FolderTarget =
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once)
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.plan.{EvenJoinHint, LateJoins, UnbuiltScans}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.storage.commit.RerunPolicy
+import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.expressions.{Exists, ListQuery, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, JoinHint, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -19,10 +20,11 @@ object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand
         if LateJoins.mayJoin(write.query) && mayBeSparks(write) && (hasRunId || FolderTarget.hasInterruptedRun(write)) =>
-      def isFirstRun = hasRunId && !FolderTarget.hasInterruptedRun(write) && !FolderTarget.hasReceipt(write)
+      // An append with a run id gets our commit with either writer.
+      def isSafe = hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || FolderTarget.hasReceipt(write)))
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       (hinted.toSeq :+ write).find(isOurs)
-        .getOrElse(if (isFirstRun || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
+        .getOrElse(if (isSafe || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
     case _ => plan
   }
 

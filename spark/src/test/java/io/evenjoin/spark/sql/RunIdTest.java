@@ -83,8 +83,10 @@ class RunIdTest {
         assertThat(count()).isEqualTo((how.equals("append") ? 3 : 2) * rows);
     }
 
-    @Test
-    void onlyItsOwnIdCompletesAnInterruptedAppend() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"auto", "never"})
+    void onlyItsOwnIdCompletesAnInterruptedAppend(String joins) throws IOException {
+        mode = joins;
         Path obstacle = Files.createFile(Files.createDirectory(out).resolve("day=2"));
         assertThatThrownBy(() -> write("monday", JOIN, "append")).hasMessageContaining("[COMMIT_UNKNOWN]");
         Files.delete(obstacle);
@@ -151,6 +153,40 @@ class RunIdTest {
         }
 
         assertThat(count()).isPositive().isEqualTo(first);
+    }
+
+    @Test
+    void eachInsertOfAStatementIsKnownByItsOwnQuery() {
+        SparkSession spark = session("monday");
+        String one = TestSessions.tableFor(spark, "SELECT 1L AS v");
+        String other = TestSessions.tableFor(spark, "SELECT 1L AS v");
+        String statement =
+                "WITH j AS (SELECT a, b FROM l JOIN r USING (k)) FROM j INSERT INTO %s SELECT a INSERT INTO %s SELECT b + %d";
+        spark.sql(statement.formatted(one, other, 1));
+
+        assertThatThrownBy(() -> spark.sql(statement.formatted(one, other, 2)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(List.of(spark.table(one).count(), spark.table(other).count()))
+                .containsOnly(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "json"})
+    void anAppendWithoutAJoinTakesEffectOnce(String format) {
+        SparkSession spark = session("monday");
+        String table = "plain_" + format;
+        spark.sql("CREATE TABLE " + table + " USING " + format + " PARTITIONED BY (day) AS SELECT a, 7L AS day FROM l");
+        for (String id : List.of("monday", "monday", "tuesday")) {
+            spark.conf().set(Setting.RUN_ID.key(), id);
+            spark.sql("WITH s AS (SELECT a, day FROM l) INSERT INTO " + table + " SELECT * FROM s");
+            spark.sql("INSERT INTO " + table + " PARTITION (day = 9) VALUES (1)");
+        }
+
+        assertThat(spark.table(table).count()).isEqualTo(3 * 2000 + 2);
+        assertThatThrownBy(() ->
+                        spark.table("l").write().format(format).mode("append").saveAsTable("missing"))
+                .hasMessageContaining("must be created first");
     }
 
     @Test

@@ -22,6 +22,7 @@ import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,31 @@ abstract class WriteContract extends CommitContract {
         FileUtils.deleteDirectory(folder);
         warehouse = folder.toString();
         lake = new Lake(format(), warehouse, Map.of());
+    }
+
+    @Test
+    void aRunIdRefusesWhatARetryWouldApplyAgain() {
+        SparkSession retried = lake.newSession();
+        retried.conf().set(Setting.RUN_ID.key(), "monday");
+        Lake.Table table = lake.table("with_run_id");
+        retried.sql(table.text("CREATE TABLE $t $using AS SELECT a FROM l"));
+        retried.sql(table.text("INSERT OVERWRITE $t SELECT 5"));
+
+        for (String statement : List.of(
+                "INSERT INTO $t SELECT a " + JOIN,
+                "UPDATE $t SET a = a + 1",
+                "MERGE INTO $t USING r ON false WHEN NOT MATCHED THEN INSERT (a) VALUES (b)")) {
+            assertThatThrownBy(() -> retried.sql(table.text(statement)), "%s", statement)
+                    .hasMessageContaining("[UNSUPPORTED_WRITE]");
+        }
+        assertThatThrownBy(() -> retried.sql("SELECT a FROM l")
+                        .write()
+                        .format(table.text("$using").split(" ", -1)[1])
+                        .mode("append")
+                        .saveAsTable(table.name))
+                .hasMessageContaining("[UNSUPPORTED_WRITE]");
+
+        assertThat(Lake.sorted(retried.table(table.name))).containsExactly("{\"a\":5}");
     }
 
     @Test
