@@ -4,7 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.failure.JobMonitor
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
 import io.evenjoin.spark.sql.{DirectWrite, FolderTarget, WritePolicy}
 import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.Baseline
@@ -74,7 +74,7 @@ final case class AppendOnce(write: InsertIntoHadoopFsRelationCommand) extends Le
   override def run(spark: SparkSession): Seq[Row] = {
     val analysed = RunningStatement.asAnalysed(spark, write).getOrElse(throw RunIdStrategy.refusal("it inserts twice into one target"))
     val target = FolderTarget.ofAnyFormat(write, None)
-    val files = new SparkWrite(classicSession(spark), analysed, target, target.idOfRun.get, RunIdStrategy.refusal)
+    val files = new SparkWrite(spark.asInstanceOf[ClassicSession], analysed, target, target.idOfRun.get, RunIdStrategy.refusal)
     val manifest =
       try target.finishInterrupted().map(_.manifest)
         .getOrElse(files.run(Baseline.NOTHING, new JobMonitor(spark), JoinProgress.NONE, () => target.beforeCommit()))
