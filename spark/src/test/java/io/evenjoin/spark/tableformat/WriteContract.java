@@ -53,6 +53,40 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void aRunIdTellsARetryOnANewerVersionFromALoadOfAChosenOne(@TempDir File folder) {
+        SparkSession retried = lake.newSession();
+        retried.conf().set(Setting.RUN_ID.key(), "monday");
+        Lake.Table table = lake.table("under_run_id");
+        lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 1 AS a"));
+        File first = new File(folder, "first");
+        retried.table(table.name).write().mode("append").parquet(first.getPath());
+        lake.stock.sql(table.text("INSERT INTO $t VALUES (2)"));
+        retried.catalog().refreshTable(table.name);
+        // In another place, the result is as new to this application as to any other.
+        File out = new File(folder, "moved");
+        assertThat(first.renameTo(out)).isTrue();
+
+        retried.table(table.name).write().mode("append").parquet(out.getPath());
+        long version = format() == Format.DELTA
+                ? 1
+                : lake.stock
+                        .sql(table.text("SELECT max(snapshot_id) FROM $t.snapshots"))
+                        .first()
+                        .getLong(0);
+        assertThatThrownBy(() -> retried.read()
+                        .option(
+                                format() == Format.DELTA || SparkLine.isAtLeast("4.0") ? "versionAsOf" : "snapshot-id",
+                                version)
+                        .table(table.name)
+                        .write()
+                        .mode("append")
+                        .parquet(out.getPath()))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(retried.read().parquet(out.getPath()).count()).isOne();
+    }
+
+    @Test
     void aRunIdRefusesWhatARetryWouldApplyAgain() {
         SparkSession retried = lake.newSession();
         retried.conf().set(Setting.RUN_ID.key(), "monday");
