@@ -33,7 +33,8 @@ public enum ErrorCode {
             "An earlier run of the statement was interrupted, and this run could be its rerun or a new load. Or a `join` that replaces its own input was repeated."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
     UNSUPPORTED_WRITE(
-            USER, "A write cannot use evenjoin's writer and commit, and it has a run id or `spark.evenjoin.onWriteFallback` is `fail`."),
+            USER,
+            "A write cannot use evenjoin's writer and commit, and it has a run id or `spark.evenjoin.onWriteFallback` is `fail`."),
 
     RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),
 
