@@ -7,9 +7,12 @@ import io.evenjoin.spark.plan.JoinPolicy.{Decision, cores}
 import io.evenjoin.spark.plan.StockJoin.{alreadyExchanged, broadcast, hasBucketedSide}
 import io.evenjoin.spark.settings.Setting
 import org.apache.spark.sql.catalyst.SQLConfHelper
-import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.planning.PhysicalOperation
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.catalyst.plans.{LeftOuter, RightOuter}
-import org.apache.spark.sql.catalyst.trees.TreePattern.JOIN
+import org.apache.spark.sql.catalyst.trees.TreePattern.{JOIN, PLAN_EXPRESSION}
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import scala.collection.compat._
 
 /**
@@ -34,6 +37,14 @@ private object Benefit extends SQLConfHelper {
   private val LargeProductOfBroadcast = 64
 
   private val MinCoresForRepeatedTries = 16
+
+  /** Spark takes longer to decode so much Parquet than our extra stages take. See journal/logs-through-sql.md. */
+  private val LongScanBytesPerCore = 16L << 20
+
+  private val MinCoresOfLongScan = 8
+
+  /** With four columns of numbers, Spark's selective join took less CPU than ours. */
+  private val MinColumnsOfLongScan = 12
 
   /** For a join whose rows go to Spark's operators. */
   def underSparksOperators(join: Join): Decision =
@@ -105,7 +116,7 @@ private object Benefit extends SQLConfHelper {
 
   private def isLarge(join: Join): Boolean = join.children.map(JoinSizes.likelyBytes).sum >= minBytes
 
-  private def tooSmallToWrite(join: Join): Option[Fallback] = broadcast(join).filterNot(_ => writesAllOfOneTable(join)).orElse {
+  private def tooSmallToWrite(join: Join): Option[Fallback] = broadcast(join).filterNot(_ => beatsBroadcast(join)).orElse {
     if (!isLarge(join)) Some(SMALL_JOIN.because(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})"))
     else Option.when(!WholeStatements.areTaken && hasBucketedSide(join))(KEY_PARTITIONING.because("a side is already bucketed by the key"))
   }
@@ -119,9 +130,24 @@ private object Benefit extends SQLConfHelper {
     !TagReusedPartitioning.isGroupedByKey(join) && alreadyExchanged(join).orElse(broadcast(join)).isEmpty && isLarge(join)
 
   /**
-   * Whether a broadcast join keeps every row of its large side, so that there is much to write. An inner join may keep
-   * few, and Spark's would then be hard to beat. A lookup over another join leaves the write to that one.
+   * Whether a broadcast join has much to write, because it keeps every row of its large side, or much to decode. A lookup
+   * over another join leaves the write to that one.
    */
-  private def writesAllOfOneTable(join: Join): Boolean =
-    (join.joinType == LeftOuter || join.joinType == RightOuter) && !join.children.exists(_.containsPattern(JOIN))
+  private def beatsBroadcast(join: Join): Boolean = !join.children.exists(_.containsPattern(JOIN)) &&
+    (join.joinType == LeftOuter || join.joinType == RightOuter || join.children.exists(isLongScan(_, join)))
+
+  /**
+   * Spark decodes every column of every row, and our reader only the keys of a row without a partner. A subquery may
+   * prune partitions by Spark's broadcast, which would save more.
+   */
+  private def isLongScan(side: LogicalPlan, join: Join): Boolean = side match {
+    case PhysicalOperation(columns, _, table: LogicalRelation)
+        if columns.size >= MinColumnsOfLongScan && isParquet(table) && !side.containsPattern(PLAN_EXPRESSION) =>
+      val busyCores = JoinSizes.likelyBytes(side).min(JoinSizes.storedBytes(side)) / LongScanBytesPerCore
+      busyCores >= MinCoresOfLongScan && busyCores >= cores(join)
+    case _ => false
+  }
+
+  private def isParquet(table: LogicalRelation): Boolean =
+    Some(table.relation).collect { case files: HadoopFsRelation => files.fileFormat }.exists(_.isInstanceOf[ParquetFileFormat])
 }

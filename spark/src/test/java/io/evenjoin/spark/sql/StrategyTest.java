@@ -10,6 +10,10 @@ import io.evenjoin.spark.plan.JoinEligibility;
 import io.evenjoin.spark.plan.JoinPolicy;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -111,6 +115,31 @@ class StrategyTest {
             Right(it feeds evenjoin's write | SELECT * FROM l JOIN bucketed ON a = bucketed.k
             """)
     void aJoinThatFeedsOurWriteIsOursIfItIsLargeOrSkewed(String decision, String query) {
+        assertThat(underOurWrite(query)).startsWith(decision);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Right(it feeds evenjoin's write | SELECT * FROM l JOIN range(3) ON k = id
+            Right(it feeds evenjoin's write | SELECT * FROM l ANTI JOIN range(3) ON k = id WHERE a > 5
+            Left(its right side is small    | SELECT * FROM l JOIN range(3) ON k = id WHERE a > (SELECT min(b) FROM r)
+            Left(its right side is small    | SELECT a, k, day, text FROM l JOIN range(3) ON k = id
+            Left(its right side is small    | SELECT * FROM (SELECT DISTINCT * FROM l) JOIN range(3) ON a = id
+            """)
+    void soIsABroadcastJoinThatScansMuchParquet(String decision, String query, @TempDir Path folder)
+            throws IOException {
+        byte[] small = Files.readAllBytes(Path.of(URI.create(spark.table("l").inputFiles()[0])));
+        // A hole before the footer makes the file large, and takes no disk.
+        try (RandomAccessFile large = new RandomAccessFile(folder + "/large.parquet", "rw")) {
+            large.write(small);
+            large.seek(512 << 20);
+            large.write(small);
+        }
+        spark.read()
+                .schema(spark.table("l").schema().toDDL() + ", c INT, d INT, e INT, f INT, g INT, h INT, i INT, j INT")
+                .parquet(folder.toString())
+                .createOrReplaceTempView("l");
+
         assertThat(underOurWrite(query)).startsWith(decision);
     }
 
