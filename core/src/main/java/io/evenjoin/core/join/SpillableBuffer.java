@@ -134,12 +134,12 @@ public final class SpillableBuffer {
     }
 
     /**
-     * Returns the patterns by which over three quarters of the rows are packed, or else none. The answer must not
+     * Returns the patterns by which most of the rows are packed, or else none. The answer must not
      * depend on the frames' order of arrival, since it can decide how a bucket is partitioned.
      */
     List<HexPattern> usualPatterns() {
         return rowsByPatterns.entrySet().stream()
-                .filter(packed -> 4 * packed.getValue() > 3 * rows())
+                .filter(packed -> 2 * packed.getValue() > rows())
                 .map(Map.Entry::getKey)
                 .findAny()
                 .orElse(List.of());
