@@ -2,7 +2,7 @@ package io.evenjoin.spark
 
 import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.warmup.ClassLinker
+import io.evenjoin.spark.warmup.FirstSession
 import java.util.concurrent.ConcurrentHashMap
 import org.apache.spark.{SPARK_VERSION, SparkEnv}
 import org.apache.spark.sql.SparkSessionExtensions
@@ -22,8 +22,7 @@ class EvenJoinExtensions extends (SparkSessionExtensions => Unit) {
     try {
       val allowsVendors = SparkEnv.get != null && SparkEnv.get.conf.getBoolean(Setting.ALLOW_VENDOR_SPARK.key, defaultValue = false)
       val ofVersion = Compatibility.ofVersion(SPARK_VERSION, allowsVendors)
-      // The check of our classes takes most of a second, in which Spark's can be loaded.
-      if (!ofVersion.isPresent) ClassLinker.beginForFirstStatement()
+      if (!ofVersion.isPresent) FirstSession.prepare(if (SparkEnv.get == null) "" else SparkEnv.get.conf.get("spark.master", ""))
       Option((if (ofVersion.isPresent) ofVersion else Compatibility.ofDropInJar).orElse(null))
     } catch {
       case _: UnsupportedClassVersionError => Some("it needs Java 17 or later")

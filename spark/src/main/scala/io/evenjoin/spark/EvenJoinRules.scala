@@ -14,8 +14,6 @@ import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.SqlRules
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
-import io.evenjoin.spark.warmup.WarmUp
-import org.apache.spark.SparkEnv
 import org.apache.spark.sql.SparkSessionExtensions
 
 /**
@@ -99,10 +97,6 @@ private object EvenJoinRules {
     SqlRules.fillLateCaches(extensions)
     OperatorRules.inject(extensions)
     SqlRules.joinBeforeOverwrite(extensions)
-
-    // Warm up while Spark spends seconds on one core before a session's first join. On a cluster,
-    // the tasks run elsewhere.
-    if (Option(SparkEnv.get).exists(_.conf.get("spark.master", "").matches("local\\[.*"))) WarmUp.begin()
   }
 
   private def injectTableFormats(extensions: SparkSessionExtensions): Unit = {
