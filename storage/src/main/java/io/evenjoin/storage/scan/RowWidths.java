@@ -17,6 +17,9 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
     /** Values of at most this length cannot make some rows much wider than the rest. */
     static final int MAX_SHORT_BYTES = 128;
 
+    /** Longer values are seldom about equally long, so a look at their dictionary would only read it twice. */
+    private static final int MAX_EVEN_BYTES = 4 * MAX_SHORT_BYTES;
+
     private static final int WINDOW_ROWS = 1024;
 
     /** Empty if our reader cannot read the column, such as a nested one. */
@@ -35,7 +38,7 @@ record RowWidths(InputParquetFile file, Footer.Source source, RowGroup group, Sc
      */
     boolean mayRepeatLongValues(long assumedLength) {
         ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
-        if (chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY)) {
+        if (chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY) || assumedLength > MAX_EVEN_BYTES) {
             return true;
         }
         try (Decompressor decompressor = new Decompressor(hadoop);

@@ -31,7 +31,7 @@ class PageSizesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 5000", "200, 700", "1000, 1"})
+    @CsvSource({"20, 5000", "200, 700", "300, 1"})
     void measuresTheRowGroupThatRepeatsAValueOfAnotherLength(int usual, int other) throws Exception {
         String text =
                 "if(k // %d = 2 AND k %% 2 = 0, repeat('x', %d), %s)".formatted(GROUP_ROWS, other, varied("" + usual));
