@@ -66,7 +66,7 @@ private object PairLoopCode {
       s"boolean inputIsNull$i = inputNulls$i != null && inputNulls$i[${rows(i)}]; $value"
     }
     val stores = expressions.zipWithIndex.map { case (expression, i) =>
-      val value = UnscaledArithmetic.stored(expression)
+      val value = CheckedArithmetic.in(UnscaledArithmetic.stored(expression))
       val result = Expressions.bind(value, Expressions.list(read)).genCode(context)
       code"""${result.code}
             |${store(i, result.isNull.toString, result.value.toString, value.dataType)}""".stripMargin

@@ -2,11 +2,14 @@ package io.evenjoin.spark.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.result.RowPairs;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Constructor;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -25,6 +28,7 @@ import org.apache.spark.sql.catalyst.optimizer.ReplaceExpressions;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
@@ -170,6 +174,60 @@ class PairLoopTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void overflowsAsSparkDoes(boolean ansi) {
+        Dataset<Row> table = integers(ansi);
+        List<Attribute> columns =
+                Expressions.list(table.queryExecution().analyzed().output());
+        List<Long> values = Arrays.asList(null, 0L, -1L, 3L, (1L << 31) - 1, -1L << 31, Long.MAX_VALUE, Long.MIN_VALUE);
+        for (String sql : List.of(
+                "a + b", "a - b", "a * b", "i + j", "i - j", "i * j", "(i + 1) * a - -2", "try_add(a + 1, b)")) {
+            Expression expression = parsed(table, sql);
+            PairLoop loop = PairLoop.of(List.of(expression), new Both<>(columns, List.of()))
+                    .orElseThrow();
+            RowView view = new RowView(List.of(expression), column -> true);
+            for (Long a : values) {
+                for (Long b : values) {
+                    InternalRow row = new GenericInternalRow(
+                            new Object[] {a, b, a == null ? null : a.intValue(), b == null ? null : b.intValue()});
+                    Batch batch = RowBatcher.of(columns, 1).take(List.of(row).iterator(), 1);
+                    assertThat(outcome(() -> view.at(loop.evaluate(batch), 0).get(0, expression.dataType())))
+                            .as("%s of %d and %d", sql, a, b)
+                            .isEqualTo(outcome(
+                                    () -> Expressions.bind(expression, columns).eval(row)));
+                }
+            }
+        }
+    }
+
+    @Test
+    void allocatesNothingForACheckedSum() {
+        Dataset<Row> table = integers(true);
+        List<Attribute> columns =
+                Expressions.list(table.queryExecution().analyzed().output());
+        PairLoop loop = PairLoop.of(List.of(parsed(table, "a + b * (i - j)")), new Both<>(columns, List.of()))
+                .orElseThrow();
+        int rows = 20_000;
+        InternalRow row = new GenericInternalRow(new Object[] {1000L, 2000L, 3000, 4000});
+        Batch batch =
+                RowBatcher.of(columns, rows).take(Collections.nCopies(rows, row).iterator(), rows);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        loop.evaluate(batch);
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Batch sums = loop.evaluate(batch);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(rows);
+        assertThat(sums.rows()).isEqualTo(rows);
+    }
+
+    private static Dataset<Row> integers(boolean ansi) {
+        SparkSession session = spark.newSession();
+        session.conf().set("spark.sql.ansi.enabled", ansi);
+        return session.sql("SELECT * FROM VALUES (1L, 1L, 1, 1), (NULL, NULL, NULL, NULL) AS t(a, b, i, j)");
+    }
+
     private static String outcome(Supplier<Object> value) {
         try {
             return Objects.toString(value.get());
@@ -216,7 +274,7 @@ class PairLoopTest {
     }
 
     private static Expression parsed(Dataset<Row> table, String sql) {
-        Dataset<Row> query = table.selectExpr(sql + " AS value");
+        Dataset<Row> query = table.sparkSession().withActive(() -> table.selectExpr(sql + " AS value"));
         return ((Alias) ReplaceExpressions.apply(query.queryExecution().analyzed())
                         .expressions()
                         .head())
