@@ -24,7 +24,8 @@ All runs below are single ones at scale 1, in PySpark 4.3 on eight cores that ot
 | `households` | filter | | filter |
 | `click-spam` | filter or none | | none |
 
-The empty cells were not run. [The failures](bug-new-no-memory-for-the-shuffle-writer.md) have their own entry. With 1 GB, a table has 195 MB and a writer 18,
+The command line's column is from the earlier record, and the empty cells were not run. With 1 GB, `conversions`, `labels` and `bid-requests` now have DuckDB's count and sum of row hashes.
+[The failures](bug-new-no-memory-for-the-shuffle-writer.md) have their own entry. With 1 GB, a table has 195 MB and a writer 18,
 so the results are larger too: 288 MB for 210 on `enrichment`, and 891 for 722 on `look-back`. SQL uses our reader, nested leaves and our writer with zstd.
 
 ## Broadcast joins
@@ -34,7 +35,7 @@ Spark decodes all 75 columns of `conversions` for the 99.9% of its rows that it 
 
 | large side | CPU seconds with Spark's join | with ours |
 | --- | --- | --- |
-| `conversions`, 647 MB | 88, as a second statement | 29, as the first |
+| `conversions`, 647 MB | 88, as a second statement | 10 as the second, 29 as the first |
 | four columns of numbers, 210 MB: all rows kept | 78, 35 | 29, 16 |
 | the same: 1% kept | 12.9, 4.6 | 10.5, 5.4 |
 | the same: an anti join that keeps 2% | 5.7, 4.2 | 11.8, 6.2 |
@@ -64,6 +65,7 @@ LZ4 cut the small run's shuffle from 1,141 to 833 MB. We had no room to time it 
 
 A bucket packs a frame again if its mapper found other [hexadecimal patterns](row-format.md). Unless three quarters of the rows agreed, it used no pattern, and so packed nearly every frame again.
 That took 3.6 of the 6.3 CPU seconds of partitioning in a session of `bid-requests`, `shoppers` and `labels`. A majority now suffices.
+It then took 1.8 of 3.9 s, though in a session without `shoppers`, which has hardly any text.
 
 ## Not done
 
