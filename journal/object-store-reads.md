@@ -23,7 +23,7 @@ The machine was shared, so the times are rough. All runs gave the same count and
 | `wholeChunks=off` | 2,284 | 67 | 901 | 76.2 s | |
 | `wholeChunks=auto` | 416, 410 | 66, 67 | 991 | 17.5, 14.8 s | 5.5, 5.1 s |
 
-**Both goals are missed on this log.** We send 4.9 times Spark's requests, and wanted twice. We keep two fifths of our lead, and wanted four fifths.
+**Both goals were missed on this log;** [the later changes](#fewer-requests) meet the first. We sent 4.9 times Spark's requests, and wanted twice. We kept two fifths of our lead, and wanted four fifths.
 By the proxy's log, most of the GETs come before the routing. They are small, and we take them for those of `PageSizes`, which looks at the dictionary page of each of 26 columns of text in every row group, because DuckDB's footers give no sizes.
 The profile also takes a request for the key of each row group. And each task of each stage asks again for a file's status and footer.
 
@@ -31,12 +31,42 @@ On two files of numbers, each one row group, at 30 ms and without throttling, we
 
 | option | why not |
 | --- | --- |
-| Join the dictionary pages of a row group into one request | It would fetch the whole table once more. That lowers the count, and by our estimate costs time. |
-| Keep footers on the executors | It saves a GET in each task. Not built. |
 | Fetch the next window while this one is decoded | It halves the window or doubles the memory. Not built; it is the next thing to try for time. |
 | Open by length, without a HEAD | A file that may change must be pinned to its etag. |
 
 Hadoop 3.3 has no vectored reads, and its stream serves one positioned read at a time. So on Spark 3.5, S3A's requests are large, but not concurrent.
+
+## Fewer requests
+
+The store was now a mock on loopback, with the same delay and refusals. Of our 529 answered requests on `labels`, nearly half were for dictionary pages, and over a quarter opened files again.
+The gains below are read from the store's log of the runs before and after; the changes were not run one by one.
+
+| change | requests saved | cost |
+| --- | --- | --- |
+| A JVM keeps each file's status and footer for one scan (`OpenedObjects`), and the first read of a footer takes 256 KiB | 65 HEADs and about 85 GETs | At most 32 MiB. Each executor still opens each of its files once, so a large cluster gains less. |
+| It also remembers that a file has pages of version 1 | about 20 | |
+| Dictionary pages share a request across gaps of up to 4 MiB, the narrowest first, and up to 32 MiB of gaps | about 200 | 1,333 MB are fetched in place of 1,088. |
+| Reads are served from those gaps, and the sampled lists are announced | none here; 109 on `bid-requests` | |
+
+A kept status makes S3A send the first etag, so the store refuses a replaced file, and the task then reports `INPUT_CHANGED`. We saw that on MinIO with both of S3A's streams. Where a site has turned that check off, and with any other client, each task still checks the version itself.
+
+| all requests, with the refused ones | Spark | before | now |
+| --- | --- | --- | --- |
+| `labels` | 97 to 102 | 575 to 597 | 162 to 176 |
+| `labels`, with S3A's analytics stream | 145 | | 227, 264 |
+| `enrichment` | 93 | | 265, 272 |
+| `bid-requests` | 86 | | 398 |
+
+So `labels` is within twice Spark's requests, and the other two logs are not. Their row groups have about 16 MB, and Spark takes each in one or two requests. We take one for the dictionary pages, one for the profile's keys, one for the streamed join's keys, and two for the copy.
+
+**The goal for the time is still missed.** `labels` takes 8.9 to 12.0 s on the store, where it took 17.2 to 21.2, and 3.4 to 5.4 s on a local disk. Spark took 40 s and 38 s in its best runs, so we keep between a third and two thirds of the lead.
+All of that was on busy cores; on busier ones, later runs took 20 to 24 s. The client waits for about half a second after each refusal, and a task does nothing while it fetches. Fetching the next window ahead is still the next thing to try.
+
+| option | why not |
+| --- | --- |
+| Look at the dictionary pages of only some row groups, or trust a short mean length | One long value in one row group can [break the load bound](bug-r09-one-scan-task-has-most-of-a-side.md), and no footer rules it out. |
+| Fetch 256 KiB beyond each dictionary page | It saved 38 of 349 GETs on `bid-requests` and one on `labels`, for more bytes. We had wrongly taken the sampling of dictionaries there for `PageSizes`. |
+| Send a slow request a second time | A store that throttles has asked for fewer. |
 
 ## What Spark's scans lose without vectored reads
 

@@ -38,6 +38,11 @@ It then reads one mapper at a time, which still makes Celeborn sort, but cannot 
 - The plugin leaves map output registered if Spark says that it is stored reliably, or if the external service of a silent executor still answers.
 - A fetch from an executor that Spark has removed names it, so that Spark can excuse a decommissioned one. Of the plugin's changes, only the detector's part has a test.
 
+## A second check
+
+Stand-ins that were written before these changes now pass too. On Spark 3.5, with three of four executors busy, no attempt number was refused. With records in random order and each shuffle lost once, the rows were exact.
+Sixteen joins, read and written, had no overlapping ranges.
+
 ## Left open
 
 `FetchInOrder` and `MapOutputsExec` read shuffles of Spark's by mapper. The rows of those have no positions, so under Celeborn the first cannot give two readers one order.

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.hadoop.util.functional.FutureIO;
 
 /**
@@ -18,7 +19,7 @@ import org.apache.hadoop.util.functional.FutureIO;
  */
 final class ChunkBundle {
     /** A connection carries about this much in the time that another request would take to begin. */
-    private static final long MAX_GAP_BYTES = 2 << 20;
+    private static final long MAX_GAP_BYTES = 4 << 20;
 
     /** A longer span is cut, so that several connections carry it. */
     private static final long MAX_REQUEST_BYTES = 32 << 20;
@@ -70,6 +71,16 @@ final class ChunkBundle {
         }
     }
 
+    /** Reads any bytes that one of its requests has brought, also between its chunks. Returns false if none has. */
+    boolean readIfHeld(long position, byte[] target, int offset, int length) throws IOException {
+        Map.Entry<Long, Request> before = requests.floorEntry(position);
+        if (before == null || position + length > before.getValue().span().end()) {
+            return false;
+        }
+        read(before.getValue().span(), position, target, offset, length);
+        return true;
+    }
+
     long heldBytes() {
         return heldBytes;
     }
@@ -88,17 +99,18 @@ final class ChunkBundle {
         return requests.get(position);
     }
 
-    /** The whole chunks, joined where they are near each other, and the first step of each other chunk. */
+    /** The whole chunks, joined across the narrowest gaps, and the first step of each other chunk. */
     private List<ByteSpan> firstSpans() {
         List<ByteSpan> spans = new ArrayList<>();
         long gapBytesLeft = allGapsBytes;
+        long widestGap = widestGap();
         boolean lastIsWhole = false;
         for (ByteSpan chunk : chunks) {
             ByteSpan span = chunk.first(stepBytes.applyAsLong(chunk));
             boolean isWhole = span.equals(chunk);
             int last = spans.size() - 1;
             long gap = isWhole && lastIsWhole ? span.start() - spans.get(last).end() : Long.MAX_VALUE;
-            if (gap <= Math.min(MAX_GAP_BYTES, gapBytesLeft)) {
+            if (gap <= Math.min(widestGap, gapBytesLeft)) {
                 gapBytesLeft -= gap;
                 spans.set(last, new ByteSpan(spans.get(last).start(), span.end()));
             } else {
@@ -107,6 +119,21 @@ final class ChunkBundle {
             lastIsWhole = isWhole;
         }
         return spans;
+    }
+
+    /** The widest gap that fits in the allowance together with all narrower ones. */
+    private long widestGap() {
+        long[] gaps = IntStream.range(1, chunks.size())
+                .mapToLong(
+                        next -> chunks.get(next).start() - chunks.get(next - 1).end())
+                .filter(gap -> gap <= MAX_GAP_BYTES)
+                .sorted()
+                .toArray();
+        int count = 0;
+        for (long left = allGapsBytes; count < gaps.length && gaps[count] <= left; count++) {
+            left -= gaps[count];
+        }
+        return count == 0 ? 0 : gaps[count - 1];
     }
 
     private void request(List<ByteSpan> spans) throws IOException {

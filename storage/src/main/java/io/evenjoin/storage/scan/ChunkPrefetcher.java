@@ -22,7 +22,7 @@ import org.apache.hadoop.conf.Configuration;
  *   late columns         a b c       a b c       a b c            a      b      c
  * </pre>
  *
- * What is announced affects only speed. Any other bytes are read from the file directly.
+ * What is announced affects only speed. Any other bytes are read from the file directly, unless they came along.
  */
 public final class ChunkPrefetcher {
     /** The Hadoop setting that says for which files this is used: off, auto for those on object stores, or always. */
@@ -30,6 +30,13 @@ public final class ChunkPrefetcher {
 
     /** The budget of a reader whose memory nobody is charged for. */
     static final long SMALL_BUDGET_BYTES = 8 << 20;
+
+    /**
+     * What such a reader may fetch between the dictionary pages of a row group, which would otherwise take a request for
+     * each column. The driver runs 64 of those readers at once.
+     */
+    static final long BETWEEN_PAGES_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     private final FileBytes file;
 
@@ -55,6 +62,11 @@ public final class ChunkPrefetcher {
      * @param groups the spans of each set of columns, for each row group in the order of reading
      */
     void announce(List<List<List<ByteSpan>>> groups, long budgetBytes) {
+        announce(groups, budgetBytes, budgetBytes / 4);
+    }
+
+    /** @param gapBytes how much each set of columns may fetch besides, between its spans */
+    void announce(List<List<List<ByteSpan>>> groups, long budgetBytes, long gapBytes) {
         release();
         bundles.clear();
         int first = 0;
@@ -62,20 +74,25 @@ public final class ChunkPrefetcher {
         for (int group = 0; group < groups.size(); group++) {
             long more = bytesOf(groups.get(group));
             if (group > first && bytes + more > budgetBytes) {
-                addWindow(groups.subList(first, group), bytes, budgetBytes);
+                addWindow(groups.subList(first, group), bytes, budgetBytes, gapBytes);
                 first = group;
                 bytes = 0;
             }
             bytes += more;
         }
         if (first < groups.size()) {
-            addWindow(groups.subList(first, groups.size()), bytes, budgetBytes);
+            addWindow(groups.subList(first, groups.size()), bytes, budgetBytes, gapBytes);
         }
     }
 
     void read(long position, byte[] target, int offset, int length) throws IOException {
         Map.Entry<Long, Announced> entry = bundles.floorEntry(position);
         if (entry == null || position + length > entry.getValue().chunk().end()) {
+            for (ChunkBundle bundle : held) {
+                if (bundle.readIfHeld(position, target, offset, length)) {
+                    return;
+                }
+            }
             file.read(position, target, offset, length);
             return;
         }
@@ -100,7 +117,7 @@ public final class ChunkPrefetcher {
         held = List.of();
     }
 
-    private void addWindow(List<List<List<ByteSpan>>> groups, long bytes, long budgetBytes) {
+    private void addWindow(List<List<List<ByteSpan>>> groups, long bytes, long budgetBytes, long gapBytes) {
         int sets = groups.get(0).size();
         long chunks = groups.get(0).stream().mapToLong(List::size).sum();
         // Half of the budget goes by size, and half in equal shares, so that a small chunk still takes one request.
@@ -113,7 +130,7 @@ public final class ChunkPrefetcher {
             for (List<List<ByteSpan>> group : groups) {
                 spans.addAll(group.get(set));
             }
-            ChunkBundle bundle = new ChunkBundle(file, spans, stepBytes, budgetBytes / 4);
+            ChunkBundle bundle = new ChunkBundle(file, spans, stepBytes, gapBytes);
             window.add(bundle);
             bundle.chunks().forEach(chunk -> bundles.put(chunk.start(), new Announced(chunk, bundle, window)));
         }

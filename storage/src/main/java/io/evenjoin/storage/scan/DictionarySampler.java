@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -58,10 +60,17 @@ public final class DictionarySampler {
         try (Decompressor decompressor = new Decompressor(hadoop)) {
             PageReader reader = new PageReader(decompressor);
             return InputParquetFile.inspect(file, hadoop, (open, footer) -> {
+                        List<List<Page>> pages = new ArrayList<>(none);
+                        IntConsumer read = index ->
+                                pages.set(index, pages(open, footer, columns.get(index), reader, decompressor));
+                        IntPredicate isList = index -> columns.get(index).isRepeated();
                         open.announce(dictionarySpans(footer, columns));
-                        return Optional.of(columns.stream()
-                                .map(column -> pages(open, footer, column, reader, decompressor))
-                                .toList());
+                        IntStream.range(0, columns.size())
+                                .filter(isList.negate())
+                                .forEach(read);
+                        open.announce(listSpans(footer, columns));
+                        IntStream.range(0, columns.size()).filter(isList).forEach(read);
+                        return Optional.of(pages);
                     })
                     .orElse(none);
         } catch (UncheckedIOException | EvenJoinException unreadable) {
@@ -141,6 +150,27 @@ public final class DictionarySampler {
                 .map(chunk -> ByteSpan.ofDictionary(chunk.getMeta_data()).first(MAX_PAGE_BYTES));
     }
 
+    private static Stream<ByteSpan> listSpans(Footer footer, List<ScanColumn> columns) {
+        return columns.stream()
+                .filter(ScanColumn::isRepeated)
+                .flatMap(column -> footer.source(column).stream())
+                .flatMap(source -> groupForLists(footer, source).stream()
+                        .map(group -> group.getColumns().get(source.chunkIndex())))
+                .map(chunk -> ByteSpan.of(chunk.getMeta_data()));
+    }
+
+    /** A large chunk may be one giant page. */
+    private static Optional<RowGroup> groupForLists(Footer footer, Footer.Source source) {
+        return footer.rowGroups().stream()
+                .filter(group -> group.getNum_rows() > 0)
+                .filter(group -> group.getColumns()
+                                .get(source.chunkIndex())
+                                .getMeta_data()
+                                .getTotal_uncompressed_size()
+                        <= MAX_LIST_CHUNK_BYTES)
+                .findFirst();
+    }
+
     private static List<Page> pages(
             InputParquetFile file, Footer footer, ScanColumn column, PageReader reader, Decompressor decompressor) {
         Footer.Source source = footer.source(column).orElseThrow(() -> file.changed(null));
@@ -157,17 +187,10 @@ public final class DictionarySampler {
         return pages;
     }
 
-    /** No file has a dictionary of whole lists, so some rows are read. A large chunk may be one giant page. */
+    /** No file has a dictionary of whole lists, so some rows are read. */
     private static List<Page> firstLists(
             InputParquetFile file, Footer footer, Footer.Source source, ScanColumn column, Decompressor decompressor) {
-        Optional<RowGroup> sampled = footer.rowGroups().stream()
-                .filter(group -> group.getNum_rows() > 0)
-                .filter(group -> group.getColumns()
-                                .get(source.chunkIndex())
-                                .getMeta_data()
-                                .getTotal_uncompressed_size()
-                        <= MAX_LIST_CHUNK_BYTES)
-                .findFirst();
+        Optional<RowGroup> sampled = groupForLists(footer, source);
         if (sampled.isEmpty()) {
             return List.of();
         }

@@ -3,7 +3,6 @@ package io.evenjoin.storage.scan;
 import io.evenjoin.storage.shim.VectoredRanges;
 import io.evenjoin.storage.store.DaemonThreads;
 import io.evenjoin.storage.store.ObjectStores;
-import io.evenjoin.storage.version.FileVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumFileSystem;
+import org.apache.hadoop.fs.EtagSource;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -26,19 +26,20 @@ import org.apache.hadoop.util.functional.FutureIO;
 /**
  * The bytes of an open file. On an object store, each read is one request for just its range.
  *
- * @param pinned the only version that the stream will read, if the store's client sees to that
+ * @param pinned the status of the only version that the stream will read, if the store's client sees to that
  * @param hdfs null on any other file system
  */
-record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned, HdfsReader hdfs)
+record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus> pinned, HdfsReader hdfs)
         implements Closeable {
     /** Fewer than the 50 connections that AWS's client has by default. */
     private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
 
-    FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersion> pinned) {
+    FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus> pinned) {
         this(stream, isObject, pinned, stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null);
     }
 
-    static FileBytes open(Path path, Configuration hadoop) throws IOException {
+    /** @param known what an earlier stream of the file was pinned to */
+    static FileBytes open(Path path, Optional<FileStatus> known, Configuration hadoop) throws IOException {
         FileSystem files = path.getFileSystem(hadoop);
         if (!ObjectStores.has(path.toUri())) {
             // Hadoop cannot name a checksum file if the name has a colon.
@@ -56,9 +57,18 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileVersio
             return new FileBytes(FutureIO.awaitFuture(opening.build()), true, Optional.empty());
         }
         // S3A then asks for no status of its own, and sends this one's etag with each request.
-        FileStatus status = files.getFileStatus(path);
-        Optional<FileVersion> version = Optional.of(FileVersion.ofListed(status));
-        return new FileBytes(FutureIO.awaitFuture(opening.withFileStatus(status).build()), true, version);
+        FileStatus status = known.isPresent() ? known.get() : files.getFileStatus(path);
+        Optional<FileStatus> pinned = Optional.of(status).filter(any -> refusesOtherVersions(files, status));
+        return new FileBytes(FutureIO.awaitFuture(opening.withFileStatus(status).build()), true, pinned);
+    }
+
+    /** A site may turn S3A's check off, and a store may have no etags. */
+    private static boolean refusesOtherVersions(FileSystem s3a, FileStatus status) {
+        Configuration settings = s3a.getConf();
+        return status instanceof EtagSource object
+                && object.getEtag() != null
+                && settings.getTrimmed("fs.s3a.change.detection.source", "etag").equals("etag")
+                && settings.getTrimmed("fs.s3a.change.detection.mode", "server").equals("server");
     }
 
     void read(long position, byte[] target, int offset, int length) throws IOException {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.StorageFailure;
+import io.evenjoin.storage.scan.OpenedObjects.Opened;
 import io.evenjoin.storage.version.FileVersion;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -16,12 +17,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.parquet.Version;
 
@@ -37,18 +42,23 @@ public final class InputParquetFile implements AutoCloseable {
     /** This many bytes of a file's end are read at once, so that most footers take one request and not two. */
     private static final int USUAL_FOOTER_BYTES = 32 << 10;
 
+    /** An object store sends this much in a fraction of the time that a second request would take. */
+    private static final int USUAL_OBJECT_FOOTER_BYTES = 256 << 10;
+
     private final InputFile file;
     private final Path path;
     private final Configuration hadoop;
     private final FileBytes bytes;
     private final ChunkPrefetcher prefetcher;
+    private final Optional<Opened> earlier;
 
     InputParquetFile(InputFile file, Configuration hadoop) {
         this.file = file;
         this.hadoop = hadoop;
         path = new Path(file.path());
+        earlier = ChunkPrefetcher.isUsedFor(file, hadoop) ? OpenedObjects.find(file, hadoop) : Optional.empty();
         try {
-            bytes = FileBytes.open(path, hadoop);
+            bytes = FileBytes.open(path, earlier.flatMap(Opened::status), hadoop);
         } catch (IOException failure) {
             throw explainOpening(failure);
         }
@@ -95,9 +105,14 @@ public final class InputParquetFile implements AutoCloseable {
     /** Reads the footer. The version is checked after opening, or another file could take the name in between. */
     Optional<Footer> footer() {
         requireUnchanged(bytes.pinned());
+        return earlier.map(opened -> new Footer(opened.footer())).or(this::readFooter);
+    }
+
+    private Optional<Footer> readFooter() {
         MalformedFileException.check(
                 file.lengthBytes() >= MAGIC.length() + TAIL_BYTES, "it is too short to be Parquet");
-        byte[] end = readLast(Math.min(file.lengthBytes(), USUAL_FOOTER_BYTES));
+        byte[] end = readLast(
+                Math.min(file.lengthBytes(), bytes.isObject() ? USUAL_OBJECT_FOOTER_BYTES : USUAL_FOOTER_BYTES));
         int length = ByteBuffer.wrap(end).order(LITTLE_ENDIAN).getInt(end.length - TAIL_BYTES);
         String magic = new String(end, end.length - MAGIC.length(), MAGIC.length(), US_ASCII);
         if (magic.equals(ENCRYPTED_MAGIC)) {
@@ -110,13 +125,26 @@ public final class InputParquetFile implements AutoCloseable {
             end = readLast((long) length + TAIL_BYTES);
         }
         byte[] stored = Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES);
-        return Optional.of(new Footer(file.renames().applyTo(stored)));
+        Footer footer = new Footer(file.renames().applyTo(stored));
+        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
+            OpenedObjects.keep(file, hadoop, new Opened(bytes.pinned(), footer.stored(), new AtomicBoolean()));
+        }
+        return Optional.of(footer);
     }
 
     private byte[] readLast(long count) {
         byte[] last = new byte[Math.toIntExact(count)];
         read(file.lengthBytes() - count, last, 0, last.length);
         return last;
+    }
+
+    /** @param look reads a page's header, unless an earlier task has done so */
+    boolean hasVersion1Pages(BooleanSupplier look) {
+        AtomicBoolean known = earlier.map(Opened::hasVersion1Pages).orElseGet(AtomicBoolean::new);
+        if (!known.get() && look.getAsBoolean()) {
+            known.set(true);
+        }
+        return known.get();
     }
 
     long lengthBytes() {
@@ -130,19 +158,27 @@ public final class InputParquetFile implements AutoCloseable {
      */
     void announce(Supplier<List<List<List<ByteSpan>>>> groups, long budgetBytes) {
         if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
-            List<List<List<ByteSpan>>> spans = groups.get();
-            // A damaged footer is left to the reader's checks.
-            boolean inside = spans.stream()
-                    .flatMap(List::stream)
-                    .flatMap(List::stream)
-                    .allMatch(span -> 0 <= span.start() && span.start() < span.end() && span.end() <= lengthBytes());
-            prefetcher.announce(inside ? spans : List.of(), budgetBytes);
+            prefetcher.announce(ifInside(groups.get()), budgetBytes);
         }
     }
 
-    /** The same for a few small spans, which are fetched together. */
+    /** The same for spans that are read one after another, by a reader whose memory nobody is charged for. */
     void announce(Stream<ByteSpan> spans) {
-        announce(() -> List.of(List.of(spans.toList())), ChunkPrefetcher.SMALL_BUDGET_BYTES);
+        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
+            prefetcher.announce(
+                    ifInside(spans.map(span -> List.of(List.of(span))).toList()),
+                    ChunkPrefetcher.SMALL_BUDGET_BYTES,
+                    ChunkPrefetcher.BETWEEN_PAGES_BYTES);
+        }
+    }
+
+    /** A damaged footer is left to the reader's checks. */
+    private List<List<List<ByteSpan>>> ifInside(List<List<List<ByteSpan>>> spans) {
+        boolean inside = spans.stream()
+                .flatMap(List::stream)
+                .flatMap(List::stream)
+                .allMatch(span -> 0 <= span.start() && span.start() < span.end() && span.end() <= lengthBytes());
+        return inside ? spans : List.of();
     }
 
     /** The memory of what has been fetched ahead. */
@@ -161,6 +197,11 @@ public final class InputParquetFile implements AutoCloseable {
         } catch (ChecksumException mismatch) {
             throw new MalformedFileException("it does not match the file system's checksum", mismatch);
         } catch (IOException failure) {
+            if (bytes.pinned().isPresent()) {
+                // The store may have refused the etag.
+                OpenedObjects.forget(file, hadoop);
+                requireUnchanged();
+            }
             throw new UncheckedIOException(failure);
         }
     }
@@ -208,13 +249,13 @@ public final class InputParquetFile implements AutoCloseable {
         requireUnchanged(Optional.empty());
     }
 
-    private void requireUnchanged(Optional<FileVersion> known) {
+    private void requireUnchanged(Optional<FileStatus> known) {
         if (file.version() != null) {
             if (file.version().lengthBytes() != file.lengthBytes()) {
                 throw changed(null);
             }
             known.ifPresentOrElse(
-                    found -> file.version().require(path, found),
+                    found -> file.version().require(path, Failable.call(() -> FileVersion.ofListed(found))),
                     () -> file.version().requireOf(path, hadoop));
         }
     }

@@ -30,8 +30,10 @@ final class StoredPages implements AutoCloseable {
     }
 
     boolean beginsWithVersion1(ColumnMetaData other) {
-        reader.open(file, null, other);
-        return reader.firstDataPageType() == PageType.DATA_PAGE;
+        return file.hasVersion1Pages(() -> {
+            reader.open(file, null, other);
+            return reader.firstDataPageType() == PageType.DATA_PAGE;
+        });
     }
 
     /** See {@link InputChunks.Chunk#forEachPage}. */

@@ -45,6 +45,20 @@ class ChunkPrefetcherTest {
     }
 
     @Test
+    void theNarrowestGapsAreBridgedFirstAndServeReadsToo() throws IOException {
+        List<ByteSpan> chunks = List.of(
+                new ByteSpan(0, 100), new ByteSpan(2500, 2600), new ByteSpan(3000, 3100), new ByteSpan(3500, 3600));
+        prefetcher.announce(List.of(List.of(chunks)), 10_000);
+
+        for (ByteSpan chunk : chunks) {
+            assertReads(chunk.start(), 100);
+        }
+        assertReads(2550, 300);
+
+        assertThat(requests).containsExactlyInAnyOrder(new ByteSpan(0, 100), new ByteSpan(2500, 3600));
+    }
+
+    @Test
     void anyReadsGiveTheFilesBytesWithinTheBudget() throws IOException {
         for (int seed = 0; seed < 300; seed++) {
             Random random = new Random(seed);

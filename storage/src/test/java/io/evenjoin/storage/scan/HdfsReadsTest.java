@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -131,7 +132,7 @@ class HdfsReadsTest {
         hadoop.set("hadoop.rpc.socket.factory.class.ClientProtocol", CountingSockets.class.getName());
         hadoop.set("dfs.client.context", "counted " + System.nanoTime());
         hadoop.setBoolean("fs.hdfs.impl.disable.cache", true);
-        return FileBytes.open(path, hadoop);
+        return FileBytes.open(path, Optional.empty(), hadoop);
     }
 
     private static void assertReads(FileBytes file, int position, int length) throws IOException {

@@ -1,0 +1,64 @@
+package io.evenjoin.storage.scan;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+
+/**
+ * What this JVM has learnt by opening the files of a scan on an object store. Each stage opens a file again, and so does
+ * each pass of a task, which would take two requests each time.
+ *
+ * <p>A scan is known by its Hadoop settings, of which its tasks share one copy. It reads one version of each file, so
+ * nothing here can be out of date, and no other statement or user gets it.
+ */
+final class OpenedObjects {
+    private static final long MAX_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
+    private static final int BYTES_BESIDES_FOOTER = 1 << 10;
+
+    private static final Map<Configuration, Object> SCANS = new WeakHashMap<>();
+    private static final Map<Key, Opened> RECENT = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+    private static long heldBytes;
+
+    /**
+     * @param status present if a stream that is opened with it can read no other version
+     * @param hasVersion1Pages is set once a task has seen that
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Opened(Optional<FileStatus> status, byte[] footer, AtomicBoolean hasVersion1Pages) {
+        private long bytes() {
+            return (long) footer.length + BYTES_BESIDES_FOOTER;
+        }
+    }
+
+    private record Key(Object scan, InputFile file) {}
+
+    private OpenedObjects() {}
+
+    static synchronized Optional<Opened> find(InputFile file, Configuration hadoop) {
+        return Optional.ofNullable(RECENT.get(keyOf(file, hadoop)));
+    }
+
+    static synchronized void keep(InputFile file, Configuration hadoop, Opened opened) {
+        forget(file, hadoop);
+        RECENT.put(keyOf(file, hadoop), opened);
+        heldBytes += opened.bytes();
+        for (Iterator<Opened> oldest = RECENT.values().iterator(); heldBytes > MAX_BYTES; oldest.remove()) {
+            heldBytes -= oldest.next().bytes();
+        }
+    }
+
+    static synchronized void forget(InputFile file, Configuration hadoop) {
+        Opened removed = RECENT.remove(keyOf(file, hadoop));
+        heldBytes -= removed == null ? 0 : removed.bytes();
+    }
+
+    private static Key keyOf(InputFile file, Configuration hadoop) {
+        return new Key(SCANS.computeIfAbsent(hadoop, any -> new Object()), file);
+    }
+}
