@@ -64,7 +64,14 @@ but only asked that some of its cases resume. Leaving the accumulator out is saf
 The new test then found a second cause: `BETWEEN` has an id that differs each time that it is analysed. A write that cannot be resumed now logs the reason.
 
 At the default settings, three logs still recorded nothing: `look-back`, `bid-requests` and `decoy` have under five million rows, though each took 20 to 42 s on one busy core.
-A job now also counts as large with fifty million values.
+A job now also counts as large with fifty million values. Each log then ran on one busy core, as a command and as a statement of a batch, and was killed at its second entry. Nine resumed, streamed or under keys first.
+`conversions` ends within ten seconds, and records nothing. `verify` passed on the resumed `look-back` and `click-spam`, and was not run on the others.
+
+## A takeover from another machine
+
+Two drivers had different host names, so only the lease on HDFS could show that the first was dead. The second began 55 s after the first had been stopped in the second of three waves.
+The first was killed, woken while the second ran, or woken after its commit. Each time the second took over 34% of the rows, the result had DuckDB's count and hash sum, and nothing was left beside it.
+A woken driver started over, and ended when it found the result. `SECOND_DRIVER` had never shown this, because its second client starts at once and a short job is not worth the wait. The scenario `TAKEOVER` starts it a minute later.
 
 ## Limits
 
