@@ -18,3 +18,8 @@ now added to the driver's class loader too. `.ci/install` tries both.
 
 `pip install git+URL` failed, since only `./release` put the jars into the package. The root's `pyproject.toml` now names a backend of one function, which calls `./release wheel`, so the wheel is made in one way.
 The first version failed after five minutes: the inner pip inherited the outer one's `PEP517_BACKEND_PATH`. The second installed in 5 min 50 s on a busy machine, and `evenjoin demo` verified its result. CI does not repeat that build.
+
+## A library that the wheel lacked
+
+`./release` names the jars that PySpark does not bring. Kerby came later, with the cluster's Kerberos, and was not added. So from the wheel, `cluster up` and every `--cluster` failed with `MISSING_CLASS`, which no check ran.
+`.ci/install` now has `jdeps` resolve evenjoin's classes against the installed folder. That takes 3 s, and found 40 missing references, all to Kerby. It does not see what a library itself needs.
