@@ -5,10 +5,12 @@ import io.evenjoin.cluster.daemon.WorkerDaemons;
 import io.evenjoin.cluster.kerberos.ClientLogin;
 import io.evenjoin.cluster.kerberos.ClusterFileSystem;
 import io.evenjoin.cluster.layout.ClusterSettings;
+import io.evenjoin.cluster.layout.Installation;
 import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.PollTimer;
+import io.evenjoin.cluster.layout.WorkerVersion;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
@@ -78,11 +80,14 @@ public final class ClusterClient {
         return settings;
     }
 
-    /** Waits for enough workers, and returns the largest heap that all of them can give an executor. */
+    /** Waits for enough workers, and returns the largest heap that all of them can give an executor. Fails if one runs another version. */
     public int awaitExecutorHeapMebibytes() {
         for (PollTimer timer = PollTimer.endless(); ; timer.pause()) {
             Optional<Master> master = quorumWait.master();
             if (master.isPresent()) {
+                WorkerVersion.require(
+                        Failable.call(Installation.current()::version),
+                        master.get().workers());
                 return master.get().workers().stream()
                         .mapToInt(Worker::memoryMebibytes)
                         .min()

@@ -12,6 +12,7 @@ import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Port;
 import io.evenjoin.cluster.layout.Secret;
 import io.evenjoin.cluster.layout.WorkerSize;
+import io.evenjoin.cluster.layout.WorkerVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -63,8 +64,11 @@ public final class WorkerDaemons {
                 "dfs.datanode.http.internal-proxy.port", port(Port.DATA_NODE_LOCAL_WEB),
                 "hadoop.rpc.socket.factory.class.default", BoundSocketFactory.class.getName()));
         jvms.writeConf("executor-jvm.options", executorOptions());
+        // That of the jars in those options, even if the installation is upgraded while this node runs.
+        String version = installation.version();
         return List.of(
-                new Daemon(WORKER, this::startWorker, monitor::watch), new Daemon(DATA_NODE, this::startDataNode));
+                new Daemon(WORKER, () -> startWorker(version), monitor::watch),
+                new Daemon(DATA_NODE, this::startDataNode));
     }
 
     private String executorOptions() throws IOException {
@@ -80,10 +84,11 @@ public final class WorkerDaemons {
                 + options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
     }
 
-    private Process startWorker() throws IOException, InterruptedException {
+    private Process startWorker(String version) throws IOException, InterruptedException {
         monitor.awaitStart();
         DaemonJvm jvm = jvms.spark(WORKER);
         return jvm.withOptions("-Xmx256m", WITHOUT_OPTIMIZING_COMPILER)
+                .withProperty("spark.worker.idPattern", WorkerVersion.idPattern(version))
                 .withVariable("JAVA_HOME", System.getProperty("java.home"))
                 .withVariable("SPARK_HOME", installation.home())
                 .withVariable("SPARK_SCALA_VERSION", "2.13")

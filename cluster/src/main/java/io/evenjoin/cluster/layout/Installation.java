@@ -20,6 +20,11 @@ public record Installation(Path home) {
         return new Installation(Path.of(System.getProperty("evenjoin.home")));
     }
 
+    public String version() throws IOException {
+        return jars(jar -> jar.getFileName().toString().startsWith("evenjoin-cli-"))
+                .replaceFirst(".*evenjoin-cli-(.*)\\.jar", "$1");
+    }
+
     public Path java() {
         return Path.of(System.getProperty("java.home"), "bin", "java");
     }

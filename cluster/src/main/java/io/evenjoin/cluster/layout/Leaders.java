@@ -25,7 +25,7 @@ public record Leaders(Cluster cluster) {
             BasicThreadFactory.builder().daemon(true).namingPattern("ask-%d").build());
 
     /** A worker, with the time of its last heartbeat by the master's clock. */
-    public record Worker(String host, int memoryMebibytes, long lastHeartbeatMillis) {}
+    public record Worker(String id, String host, int memoryMebibytes, long lastHeartbeatMillis) {}
 
     public record Job(String id, int cores) {}
 
@@ -116,6 +116,7 @@ public record Leaders(Cluster cluster) {
         return elements(master.path("workers"))
                 .filter(worker -> worker.path("state").asText().equals(state))
                 .map(worker -> new Worker(
+                        worker.path("id").asText(),
                         worker.path("host").asText(),
                         worker.path("memory").asInt(),
                         worker.path("lastheartbeat").asLong()))
