@@ -6,3 +6,6 @@ CREATE TABLE own_input (v BIGINT, day INT) USING parquet OPTIONS (partitionOverw
 CREATE TABLE uncatalogued (v BIGINT, day INT) USING parquet OPTIONS (partitionOverwriteMode 'static') PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/uncatalogued/table';
 CREATE TABLE bucket_appended (v BIGINT, day INT) USING parquet OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (day) LOCATION 'gs://bucket/appended';
 CREATE TABLE bucket_partitions (v BIGINT, day INT) USING parquet OPTIONS (partitionOverwriteMode 'dynamic') PARTITIONED BY (day) LOCATION 'gs://bucket/partitions';
+CREATE TABLE run_done (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_done/table';
+CREATE TABLE run_killed (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_killed/table';
+CREATE TABLE run_whole (v BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '/tmp/evenjoin-fixtures/run_whole/table';

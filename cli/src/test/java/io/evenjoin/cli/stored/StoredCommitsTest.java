@@ -83,7 +83,7 @@ class StoredCommitsTest {
 
     /** Version 0.2.0 had no such record. */
     @ParameterizedTest
-    @ValueSource(strings = "4dc6c761")
+    @ValueSource(strings = {"4dc6c761", "0.3.0"})
     void aCatalogLearnsThePartitionsOfACommittedResult(String release) throws Exception {
         open(release, "uncatalogued/table", 100);
         // The record is for the table that was created at this second, as a metastore would still have it.
@@ -120,6 +120,28 @@ class StoredCommitsTest {
 
         assertThat(stored.totals("bucket/partitions/day=*")).isEqualTo("100 4950");
         assertThat(stored.records("bucket/partitions")).isEmpty();
+    }
+
+    /** This pins the digests by which a retry recognises its statement, whose inputs unpacking has given other versions. */
+    @EachReleaseSince03
+    void aRunTakesEffectOnce(String release) throws Exception {
+        open(release, "run_killed/table", 52);
+        Path manifest = StoredFiles.ROOT.resolve("run_whole/table/_manifest.json");
+        String ofFirstRun = Files.readString(manifest);
+        spark.conf().set("spark.evenjoin.runId", "night");
+
+        spark.sql("INSERT INTO run_done" + ROWS);
+        spark.sql("INSERT INTO run_killed" + ROWS);
+        spark.sql("INSERT OVERWRITE run_whole" + ROWS);
+
+        assertThat(stored.totals("run_done/table/day=*")).isEqualTo("102 4948");
+        assertThat(stored.totals("run_killed/table/day=*")).isEqualTo("102 4948");
+        assertThat(manifest).hasContent(ofFirstRun);
+
+        spark.conf().set("spark.evenjoin.runId", "next night");
+        spark.sql("INSERT INTO run_done" + ROWS);
+
+        assertThat(stored.totals("run_done/table/day=*")).isEqualTo("202 9898");
     }
 
     private void open(String release, String table, int rows) throws Exception {

@@ -43,6 +43,10 @@ final class StoredFiles implements AutoCloseable {
                 .sorted();
     }
 
+    static Stream<String> releasesSince03() {
+        return releases().filter(name -> !List.of(VERSION_0_2, "4dc6c761").contains(name));
+    }
+
     /** The settings that make the folder {@code bucket} the object store {@code gs://bucket}, as KEY=VALUE. */
     static List<String> bucketSettings() throws IOException {
         return Files.readAllLines(SOURCES.resolve("bucket.conf"));

@@ -1,21 +1,31 @@
 package io.evenjoin.cli.stored;
 
 import static io.evenjoin.cli.stored.StoredFiles.ROOT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.cli.Run;
+import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.ObjectStoreOutput;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.commit.Progress;
+import io.evenjoin.storage.commit.ProgressLog;
+import io.evenjoin.storage.commit.WorkId;
+import io.evenjoin.storage.parquet.DataFile;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.AutoClose;
@@ -98,6 +108,63 @@ class StoredResultsTest {
 
         assertThat(stored.totals("bucket/joined")).isEqualTo("100 4950");
         assertThat(ROOT.resolve("bucket/joined/_SUCCESS")).exists();
+    }
+
+    @EachReleaseSince03
+    void aRunThatHasCommittedIsNotRepeated(String release) throws Exception {
+        stored.unpack(release);
+        Path out = ROOT.resolve("run_joined");
+
+        JsonNode retry = join(out, List.of(), "--run-id=night").succeeded();
+
+        assertThat(retry.path("already_committed").asBoolean()).isTrue();
+        join(out, List.of(), "--run-id=next").failed(2, "OUTPUT_EXISTS", "run_joined");
+    }
+
+    /** A command cannot resume here, since unpacking has given the inputs other versions. So this asks for the work by its own id. */
+    @EachReleaseSince03
+    void finishedRangesAreRead(String release) throws Exception {
+        stored.unpack(release);
+        WorkId work = renewProgress();
+        JobDescription job = Manifest.fromJson(Files.readAllBytes(ROOT.resolve("joined/" + Manifest.FILE_NAME)))
+                .job();
+        Output output = Output.folder(new Configuration(), ROOT + "/unfinished/out");
+
+        try (PendingCommit commit = (PendingCommit) output.begin(job, IfExists.KEEP)) {
+            Progress earlier = commit.resume(work).flatMap(ProgressLog::earlier).orElseThrow();
+
+            assertThat(earlier.files().stream().mapToLong(DataFile::rows).sum()).isEqualTo(100);
+            assertThat(earlier.work().keys().rows().left()).isEqualTo(100);
+            assertThat(earlier.work().keys().ranges().bounds()).isEqualTo(KeyRanges.ALL.bounds());
+        }
+    }
+
+    @EachReleaseSince03
+    void finishedRangesOfOtherInputsAreDiscarded(String release) throws Exception {
+        stored.unpack(release);
+        renewProgress();
+
+        JsonNode summary = join(ROOT.resolve("unfinished/out"), List.of("--conf=spark.evenjoin.resume=always"))
+                .succeeded();
+
+        assertThat(summary.path("resumed_rows").asLong()).isZero();
+        assertThat(stored.totals("unfinished/out")).isEqualTo("100 4950");
+        assertThat(stored.records("unfinished")).isEmpty();
+    }
+
+    /** Gives the entries today's date, since work is kept only for days. Each is named NUMBER-SECOND-STATEMENT-ROWS-CHECKSUM. */
+    private static WorkId renewProgress() throws IOException {
+        WorkId work = null;
+        try (Stream<Path> all = Files.walk(ROOT.resolve("unfinished"))) {
+            for (Path entry :
+                    all.filter(path -> path.getParent().endsWith("progress")).toList()) {
+                String[] parts = entry.getFileName().toString().split("-", -1);
+                parts[1] = Long.toString(Instant.now().getEpochSecond());
+                Files.move(entry, entry.resolveSibling(String.join("-", parts)));
+                work = new WorkId(parts[2], parts[3]);
+            }
+        }
+        return requireNonNull(work);
     }
 
     private static Run join(Object out, List<String> settings, String... options) {
