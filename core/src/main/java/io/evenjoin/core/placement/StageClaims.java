@@ -27,7 +27,10 @@ import java.util.function.LongSupplier;
  * An attempt finishes when no unit is left, its file is full, its executor is leaving, or another job needs its core.
  */
 public final class StageClaims extends CappedStage {
-    /** An attempt gives its core to another job only after this time, so that its file is worth having. */
+    /**
+     * An attempt gives its core to another job only after this time, so that its file is worth having. Attempts often
+     * start together, so one does so sooner if none has within this time.
+     */
     private static final Duration LEAST_TURN = Duration.ofSeconds(3);
 
     /** An attempt waits no longer with its files open, since they count only once it has ended. */
@@ -63,6 +66,7 @@ public final class StageClaims extends CappedStage {
     private final Map<Worker, Double> lastResortLoads = new HashMap<>();
     private Cores cores;
     private int refusalsSinceLastResort;
+    private long lastYieldNanos;
 
     /**
      * The cluster at one moment.
@@ -79,6 +83,7 @@ public final class StageClaims extends CappedStage {
         this.units = units;
         this.cores = cores;
         this.nanoClock = nanoClock;
+        lastYieldNanos = nanoClock.getAsLong() - LEAST_TURN.toNanos();
         costs = units.costs();
         leastTaskLoad = units.mostTasks() < cores.count() ? TaskCost.sum(costs).load() / units.mostTasks() : 0;
         unclaimed = new UnclaimedSteps(units, cores.up().size() > 1);
@@ -264,9 +269,13 @@ public final class StageClaims extends CappedStage {
                 || (!cores.up().contains(claimant.executor) && claimant.runningNanos > claimant.startNanos)) {
             return true;
         }
-        return now - claimant.startNanos >= LEAST_TURN.toNanos()
+        boolean yields = Math.max(now - claimant.startNanos, now - lastYieldNanos) >= LEAST_TURN.toNanos()
                 && yielding.size() < cores.owed()
                 && yielding.add(claimant);
+        if (yields) {
+            lastYieldNanos = now;
+        }
+        return yields;
     }
 
     /** Whether enough is left for half a file on each core. If not, the open files grow beyond their size. */

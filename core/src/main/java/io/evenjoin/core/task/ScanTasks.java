@@ -19,7 +19,24 @@ public final class ScanTasks {
     /** However little memory a task has, smaller mappers would cost more in blocks than they save in spills. */
     private static final long MIN_MAPPER_BYTES = 256 << 20;
 
+    private static final int SLOW_TASKS_PER_CORE = 8;
+
+    /** A mapper may write a file, which should be worth having. */
+    private static final long MIN_SLOW_TASK_ROWS = 100_000;
+
+    /** With eight buckets for each core, this leaves 512 rows in a shuffle block. */
+    private static final long MIN_SLOW_TASK_ROWS_PER_CORE = 4096;
+
     private ScanTasks() {}
+
+    /**
+     * Returns how many tasks for each core a side is worth if its rows take far longer than reading them. A scan task
+     * cannot give up its core, so other jobs wait for a whole one, and so does the stage for a slow worker.
+     */
+    public static int perCoreForSlowRows(long rows, Tuning tuning) {
+        long leastRows = Math.max(MIN_SLOW_TASK_ROWS, MIN_SLOW_TASK_ROWS_PER_CORE * tuning.cores());
+        return (int) Math.min(SLOW_TASKS_PER_CORE, rows / leastRows / tuning.cores());
+    }
 
     /** Returns how many tasks scan a side of this size. */
     public static int count(Volume side, int fewestPerCore, Tuning tuning) {

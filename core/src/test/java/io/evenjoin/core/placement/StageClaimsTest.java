@@ -80,6 +80,41 @@ class StageClaimsTest {
     }
 
     @Test
+    void replacementsKeepTheBoundBesideASlowMajority() {
+        ClaimingCluster cluster = new ClaimingCluster(5, 1, buckets(40), 1);
+        cluster.executors.subList(2, 5).forEach(each -> each.speed = 0.04);
+        cluster.at(0.1, () -> cluster.executors.subList(0, 2).forEach(cluster::cutOff));
+        cluster.at(2, () -> IntStream.range(0, 2).forEach(any -> cluster.add(1)));
+
+        cluster.run();
+
+        double all = cluster.executors.stream().mapToDouble(cluster::loadOf).sum();
+        assertThat(cluster.executors).allMatch(each -> cluster.loadOf(each) <= 2 * all / 5);
+        assertThat(cluster.loadRatio()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aLoneEarlyWorkerAndFastLatecomersEachKeepTwiceTheirShareByTime() {
+        for (int late = 10; late <= 100; late += 10) {
+            ClaimingCluster cluster = new ClaimingCluster(1, 1, buckets(120), late);
+            cluster.at(late, () -> {
+                IntStream.range(0, 3).forEach(any -> cluster.add(1));
+                cluster.executors.get(3).speed = 30;
+            });
+
+            double end = cluster.run().seconds();
+
+            double all = cluster.executors.stream().mapToDouble(cluster::loadOf).sum();
+            double perSecond = all / (end + 3 * (end - late));
+            for (int worker = 0; worker < 4; worker++) {
+                assertThat(cluster.loadOf(cluster.executors.get(worker)))
+                        .as("worker %d, with three that come after %d s", worker, late)
+                        .isLessThanOrEqualTo(2 * perSecond * (worker == 0 ? end : end - late));
+            }
+        }
+    }
+
+    @Test
     void newcomersWorkAtOnce() {
         ClaimingCluster cluster = new ClaimingCluster(2, 1, buckets(120), 1);
         cluster.at(6, () -> IntStream.range(0, 4).forEach(any -> cluster.add(1)));
@@ -139,6 +174,16 @@ class StageClaimsTest {
         cluster.at(6.4, () -> assertThat(cluster.coresOwed).isZero());
 
         assertThat(cluster.run().files()).hasSize(9).allMatch(file -> file.size() >= 3);
+    }
+
+    @Test
+    void oneCoreButNoMoreIsGivenUpWhileAllAttemptsAreYoung() {
+        ClaimingCluster cluster = new ClaimingCluster(4, 2, buckets(8 * 20), 1);
+        cluster.at(0.2, () -> cluster.coresOwed = 3);
+        cluster.at(1.6, () -> assertThat(cluster.coresOwed).isEqualTo(2));
+        cluster.at(2.9, () -> assertThat(cluster.coresOwed).isEqualTo(2));
+
+        assertThat(cluster.run().files()).filteredOn(file -> file.size() < 3).hasSize(1);
     }
 
     @Test

@@ -172,6 +172,11 @@ public final class ParquetScan {
         measured = true;
     }
 
+    /** Makes the tasks shorter, for a caller that computes much for each row. To be called before anything else. */
+    public void expectSlowRows() {
+        splits.expectSlowRows();
+    }
+
     /** Cuts each task into so many pieces. */
     public void divide(Tuning tuning, List<Integer> pieces) {
         splits(tuning).divide(tuning, pieces);

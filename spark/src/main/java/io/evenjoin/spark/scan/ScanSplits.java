@@ -52,6 +52,8 @@ final class ScanSplits {
     /** The splits that were cut again, by the number of cores that they were made for. */
     private final Map<Integer, List<List<RowRange>>> divided = new HashMap<>();
 
+    private boolean hasSlowRows;
+
     /** @param sharedPart see {@link CutCost} */
     ScanSplits(List<FileRows> files, Map<InputFile, PrunedFile> pruned, ScanListing listing, double sharedPart) {
         this.sharedPart = sharedPart;
@@ -59,6 +61,11 @@ final class ScanSplits {
         this.pruned = pruned;
         this.listing = listing;
         refine(List.of());
+    }
+
+    /** To be called before any split is asked for. */
+    synchronized void expectSlowRows() {
+        hasSlowRows = true;
     }
 
     /** Takes measured sizes in place of the footers'. */
@@ -174,9 +181,11 @@ final class ScanSplits {
                 .flatMapToLong(file -> Arrays.stream(file.rowGroupRows()))
                 .max()
                 .orElse(0);
+        int forSlowRows = hasSlowRows && tuning.workers() > 1 ? ScanTasks.perCoreForSlowRows(rows, tuning) : 0;
         // All tasks within a giant row group may have to decompress the same giant pages, so the fewer the better.
-        int fewestPerCore =
-                largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES ? 1 : MIN_TASKS_PER_CORE;
+        int fewestPerCore = largestGroupRows > rows / tuning.cores() || tuning.cores() > FEW_CORES
+                ? 1
+                : Math.max(MIN_TASKS_PER_CORE, forSlowRows);
         return ScanTasks.count(new Volume((double) rows, (double) bytes), fewestPerCore, tuning);
     }
 }

@@ -28,7 +28,9 @@ private[spark] final class FileSide private (val scan: FileSourceScanExec, pipel
   def open(): Option[ParquetScan] = {
     pipeline.awaitSubqueries()
     scan.dataFilters.foreach(Subqueries.await)
-    (if (keepsRows) ParquetScan.of(scan) else ParquetScan.pruned(scan)).toScala
+    val reader = (if (keepsRows) ParquetScan.of(scan) else ParquetScan.pruned(scan)).toScala
+    if (pipeline.computesText) reader.foreach(_.expectSlowRows())
+    reader
   }
 
   /** The same side on an open reader. It reads a struct's field as that leaf, and has the leaves as further columns. */

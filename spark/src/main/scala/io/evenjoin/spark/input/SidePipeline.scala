@@ -7,6 +7,7 @@ import io.evenjoin.spark.projection.{Pipeline, ScanProjection}
 import io.evenjoin.spark.rows.{Expressions, Infallible, NullOnError}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.types.{BinaryType, StringType}
 
 /**
  * The filters and projections at the top of a side, which we can evaluate on batches of the operator under them.
@@ -18,6 +19,13 @@ private final case class SidePipeline(source: SparkPlan, nodes: Seq[SparkPlan], 
 
   /** Whether it has the source's rows, and only columns of the source. */
   def isPlain: Boolean = conjuncts.isEmpty && values.values.forall(_.isInstanceOf[Attribute])
+
+  /** Whether it hashes, parses, formats or searches text. That takes many times as long as reading the row. */
+  def computesText: Boolean = (conjuncts ++ values.values).exists(_.exists {
+    case _: ExtractValue | _: ConditionalExpression => false
+    case _: StringRegexExpression | _: JsonToStructs => true
+    case value => value.children.nonEmpty && (value.dataType.isInstanceOf[StringType] || value.dataType == BinaryType)
+  })
 
   def awaitSubqueries(): Unit = nodes.flatMap(_.expressions).foreach(Subqueries.await)
 

@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
@@ -363,6 +364,25 @@ class ParquetScanTest {
                         .collect());
         assertThat(tasks.stream().mapToLong(ByRange.Outcome::skipped).sum()).isEqualTo(skipped);
         assertThat(tasks.stream().mapToLong(ByRange.Outcome::seen).sum()).isEqualTo(side.count() - skipped);
+    }
+
+    @Test
+    void aSideThatComputesTextIsScannedInShorterTasks() throws SQLException {
+        writeInDuckDb("SELECT id, 'w' AS word, {'name': 'w'} AS app FROM range(1000000) t(id)", "ROW_GROUP_SIZE 10240");
+
+        assertThat(Stream.of("true", "id % 3 = 0", "word < 'x'", "app.name < 'x'", "coalesce(word, 'a') < 'x'"))
+                .allSatisfy(filter -> assertThat(scanTasksUnder(filter)).isEqualTo(4));
+        assertThat(Stream.of("md5(word) < 'x'", "word RLIKE 'w+'", "get_json_object(word, '$.a') IS NULL"))
+                .allSatisfy(filter -> assertThat(scanTasksUnder(filter)).isEqualTo(10));
+    }
+
+    private int scanTasksUnder(String filter) {
+        SparkPlan side =
+                spark.read().parquet(table()).where(filter).queryExecution().sparkPlan();
+        return new PlanInput(side, Expressions.seq(List.of()))
+                .sizesByPartition(tuning(2, 4096))
+                .orElseThrow()
+                .size();
     }
 
     private void assertSameRows(Dataset<Row> table) {
