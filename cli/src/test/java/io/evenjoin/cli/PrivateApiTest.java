@@ -14,7 +14,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.Test;
 
-/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes two changes. */
+/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes four changes. */
 class PrivateApiTest {
     private static final SparkVisibility SPARK = new SparkVisibility();
     private static final String SCHEDULING_STATE =
@@ -34,6 +34,14 @@ class PrivateApiTest {
     private static final String GIVE_NUMBER_BACK =
             "io.evenjoin.spark.shim.LaunchedAttempt.giveNumberBack() taskAttempts";
 
+    /** It drops the outputs of its own shuffles on an executor that does not answer. See journal/silent-workers.md. */
+    private static final String DISCARD_SILENT =
+            "io.evenjoin.spark.shim.MapOutputs.discardOn(java.util.Set, int) unregisterMapOutput";
+
+    /** It asks for a speculative attempt of its own overdue tasks, by the steps that Spark takes. See journal/slow-scan-tasks.md. */
+    private static final String SPECULATE =
+            "io.evenjoin.spark.shim.OverdueTasks.speculate(org.apache.spark.scheduler.TaskSetManager) ";
+
     @Test
     void onlyTheShimsUsePrivateApi() {
         assertThat(PRODUCT.stream()
@@ -49,6 +57,7 @@ class PrivateApiTest {
     void theDropInJarOnlyReadsTheSchedulerAndTheMapOutputTracker() {
         assertThat(schedulingStateAccessedBy("core|storage|spark"))
                 .isSubsetOf(
+                        "copiesRunning",
                         "excludedNodeList",
                         "getExecutorAvailableCpus",
                         "getExecutorDecommissionState",
@@ -104,7 +113,12 @@ class PrivateApiTest {
                 .filter(type -> type.getPackageName().matches("io\\.evenjoin\\.(" + modules + ")\\b.*"))
                 .flatMap(type -> type.getAccessesFromSelf().stream())
                 .filter(access -> access.getTargetOwner().getName().matches(SCHEDULING_STATE))
-                .filter(access -> !List.of(DISCARD, GIVE_NUMBER_BACK)
+                .filter(access -> !List.of(
+                                DISCARD,
+                                DISCARD_SILENT,
+                                GIVE_NUMBER_BACK,
+                                SPECULATE + "speculatableTasks",
+                                SPECULATE + "addPendingTask")
                         .contains(access.getOrigin().getFullName() + " " + access.getName()))
                 .map(access -> access.getName());
     }

@@ -16,7 +16,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -32,6 +34,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import scala.Tuple2;
 
 /** Writes whose tasks claim their units, on real executors and without Spark's speculation. */
 @Tag("slow")
@@ -163,7 +168,49 @@ class ClaimsTest {
                 .hasStackTraceContaining("a bad pair");
     }
 
+    /** Spark would give the executor up after two minutes. */
+    @ParameterizedTest
+    @CsvSource({"route, 0, true", "route, 3, false", "join, 3, false"})
+    void aJoinEndsBeforeSparkMissesAFrozenExecutor(String from, int silenceSeconds, boolean speculation) {
+        Tuple2<String, Long> victim = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1), 1)
+                .map(any -> new Tuple2<>(
+                        SparkEnv.get().executorId(), ProcessHandle.current().pid()))
+                .first();
+        AtomicBoolean wasFrozen = new AtomicBoolean();
+        spark.conf().set(Setting.SILENCE_SECONDS.key(), silenceSeconds);
+        spark.conf().set(Setting.SPECULATION.key(), speculation);
+        try {
+            JoinReport report = write(key -> {}, (stage, fraction) -> {
+                if (stage.startsWith(from) && !wasFrozen.getAndSet(true)) {
+                    signal("-STOP", victim._2());
+                } else if (stage.startsWith("commit")) {
+                    signal("-CONT", victim._2());
+                }
+            });
+
+            assertThat(spark.sparkContext().getExecutorIds().contains(victim._1()))
+                    .isTrue();
+            assertThat(report.workers()).filteredOn(worker -> worker.load() > 0).hasSize(WORKERS - 1);
+            assertThat(report.loadRatio()).isLessThanOrEqualTo(2.0);
+        } finally {
+            signal("-CONT", victim._2());
+            spark.conf().unset(Setting.SILENCE_SECONDS.key());
+            spark.conf().unset(Setting.SPECULATION.key());
+        }
+    }
+
+    private static void signal(String signal, long process) {
+        Failable.run(() -> new ProcessBuilder("sh", "-c", "kill " + signal + " " + process)
+                .start()
+                .waitFor());
+    }
+
     private JoinReport write(VoidFunction<Long> forEachPair) {
+        return write(forEachPair, JoinProgress.NONE);
+    }
+
+    private JoinReport write(VoidFunction<Long> forEachPair, JoinProgress progress) {
         UDF1<Long, Boolean> visit = sum -> {
             forEachPair.call(sum / 2);
             return true;
@@ -174,8 +221,7 @@ class ClaimsTest {
                         ids.toDF("b"),
                         col("a").equalTo(col("b")).and(udf(visit, BooleanType).apply(col("a").plus(col("b")))));
         String out = folder.resolve("out").toString();
-        JoinReport report = CommittedJoin.run(
-                        joined, new WriteRequest(out, true, "l", "r", Map.of()), JoinProgress.NONE)
+        JoinReport report = CommittedJoin.run(joined, new WriteRequest(out, true, "l", "r", Map.of()), progress)
                 .manifest()
                 .report();
         assertThat(spark.read().parquet(out).collectAsList())

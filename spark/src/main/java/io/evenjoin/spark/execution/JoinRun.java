@@ -122,7 +122,14 @@ public final class JoinRun implements AutoCloseable {
         sharedTableMode = wanted.equals("auto") && needsShuffle ? "never" : wanted;
         this.progress = new WaveProgress(progress);
         timeline = new Timeline(spark, spec, this.progress);
-        runner = new StageRunner(spark, conf, workers, plannedWorkers, accounting.loads(), timeline);
+        runner = new StageRunner(
+                spark,
+                conf,
+                workers,
+                plannedWorkers,
+                accounting.loads(),
+                timeline,
+                () -> inputs.left().isComputed() || inputs.right().isComputed());
         this.inputs = new ProfiledInputs(spark, runner, spec, operands, inputs);
         waves = new WavePlanner(spark, conf, runner, workers, plannedWorkers, this.inputs);
     }

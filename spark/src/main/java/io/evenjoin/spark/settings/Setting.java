@@ -134,6 +134,22 @@ public enum Setting {
             "claimUnits",
             "true",
             "Whether the tasks of a write ask the driver for one unit of work after another. If not, each gets a fixed list."),
+    /**
+     * True spares a job the wait for a slow worker's scan tasks. It is off until it has been through a fault run. Turn it on
+     * where some machines are slow and {@code spark.speculation} is not wanted. See journal/slow-scan-tasks.md.
+     */
+    SPECULATION(
+            "speculation",
+            "false",
+            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation."),
+    /**
+     * With 10, a silent machine costs a job seconds in place of minutes. It is off until it has been through a fault run.
+     * Turn it on where the plugin for quick recovery is not wanted. See journal/silent-workers.md.
+     */
+    SILENCE_SECONDS(
+            "silenceSeconds",
+            "0",
+            "How long a join without the plugin waits, at least, for an executor that does not answer; 0 leaves that to Spark."),
     RESUME(
             "resume",
             "auto",

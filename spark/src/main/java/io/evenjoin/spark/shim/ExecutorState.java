@@ -92,13 +92,14 @@ public final class ExecutorState {
     public static List<Worker> answering(SparkContext spark, List<Worker> executors) {
         List<CompletableFuture<List<Worker>>> replies = executors.stream()
                 .map(executor -> ping(spark, executor.id())
+                        .completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS)
                         .thenApply(answered -> answered ? List.of(executor) : List.<Worker>of()))
                 .toList();
         return replies.stream().flatMap(reply -> reply.join().stream()).toList();
     }
 
     /** Asks for the status of a block that does not exist, which costs nothing. */
-    private static CompletableFuture<Boolean> ping(SparkContext spark, String id) {
+    public static CompletableFuture<Boolean> ping(SparkContext spark, String id) {
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         var endpoint = spark.env().blockManager().master().getExecutorEndpointRef(id);
         if (endpoint.isEmpty()) {
@@ -107,7 +108,7 @@ public final class ExecutorState {
         endpoint.get()
                 .ask(new BlockManagerMessages.GetBlockStatus(new RDDBlockId(-1, 0), false), ClassTag.AnyRef())
                 .onComplete(reply -> answered.complete(reply.isSuccess()), ExecutionContext.global());
-        return answered.completeOnTimeout(false, REPLY_SECONDS, TimeUnit.SECONDS);
+        return answered;
     }
 
     /** The executor that this process is. */

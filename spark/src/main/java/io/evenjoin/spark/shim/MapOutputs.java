@@ -2,6 +2,7 @@ package io.evenjoin.spark.shim;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -75,6 +76,21 @@ public final class MapOutputs {
     /** Makes the next job that needs the shuffle run all its map tasks again. */
     public static void discard(ShuffleDependency<?, ?, ?> shuffle) {
         tracker().unregisterAllMapAndMergeOutput(shuffle.shuffleId());
+    }
+
+    /** Likewise, for only the map tasks whose output is on these executors. Returns how many they are. */
+    public static int discardOn(Set<String> executorIds, int shuffleId) {
+        Option<ShuffleStatus> status = tracker().shuffleStatuses().get(shuffleId);
+        MapStatus[] outputs = status.isEmpty() ? new MapStatus[0] : status.get().withMapStatuses(MapStatus[]::clone);
+        int discarded = 0;
+        for (int mapper = 0; mapper < outputs.length; mapper++) {
+            if (outputs[mapper] != null
+                    && executorIds.contains(outputs[mapper].location().executorId())) {
+                tracker().unregisterMapOutput(shuffleId, mapper, outputs[mapper].location());
+                discarded++;
+            }
+        }
+        return discarded;
     }
 
     private static List<List<Object>> outputsOf(MapStatus[] lost, MapStatus[] inPlace) {

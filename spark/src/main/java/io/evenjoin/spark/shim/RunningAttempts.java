@@ -94,13 +94,22 @@ public final class RunningAttempts {
         }
     }
 
+    /** Whether the jobs that have this local property are running on some of these executors, and on no others. */
+    public static boolean areAllOn(SparkContext spark, String property, Set<String> executorIds) {
+        synchronized (spark.taskScheduler()) {
+            List<TaskInfo> running = new RunningAttempts(spark, property).attempts;
+            return !running.isEmpty()
+                    && running.stream().map(TaskInfo::executorId).allMatch(executorIds::contains);
+        }
+    }
+
     private static Set<Worker> executorsOf(Stream<TaskSetManager> stages) {
         return stages.flatMap(RunningAttempts::runningIn)
                 .map(attempt -> new Worker(attempt.executorId(), attempt.host()))
                 .collect(Collectors.toSet());
     }
 
-    private static Stream<TaskInfo> runningIn(TaskSetManager stage) {
+    static Stream<TaskInfo> runningIn(TaskSetManager stage) {
         return asJava(stage.runningTasksSet()).stream().map(stage.taskInfos()::apply);
     }
 

@@ -92,6 +92,9 @@ public final class ClaimingStage<T> {
                 if (!claims.isComplete()) {
                     timeline.advance();
                     placement.update();
+                    if (runner.silentWorkers().passOver()) {
+                        jobs.cancel();
+                    }
                     endStall(jobs);
                 }
             }

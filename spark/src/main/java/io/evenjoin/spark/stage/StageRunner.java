@@ -13,6 +13,7 @@ import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.OverdueTasks;
 import io.evenjoin.spark.shim.RunningAttempts;
 import io.evenjoin.spark.shim.ShuffleFiles;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -35,7 +37,7 @@ import scala.runtime.BoxedUnit;
 
 /**
  * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is
- * set to, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
+ * set to or {@link OverdueTasks} asks, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
  *
  * <p>A stage has <i>stalled</i> if all its attempts are declined: the workers that have room for its tasks are away, or
  * busy with other jobs. {@link io.evenjoin.core.placement.StallPolicy} says how that ends. If its declined attempts occupy cores that others want,
@@ -49,29 +51,41 @@ public final class StageRunner {
     private final SparkContext spark;
     private final LiveWorkers workers;
     private final JoinPlacement placement;
+    private final SilentWorkers silent;
     private final Timeline timeline;
     private final TaskSettings settings;
     private final Optional<Quorum> quorum;
     private final Duration inputTimeout;
     private final boolean takesClaims;
+    private final boolean speculates;
+    private final BooleanSupplier computesSide;
     private final long joinStartNanos = System.nanoTime();
     private CompletableFuture<Void> allJobsEnded = CompletableFuture.completedFuture(null);
 
+    /** @param computesSide whether some tasks run Spark's operators, which may have effects */
     public StageRunner(
             SparkContext spark,
             SQLConf conf,
             LiveWorkers workers,
             int plannedWorkers,
             WorkerLoads loads,
-            Timeline timeline) {
+            Timeline timeline,
+            BooleanSupplier computesSide) {
+        this.computesSide = computesSide;
         this.spark = spark;
         this.workers = workers;
         this.timeline = timeline;
         settings = new TaskSettings(conf);
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
         placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
+        silent = new SilentWorkers(spark, conf, placement);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
         takesClaims = takesClaims(conf);
+        // A remote shuffle service may leave room for a further attempt only if Spark's own setting is on.
+        speculates = Boolean.parseBoolean(Setting.SPECULATION.choice(conf, "true", "false"))
+                && !spark.isLocal()
+                && !spark.getConf().contains("spark.speculation")
+                && !MapStage.isShuffleRemote();
     }
 
     static boolean takesClaims(SQLConf conf) {
@@ -146,6 +160,7 @@ public final class StageRunner {
                 .run(costs);
         // A mapper runs again when its host is lost, and should then read one of its other replicas.
         placed.prefer(Locality.hostsWithInput(costs));
+        silent.addWritten(shuffle.shuffleId());
         return shuffle;
     }
 
@@ -154,6 +169,7 @@ public final class StageRunner {
      * cancellation it acts on its fetch failures, and Spark 3.5 stops altogether if their shuffle is gone.
      */
     public void removeShuffles(List<Integer> shuffleIds) {
+        silent.remove(shuffleIds);
         var unused = allJobsEnded.thenRun(() -> ShuffleFiles.remove(spark, shuffleIds));
     }
 
@@ -170,6 +186,10 @@ public final class StageRunner {
 
     <T> PlacedRdd<T> unplaced(RDD<T> tasks) {
         return new PlacedRdd<>(tasks, null, placement.jobProperty(), clock(), settings);
+    }
+
+    SilentWorkers silentWorkers() {
+        return silent;
     }
 
     RetryPolicy.ForStage retries(String stage) {
@@ -262,7 +282,7 @@ public final class StageRunner {
         }
 
         /**
-         * Returns false if the stage has stalled and must give up its cores, or throws the job's failure as Spark would. However this ends, the
+         * Returns false if the stage must be submitted again, or throws the job's failure as Spark would. However this ends, the
          * job has ended or is being cancelled.
          */
         private boolean await(SimpleFutureAction<?> job) throws InterruptedException {
@@ -275,6 +295,12 @@ public final class StageRunner {
                     placement.update();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
+                    }
+                    if (silent.passOver()) {
+                        return false;
+                    }
+                    if (speculates && !computesSide.getAsBoolean()) {
+                        OverdueTasks.speculate(spark, placement.jobProperty());
                     }
                     if (watched.haveEnded()) {
                         if (hasStalled(watched.outcome()) && placement.shouldResubmit()) {
