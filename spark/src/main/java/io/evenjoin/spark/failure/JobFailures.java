@@ -169,6 +169,16 @@ public final class JobFailures {
                         && (pointsAtMachines(failure) || gist(failure).contains(LOST_EXECUTOR)));
     }
 
+    /**
+     * Whether a stage that Spark has given up might finish if it is submitted again. That is also so after too many losses
+     * of shuffle blocks, which Spark names only in its message.
+     */
+    public static boolean leavesStageSound(Throwable failure) {
+        boolean lostBlocksTooOften = gist(failure).contains("has failed the maximum allowable number of times")
+                && failure.getMessage().contains("FetchFailedException");
+        return blamesOnlyMachines(failure) || (lostBlocksTooOften && of(failure).code() == ErrorCode.JOB_FAILED);
+    }
+
     public static boolean isNotRepeatable(Throwable failure) {
         return of(failure).code() == ErrorCode.NOT_REPEATABLE;
     }

@@ -198,7 +198,7 @@ public final class RetryPolicy {
             Duration worked = Duration.ofNanos(refused ? 0 : lastProgressNanos - joinStartNanos);
             boolean resubmit = (refused || JobFailures.unreachableInput(failure).isPresent())
                     ? isWithin(afterWorking(inputTimeout, worked), lastProgressNanos)
-                    : advanced && JobFailures.blamesOnlyMachines(failure);
+                    : advanced && JobFailures.leavesStageSound(failure);
             if (resubmit) {
                 LOG.info(
                         "Resubmitting stage '{}' after {}; {} of its tasks have finished",

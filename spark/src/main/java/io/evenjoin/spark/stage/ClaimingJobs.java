@@ -113,7 +113,7 @@ final class ClaimingJobs<T> implements AutoCloseable {
             job.action().value().get().get();
         } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
             // One fault may end all the jobs that were running, and is judged once.
-            if (job.earlierFailures() < toleratedFailures && JobFailures.blamesOnlyMachines(failure)) {
+            if (job.earlierFailures() < toleratedFailures && JobFailures.leavesStageSound(failure)) {
                 return;
             }
             if (!retries.shouldResubmit(failure, claims.committedUnits())) {

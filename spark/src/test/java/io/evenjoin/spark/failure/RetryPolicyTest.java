@@ -21,6 +21,18 @@ class RetryPolicyTest {
     }
 
     @Test
+    void andLikewiseAfterItHasLostShuffleBlocksFourTimes() {
+        RetryPolicy.ForStage retries = new RetryPolicy.ForStage("join 1", Duration.ofHours(1), System.nanoTime());
+        Exception givenUp = new SparkException(
+                "Job aborted due to stage failure: ResultStage 6 (submitJob at TaskResults.java:56) has failed the maximum"
+                        + " allowable number of times: 4. Most recent failure reason:\n"
+                        + "org.apache.spark.shuffle.FetchFailedException\n");
+
+        assertThat(retries.shouldResubmit(givenUp, 1)).isTrue();
+        assertThat(retries.shouldResubmit(givenUp, 1)).isFalse();
+    }
+
+    @Test
     void aJoinThatHasWorkedLongWaitsLongerForItsInput() {
         Duration minute = Duration.ofMinutes(1);
 
