@@ -42,3 +42,19 @@ In wall time the two chains take 1.2 and 1.3 times as long as by hand, so the go
 - **The order** is free if both conditions read one side of the lower join, and neither join pads that side. A sample counts pairs of equal keys, of which a condition may keep few. So an inner join with a condition stays where it is.
   A chain with a UDF, a random value or an expression that refuses everyday values keeps its order.
 - **A union** gives each branch its share of the cores. With all cores for each, a union of 31 days would have 31 times the tasks. The largest branch's dictionaries serve all.
+
+## The upper join took the lower one's rows for too narrow
+
+With streamed joins, the split by hand streamed the last of the four tables' joins, and the chain still shuffled it. Forcing `sharedTable=right` cut 18 CPU seconds to 15.
+The planner had taken a row's width from the lower join's loads, which also count its narrower input rows, so the shuffle seemed cheap. It now adds the widths of the sides that the lower join emits.
+
+These are warm runs with 5 million clicks, on 8 threads of a very busy machine. Each chain took turns with its split, and had the same rows.
+
+| | chain, s | by hand, s | chain, CPU s | by hand, CPU s |
+| --- | --- | --- | --- | --- |
+| four tables, before | 6.1, 5.3, 5.4 | 5.6, 3.8, 4.6 | 17, 18, 18 | 14, 13, 13 |
+| four tables, after | 3.8, 4.1, 3.1 | 3.8, 3.7, 3.2 | 14, 14, 13 | 12, 10, 12 |
+| three tables, before | 6.2, 4.5, 4.3 | 4.8, 3.5, 4.1 | 12, 12, 12 | 11, 11, 11 |
+| three tables, after; the plan is the same | 5.8, 3.5, 3.1 | 4.0, 2.9, 2.6 | 11, 11, 10 | 10, 11, 10 |
+
+The later jar had other changes too. The upper join of the three tables is streamed at this size, so their clicks are shuffled once. What remains over the split is about the upper join's profile, 1.4 CPU seconds in both chains.

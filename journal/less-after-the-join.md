@@ -31,3 +31,5 @@ Spark runs the last stage under a sort twice, the first time only for the bounds
 | **The same column, added in generated code** | 0.5 | 7.1 | Chosen. It was timed once, on a far busier machine, where the unchanged last stage took 6.8 in place of 5.3. **So no net gain has been shown.** |
 
 The sample joins one bucket in eight. It visits all tiles, since those of a band differ in just the times by which users sort, but it picks their pairs without listing the others.
+
+Timed again with 5 million clicks, warm and in turns, the whole statement took 26, 24 and 27 CPU seconds with this sample, and 29, 28 and 26 with Spark's. The sample itself took 0.4 in place of 3.4.

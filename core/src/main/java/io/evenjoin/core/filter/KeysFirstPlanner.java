@@ -10,6 +10,7 @@ import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.spec.Tuning;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -59,9 +60,13 @@ public final class KeysFirstPlanner {
      * @param storedBytes the size of the files, or zero if that is unknown
      * @param canPad whether tasks of a fitting size can pad the side's rejected rows
      */
-    public record Input(Volume scanned, long storedBytes, boolean canPad) {
+    public record Input(Volume scanned, long storedBytes, boolean canPad, OptionalDouble knownRowBytes) {
+        public Input(Volume scanned, long storedBytes, boolean canPad) {
+            this(scanned, storedBytes, canPad, OptionalDouble.empty());
+        }
+
         public double rowBytes() {
-            return scanned.bytes() / Math.max(1, scanned.rows());
+            return knownRowBytes.orElse(scanned.bytes() / Math.max(1, scanned.rows()));
         }
 
         /** The files may have more columns than the join reads. */

@@ -10,6 +10,7 @@ import io.evenjoin.spark.stage.MappedRdd;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 
@@ -48,6 +49,11 @@ public interface JoinInput {
 
     /** How many rows each partition has, and about how many bytes, if that is known without reading them. */
     Optional<List<Volume>> sizesByPartition(Tuning tuning);
+
+    /** The mean size of a row, if {@link #sizesByPartition} counts more than the input's own rows. */
+    default OptionalDouble rowBytes() {
+        return OptionalDouble.empty();
+    }
 
     /** For each partition, a digest of the files and row numbers that it reads. It is empty if those are not known. */
     default List<Long> splitIds(Tuning tuning) {

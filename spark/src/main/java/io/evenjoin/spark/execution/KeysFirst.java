@@ -86,7 +86,8 @@ record KeysFirst(
                         inputs.on(side).sizesByPartition(tuning).orElseThrow().stream()
                                 .reduce(Volume.NONE, Volume::plus),
                         inputs.on(side).storedBytes(),
-                        mayPad && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores())))),
+                        mayPad && (!inputs.on(side).readsShuffle() || (spec.defers() && splits == tuning.cores())),
+                        inputs.on(side).rowBytes())),
                 TaskResults.limitBytes(spark)));
     }
 

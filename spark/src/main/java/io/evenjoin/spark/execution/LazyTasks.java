@@ -2,9 +2,11 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Dictionary;
+import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.result.OutputBatches;
 import io.evenjoin.core.result.SampledOutput;
+import io.evenjoin.core.shuffle.RowStats;
 import io.evenjoin.core.task.WorkUnit;
 import io.evenjoin.spark.stage.MappedRdd;
 import java.util.List;
@@ -38,6 +40,15 @@ public final class LazyTasks {
     /** What each task is expected to read and emit. */
     public List<Volume> loads() {
         return loads;
+    }
+
+    /** The expected size of a row of the output. The rows of the {@link #loads} are narrower, as they include the input. */
+    public double rowBytes() {
+        Both<RowStats> emitted =
+                Both.of(side -> side == Side.LEFT || tables.spec().type().emitsPairs()
+                        ? units().map(unit -> unit.fetch().expected().on(side)).reduce(RowStats.NONE, RowStats::plus)
+                        : RowStats.NONE);
+        return RowStats.output(emitted, 1).bytes();
     }
 
     /** The dictionaries of the sides' batches, by column. */

@@ -62,6 +62,8 @@ private final class JoinOutputInput private (child: SparkPlan, join: LowerJoin, 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] =
     java.util.Optional.ofNullable(tasks.map(_.loads).orNull)
 
+  override def rowBytes: java.util.OptionalDouble = tasks.fold(java.util.OptionalDouble.empty)(ours => java.util.OptionalDouble.of(ours.rowBytes))
+
   /** Those loads are no counts of its rows. */
   override def isFiltered: Boolean = true
 

@@ -53,6 +53,8 @@ final class PlanInput(child: SparkPlan, droppedIfNull: Seq[Expression]) extends 
 
   override def sizesByPartition(tuning: Tuning): java.util.Optional[java.util.List[Volume]] = chosen.sizesByPartition(tuning)
 
+  override def rowBytes: java.util.OptionalDouble = chosen.rowBytes
+
   override def splitIds(tuning: Tuning): java.util.List[java.lang.Long] = chosen.splitIds(tuning)
 
   override def measure(tuning: Tuning): java.util.Optional[Measurement[_]] = chosen.measure(tuning)

@@ -4,6 +4,7 @@ import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static io.evenjoin.spark.sql.TestSessions.tableFor;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.evenjoin.spark.input.PlanInput;
 import io.evenjoin.spark.rows.Expressions;
@@ -83,6 +84,16 @@ class ChainsTest {
 
         assertThat(inputOf(lower).readsShuffle()).isTrue();
         assertThat(sorted(spark.sql(query))).isEqualTo(sessions.sparksRows(query));
+    }
+
+    /** The upper join weighs a shuffle of these rows against a table of its other side. */
+    @ParameterizedTest
+    @CsvSource({"INNER, 32", "SEMI, 16"})
+    void aLowerJoinsRowIsAsWideAsTheSidesThatItEmits(String type, double bytes) {
+        spark.conf().set(Setting.MODE.key(), "always");
+        String lower = "SELECT * FROM (SELECT a, day FROM l) %s JOIN (SELECT b, -b c FROM r) ON a = b";
+
+        assertThat(inputOf(lower.formatted(type)).rowBytes()).hasValueCloseTo(bytes, within(1.0));
     }
 
     /** With batches so small, the larger branch has a dictionary for its second column. */
