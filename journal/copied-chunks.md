@@ -74,7 +74,8 @@ These are the tasks' CPU seconds before and after, from one pair of cold profile
 | 20.1, 20.2 | 18.3, 19.4 | 10.6, 10.7 |
 
 Those inputs have no checksums, and were decompressed already. `sparse` now decompresses a chunk once more if it has a row with further pairs.
-An input with checksums, as Spark writes them, now pays for decompressing too. We did not time one; on `long-text` that work is 5.8 of the 10.7 seconds.
+An input with checksums, as Spark writes them, now pays for decompressing too. With checksums on its left side, `bid-requests` went from 19.0 and 19.1 seconds to 19.7 and 20.7, and its copying alone from 0.2 to 1.4.
+Long text with checksums loses more. We did not time it, but decompressing and decoding are 5.9 of the 10.7 seconds of `long-text`.
 
 Damage that no reader can notice still passes, as it does through decoding. A copied chunk also keeps its input's bounds and count of nulls, so damage to those stays.
 
