@@ -6,4 +6,7 @@
 
 **Fix.** `JobFailures.leavesStageSound` knows that message. As after any failure of a machine, the stage is submitted again only while each submission finishes some work.
 
-**Test.** `RetryPolicyTest.andLikewiseAfterItHasLostShuffleBlocksFourTimes`, with the message of that run.
+**Test.** `RetryPolicyTest.andLikewiseAfterItHasLostShuffleBlocksFourTimes`, with the message of that run. On real executors with `spark.stage.maxConsecutiveAttempts=1`, one kill made the write start over and take 121 s. With the fix it went on, and took 85 s.
+
+**What is left.** Three later runs under the same churn took 199, 129 and 115 s, where the job takes 69 to 87 s without faults. In the slowest, the machine was so crowded that a replacement took 30 s or more to start.
+While lost mappers run again, a third to two thirds of the cores' time is idle, and many attempts are declined. The likely cause is the cap of `route 1`, which still applies to them.

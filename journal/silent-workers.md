@@ -12,6 +12,20 @@ Copies of overdue units did not help, since they need the same blocks.
 `Silences` has the rule, and `SilentWorkers` acts on it. The cancelled tasks lose their open files, so a mere pause must not set it off too easily. The wait is a tenth of the join's time so far, up to a minute,
 and at least the setting, which doubles each time that blocks are forgotten. If most executors do not answer, nothing is done.
 
+## Measured
+
+Six executors of one core, with work that is paced by sleeping, from SQL, with a wait of 10 s and `spark.evenjoin.speculation`. Without faults the job took 69 to 87 s, as the machine's load varied. All results were exact.
+
+| one machine | seconds |
+| --- | --- |
+| silent from 5 s into `join 1`, before | stopped by hand after about 210, with no task finished since second 52 |
+| the same, now | 105, 95, and 123 with three runnable threads for each core |
+| silent from 28 s into `join 1` | 99 |
+| silent from 5 s into `route 1` | 91 |
+| paused for 13 s in `join 1`, so that it woke after its blocks had been forgotten | 87 |
+
+In the run of 105 s, the stage was cancelled 11 s after the machine fell silent, and its ten mappers ran again in 3.5 s. The rest of the cost is a sixth of the cores.
+
 ## What is left
 
 - It knows only what the driver can reach. A worker that is cut from other workers alone needs the plugin.

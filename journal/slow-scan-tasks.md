@@ -26,6 +26,9 @@ Six executors of one core, with work that is paced by sleeping, from SQL. Each f
 
 The two changes act in different stages. In `route 1` the longest wait had been 5.8 s, and in `join 1` 1.7 s. In neither did Spark's event log show one of 1.5 s afterwards.
 
+With one executor at a tenth of its speed from the profile on, the job took 198 s before. With the shorter tasks alone it took 75 s, and with speculation too 96 and 86 s. Without faults it took 69 to 87 s, as the machine's load varied.
+**So the shorter tasks are the gain, and these runs show none from speculation.** That is for tasks which stay long. `ClaimsTest` shows that it ends a stage whose mapper is frozen.
+
 ## What is left
 
 - Sides of plain rows, those of a local master, and those on over 64 cores keep their long tasks. So does a side whose slow expression is in the join's key.
