@@ -19,6 +19,15 @@ In each run the first pod with shuffle blocks is evicted, and the second is kill
 
 evenjoin's run on Iceberg was made before evenjoin's own reader took tables on `S3FileIO`.
 
+The last two were repeated with that reader, with the same faults, and with four executors of 2 GB each. Both ran once, on busy cores.
+
+| run | outcome |
+| --- | --- |
+| The command line | Committed in 42 s, at a load ratio of 1.98, with half of its workers replaced. `verify` accepted the snapshot. |
+| Stock Spark 4.1 with Iceberg | We stopped it after more than 500 s. Four executors had run out of memory by then. |
+
+So there is still no time for stock Spark, and our guess that 2 GB would do was wrong. The one stack trace that we read was in its full outer merge join, which keeps a key's rows on the heap.
+
 ## Not tried
 
 Building the Dockerfile, for lack of a Docker engine; the test's pods mount the same files. Spark's operator; `spark-submit` takes the example's settings instead. Several nodes, DNS, memory limits, and a pod's user other than root.
