@@ -26,8 +26,9 @@ Six executors of one core, with work that is paced by sleeping, from SQL. Each f
 
 The two changes act in different stages. In `route 1` the longest wait had been 5.8 s, and in `join 1` 1.7 s. In neither did Spark's event log show one of 1.5 s afterwards.
 
-With one executor at a tenth of its speed from the profile on, the job took 198 s before. With the shorter tasks alone it took 75 s, and with speculation too 96 and 86 s. Without faults it took 69 to 87 s, as the machine's load varied.
-**So the shorter tasks are the gain, and these runs show none from speculation.** That is for tasks which stay long. `ClaimsTest` shows that it ends a stage whose mapper is frozen.
+With one executor at a tenth of its speed from the profile on, the job took 198 s before. With the shorter tasks alone it took 108 s, and with speculation too 96 and 86 s. Without faults it took 69 to 87 s, as the machine's load varied.
+Speculation cut the idle time of `profile` from 34% to 6%, and that of `route 1` from 13% to 7%.
+**A wrong conclusion** was that it gained nothing, since a first run without it took 75 s. In that run the slow executor was lost at once, for a reason that was not found, and its replacement ran at full speed.
 
 ## What is left
 
