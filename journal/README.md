@@ -33,6 +33,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The customer's job, on 250 machines](full-size.md): the run at five eighths of the size, calm and under faults; its rehearsal, and what would have broken.
 - [Many hot keys on many workers](many-hot-keys.md): how shuffle bytes and shuffle blocks are bounded, and where they cannot be.
 - [Workers claim units](workers-claim-units.md): tasks ask the driver for each unit, which helps beside a slow executor and not under churn.
+- [Scan tasks that take long](slow-scan-tasks.md): a side that computes text gets shorter tasks, for the sake of other jobs and slow workers.
+- [Four cases of uneven load from 0.2](old-load-cases.md): why they count otherwise than the present rule, and the tests that take their place.
 
 ## Giant keys
 
@@ -80,6 +82,9 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Smaller encodings where a result is replicated or remote](price-of-a-byte.md)
 - [Page indexes](page-indexes.md)
 - [The fixed cost of a cold join](fixed-cost.md): Scala's lambdas as archived classes, profiling code on many cores, and the first statement from Spark SQL.
+- [What the stages before the routing cost](before-the-first-row.md): ranges instead of seeks on HDFS, measuring pages, and checked arithmetic.
+- [The ten logs through Spark SQL](logs-through-sql.md): the gap is mostly Spark's start and the compiler.
+- [Matching the high bytes of wide integers](high-bytes.md): times and large ids take about 5 bytes in place of 6.4.
 
 ## The commit
 
@@ -106,6 +111,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Failovers and restarts](late-bugs.md): a frozen name node, a false lack of space, a stray executor and a deposed master.
 - [Heartbeats of thousands of executors](heartbeats-at-scale.md): the failed executors are sent only when they change.
 - [Resuming and waves](resuming-and-waves.md): one run over some ranges of keys, recorded without a barrier.
+- [A silent worker, without the plugin](silent-workers.md): the join forgets its own blocks there, and submits the stage again.
 
 ## Spark SQL and the command line
 
@@ -127,7 +133,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [A number of files without a shuffle](merging-files.md): concatenating row groups, and why `ORDER BY` still joins twice.
 - [Chains of joins](chains-of-joins.md): a lower join's tasks are the next one's mappers, unions are read directly, and the product goes last.
 - [Less work after the join](less-after-the-join.md): generators in the projection, distinct counts before the pairs, and a sort's ranges from a sample.
-- [Compared sums of doubles in five longs](sums-of-fixed-width.md)
+- [Compared sums of doubles](sums-of-fixed-width.md): exact, with partial results in fixed point.
 - [Ordered fetches](ordered-fetches.md): small blocks are fetched together and sorted.
 - [Storing a side once](spooled-sides.md): measured against the audit of its lineage, and not built.
 - [Codes for fallbacks](fallback-codes.md): three questions decide a join, and the tags stayed.
@@ -148,6 +154,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [Executors on small workers](cluster-startup.md): jobs take turns, and executors start from a class-data archive.
 - [What a job on a cluster pays for besides the join](cluster-costs.md): planning while executors start, larger packets and larger buckets.
 - [Recovering a coordinator](cluster-catch-up.md): one with an old or empty disk copies what it lacks before it may vote.
+- [Upgrading to another version](upgrades.md): old jars in `target`, and old nodes that still run.
 
 ## The layout of the code
 
@@ -458,6 +465,8 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Two uses of a `first` over a join picked different rows](bug-new-two-uses-pick-other-rows.md)
 - [A task failed on the sizes of a cached block's copies](bug-new-sizes-of-a-blocks-copies.md)
 - [A refused write left no table](bug-new-refusal-after-the-drop.md)
+- [No memory was left for Spark's shuffle writer](bug-new-no-memory-for-the-shuffle-writer.md)
+- [The fourth loss of an executor in one stage made a write start over](bug-new-fourth-loss-starts-over.md)
 
 ## The runs
 
@@ -478,5 +487,7 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [Keys first and wide rows, timed against 4dc6c761 and the peers](runs/keys-first-and-wide-rows.md)
 - [TPC-H and TPC-DS with whole statements](runs/tpc-with-whole-statements.md)
 - [Logs on separate machines](runs/logs-on-clusters.md)
+- [All 25 statements of the night](runs/the-whole-night.md)
+- [Version 0.3 on clusters, and the customer's job on 400 machines](runs/the-full-size.md)
 - [Version 0.2 in summary: speed and faults](runs/summary-0.2.md)
 - [Streamed joins and copied chunks, each by itself and against 4dc6c761 and the peers](runs/streamed-joins-and-copied-chunks.md)
