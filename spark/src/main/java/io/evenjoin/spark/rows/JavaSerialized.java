@@ -7,6 +7,7 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import org.apache.commons.io.input.ClassLoaderObjectInputStream;
 
 /**
  * A value as Java serialises it. Spark may be set to carry partitions and results with Kryo, which fails on records.
@@ -35,8 +36,10 @@ public final class JavaSerialized<T> implements Serializable {
         return (T) deserialize(bytes);
     }
 
+    /** Finds classes as Spark does. Inside one of Spark's own objects, Java alone would not look in the application's jars. */
     public static Object deserialize(byte[] bytes) {
-        try (ObjectInputStream input = new ObjectInputStream(new ByteArrayInputStream(bytes))) {
+        ClassLoader loader = Thread.currentThread().getContextClassLoader();
+        try (ObjectInputStream input = new ClassLoaderObjectInputStream(loader, new ByteArrayInputStream(bytes))) {
             return input.readObject();
         } catch (IOException | ClassNotFoundException e) {
             throw new IllegalStateException("The driver and the executors have different jars", e);
