@@ -25,7 +25,13 @@ public final class RunningAttempts {
     private static final long DECLINED_MILLIS = 1000;
 
     private final Object scheduler;
-    private final List<TaskInfo> attempts;
+    private final List<Attempt> attempts;
+
+    private record Attempt(TaskSetManager stage, TaskInfo info) {
+        boolean isTaskDone() {
+            return stage.successful()[info.index()];
+        }
+    }
 
     /**
      * Takes the running attempts of the jobs that have this local property. It leaves out those of an abandoned stage,
@@ -35,8 +41,9 @@ public final class RunningAttempts {
         scheduler = spark.taskScheduler();
         synchronized (scheduler) {
             attempts = stagesWith(spark, property)
-                    .flatMap(stage -> runningIn(stage)
-                            .filter(attempt -> !stage.isZombie() && !stage.successful()[attempt.index()]))
+                    .filter(stage -> !stage.isZombie())
+                    .flatMap(stage -> runningIn(stage).map(info -> new Attempt(stage, info)))
+                    .filter(attempt -> !attempt.isTaskDone())
                     .toList();
         }
     }
@@ -97,9 +104,9 @@ public final class RunningAttempts {
     /** Whether the jobs that have this local property are running on some of these executors, and on no others. */
     public static boolean areAllOn(SparkContext spark, String property, Set<String> executorIds) {
         synchronized (spark.taskScheduler()) {
-            List<TaskInfo> running = new RunningAttempts(spark, property).attempts;
+            List<Attempt> running = new RunningAttempts(spark, property).attempts;
             return !running.isEmpty()
-                    && running.stream().map(TaskInfo::executorId).allMatch(executorIds::contains);
+                    && running.stream().allMatch(attempt -> executorIds.contains(attempt.info.executorId()));
         }
     }
 
@@ -142,9 +149,10 @@ public final class RunningAttempts {
         return attempts.isEmpty();
     }
 
+    /** One that has lost to another attempt of its task counts as ended, since its executor may be frozen. */
     public boolean haveEnded() {
         synchronized (scheduler) {
-            return attempts.stream().allMatch(TaskInfo::finished);
+            return attempts.stream().allMatch(attempt -> attempt.info.finished() || attempt.isTaskDone());
         }
     }
 
@@ -154,7 +162,9 @@ public final class RunningAttempts {
             return Watched.NONE;
         }
         synchronized (scheduler) {
-            return attempts.stream().allMatch(TaskInfo::killed) ? Watched.ALL_DECLINED : Watched.SOME_RAN;
+            return attempts.stream().allMatch(attempt -> attempt.info.killed())
+                    ? Watched.ALL_DECLINED
+                    : Watched.SOME_RAN;
         }
     }
 }
