@@ -26,8 +26,15 @@ Six executors of one core, with work that is paced by sleeping, from SQL, with a
 
 In the run of 105 s, the stage was cancelled 11 s after the machine fell silent, and its ten mappers ran again in 3.5 s. The rest of the cost is a sixth of the cores.
 
+## What an independent check found
+
+- **A pause made a join start over.** One side had random keys, and executors paused for longer than the wait. Their part of the side was computed again and differed, in two jobs of two. Spark alone would have waited.
+  Each new attempt begins with the shortest wait, so by reading, ten such pauses fail the job. A join with a side that Spark computes is now left out, and waits as Spark does. Test: `ClaimsTest.aPauseDoesNotMakeSparkComputeASideAgain`.
+- **Attempts that had lost hid a stall.** Two executors of five froze in `route 1`. Their four tasks ran again elsewhere, and then no live worker had room for the last task. It was declined for 36 s, until the two woke.
+  The stage looks for a stall only once the attempts that it last saw have ended, and the frozen ones never did. An attempt whose task has succeeded now counts as ended. Test: `RunningAttemptsTest`.
+
 ## What is left
 
 - It knows only what the driver can reach. A worker that is cut from other workers alone needs the plugin.
-- It does not cover Spark's own shuffles under a computed side, the lower join of a chain, the pieces of a streamed join's table, or the tasks in which Spark's operators read a join.
+- It does not cover a join with a computed side, the lower join of a chain, the pieces of a streamed join's table, or the tasks in which Spark's operators read a join.
 - The statement returns at once, but `spark.stop()` may then wait two minutes for Spark's cleaner, which is asking the silent executor to drop a broadcast.

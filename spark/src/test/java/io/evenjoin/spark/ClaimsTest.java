@@ -3,6 +3,7 @@ package io.evenjoin.spark;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.lang3.function.Failable;
@@ -27,6 +29,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.util.LongAccumulator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,11 +175,7 @@ class ClaimsTest {
     @ParameterizedTest
     @CsvSource({"route, 0, true", "route, 3, false", "join, 3, false"})
     void aJoinEndsBeforeSparkMissesAFrozenExecutor(String from, int silenceSeconds, boolean speculation) {
-        Tuple2<String, Long> victim = JavaSparkContext.fromSparkContext(spark.sparkContext())
-                .parallelize(List.of(1), 1)
-                .map(any -> new Tuple2<>(
-                        SparkEnv.get().executorId(), ProcessHandle.current().pid()))
-                .first();
+        Tuple2<String, Long> victim = someExecutorAndItsProcess();
         AtomicBoolean wasFrozen = new AtomicBoolean();
         spark.conf().set(Setting.SILENCE_SECONDS.key(), silenceSeconds);
         spark.conf().set(Setting.SPECULATION.key(), speculation);
@@ -198,6 +197,47 @@ class ClaimsTest {
             spark.conf().unset(Setting.SILENCE_SECONDS.key());
             spark.conf().unset(Setting.SPECULATION.key());
         }
+    }
+
+    /** It might come out differently, and each pause would then make the join start over. */
+    @Test
+    void aPauseDoesNotMakeSparkComputeASideAgain() {
+        long victim = someExecutorAndItsProcess()._2();
+        LongAccumulator computed = spark.sparkContext().longAccumulator();
+        UDF1<Long, Long> count = id -> {
+            computed.add(1);
+            return id;
+        };
+        Dataset<Row> joined = spark.range(0, ROWS, 1, 4 * WORKERS)
+                .select(udf(count, LongType)
+                        .asNondeterministic()
+                        .apply(col("id"))
+                        .as("a"))
+                .join(spark.read().schema("id LONG").parquet(tables + "/ids"), col("a").equalTo(col("id")));
+        WriteRequest request = new WriteRequest(folder.resolve("out").toString(), true, "l", "r", Map.of());
+        AtomicBoolean wasFrozen = new AtomicBoolean();
+        spark.conf().set(Setting.SILENCE_SECONDS.key(), 1);
+        try {
+            CommittedJoin.run(joined, request, (stage, fraction) -> {
+                if (stage.startsWith("route") && !wasFrozen.getAndSet(true)) {
+                    signal("-STOP", victim);
+                    CompletableFuture.delayedExecutor(4, TimeUnit.SECONDS).execute(() -> signal("-CONT", victim));
+                }
+            });
+        } finally {
+            spark.conf().unset(Setting.SILENCE_SECONDS.key());
+        }
+
+        assertThat(wasFrozen).isTrue();
+        assertThat(computed.value()).isEqualTo(ROWS);
+    }
+
+    private static Tuple2<String, Long> someExecutorAndItsProcess() {
+        return JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1), 1)
+                .map(any -> new Tuple2<>(
+                        SparkEnv.get().executorId(), ProcessHandle.current().pid()))
+                .first();
     }
 
     private static void signal(String signal, long process) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 import org.slf4j.LoggerFactory;
@@ -26,15 +27,19 @@ import org.slf4j.LoggerFactory;
  *                                              its fetches, and Spark first runs those mappers elsewhere.
  *   it has the last running tasks of a stage   the stage is submitted again. Their cores stay taken, so that ends.
  * </pre>
+ *
+ * It leaves out a join with a side that Spark computes. That may come out differently, so each pause could make it start over.
  */
 final class SilentWorkers {
     private final SparkContext spark;
     private final JoinPlacement placement;
     private final Silences silences;
     private final boolean isOn;
+    private final BooleanSupplier computesSide;
     private final Set<Integer> shuffles = ConcurrentHashMap.newKeySet();
 
-    SilentWorkers(SparkContext spark, SQLConf conf, JoinPlacement placement) {
+    SilentWorkers(SparkContext spark, SQLConf conf, JoinPlacement placement, BooleanSupplier computesSide) {
+        this.computesSide = computesSide;
         this.spark = spark;
         this.placement = placement;
         Duration wait = Setting.SILENCE_SECONDS.seconds(conf);
@@ -55,7 +60,7 @@ final class SilentWorkers {
 
     /** To be called after each update of the placement. Returns whether the running stage must be submitted again. */
     boolean passOver() {
-        Set<String> silent = isOn
+        Set<String> silent = isOn && !computesSide.getAsBoolean()
                 ? silences.among(placement.executorsUp()).stream()
                         .map(Worker::id)
                         .collect(toSet())

@@ -78,7 +78,7 @@ public final class StageRunner {
         settings = new TaskSettings(conf);
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
         placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
-        silent = new SilentWorkers(spark, conf, placement);
+        silent = new SilentWorkers(spark, conf, placement, computesSide);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
         takesClaims = takesClaims(conf);
         // A remote shuffle service may leave room for a further attempt only if Spark's own setting is on.
