@@ -54,8 +54,8 @@ private object Benefit extends SQLConfHelper {
       .orElse(hotKeyUnderBand(join).map(Right(_)))
       .getOrElse(Left(broadcast(join).getOrElse(NO_SKEW.because("nothing shows a skewed key or a large product"))))
 
-  def bySizeOrEvidence(join: Join, ifLarge: String): Decision =
-    alreadyExchanged(join).orElse(tooSmallToWrite(join)).toLeft(ifLarge).left.flatMap { small =>
+  def bySizeOrEvidence(join: Join, ifLarge: String, hasLookups: Boolean = false): Decision =
+    alreadyExchanged(join).orElse(tooSmallToWrite(join, hasLookups)).toLeft(ifLarge).left.flatMap { small =>
       evidence(join)(found => heavyKey(join, found).orElse(largeProduct(join, found))).toRight(small)
     }
 
@@ -116,7 +116,7 @@ private object Benefit extends SQLConfHelper {
 
   private def isLarge(join: Join): Boolean = join.children.map(JoinSizes.likelyBytes).sum >= minBytes
 
-  private def tooSmallToWrite(join: Join): Option[Fallback] = broadcast(join).filterNot(_ => beatsBroadcast(join)).orElse {
+  private def tooSmallToWrite(join: Join, hasLookups: Boolean): Option[Fallback] = broadcast(join).filterNot(_ => beatsBroadcast(join, hasLookups)).orElse {
     if (!isLarge(join)) Some(SMALL_JOIN.because(s"its sides have under $minBytes bytes (${Setting.MIN_JOIN_BYTES.key})"))
     else Option.when(!WholeStatements.areTaken && hasBucketedSide(join))(KEY_PARTITIONING.because("a side is already bucketed by the key"))
   }
@@ -131,10 +131,10 @@ private object Benefit extends SQLConfHelper {
 
   /**
    * Whether a broadcast join has much to write, because it keeps every row of its large side, or much to decode. A lookup
-   * over another join leaves the write to that one.
+   * over another join leaves the write to that one. Lookups above the join may drop most of the rows that we have decoded.
    */
-  private def beatsBroadcast(join: Join): Boolean = !join.children.exists(_.containsPattern(JOIN)) &&
-    (join.joinType == LeftOuter || join.joinType == RightOuter || join.children.exists(isLongScan(_, join)))
+  private def beatsBroadcast(join: Join, hasLookups: Boolean): Boolean = !join.children.exists(_.containsPattern(JOIN)) &&
+    (join.joinType == LeftOuter || join.joinType == RightOuter || (!hasLookups && join.children.exists(isLongScan(_, join))))
 
   /**
    * Spark decodes every column of every row, and our reader only the keys of a row without a partner. A subquery may

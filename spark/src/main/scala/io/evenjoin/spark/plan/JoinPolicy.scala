@@ -67,6 +67,9 @@ object JoinPolicy extends SQLConfHelper {
   /** For a join that would feed our write, whatever kind of write that is. */
   def underOurWrite(join: Join): Decision = settled(join).getOrElse(Benefit.bySizeOrEvidence(join, "it feeds evenjoin's write and is large"))
 
+  /** Whether such a join is still ours if its rows pass through broadcast joins on their way to the write. */
+  def staysOursUnderLookups(join: Join): Boolean = settled(join).getOrElse(Benefit.bySizeOrEvidence(join, "", hasLookups = true)).isRight
+
   /**
    * Whether a write anywhere above the join should have our writer and commit, whoever runs the join. It rests on the bytes
    * of the tables, so that no estimate of a filter or of a lower join can take the commit away.

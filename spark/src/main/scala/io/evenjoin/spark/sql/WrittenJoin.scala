@@ -87,7 +87,7 @@ object WrittenJoin {
         if !condition.exists(AsOf.isIn) && (leftKeys ++ rightKeys).forall(isHashedAsBySpark) =>
       val (byLeft, byRight) = (leftKeys.map(SinceSpark40.collationKey), rightKeys.map(SinceSpark40.collationKey))
       val built = broadcastSide(join).filter(Pipeline.lookupType(joinType, _).nonEmpty)
-      for (side <- built; streamed <- of(if (side == BuildRight) left else right).toOption)
+      for (side <- built; streamed <- of(if (side == BuildRight) left else right).toOption if JoinPolicy.staysOursUnderLookups(streamed.join))
         yield streamed.underLookup(join) { rows =>
           val (leftPlan, rightPlan) = if (side == BuildRight) (rows, PlanLater(right)) else (PlanLater(left), rows)
           BroadcastHashJoinExec(byLeft, byRight, joinType, side, condition, leftPlan, rightPlan)

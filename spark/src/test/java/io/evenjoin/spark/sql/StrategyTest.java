@@ -128,6 +128,28 @@ class StrategyTest {
             """)
     void soIsABroadcastJoinThatScansMuchParquet(String decision, String query, @TempDir Path folder)
             throws IOException {
+        makeLeftLargeAndWide(folder);
+
+        assertThat(underOurWrite(query)).startsWith(decision);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | SELECT * FROM l JOIN range(3) s(x) ON k = x
+            false | SELECT * FROM l JOIN range(3) s(x) ON k = x JOIN range(5) t(y) ON a = y
+            true  | SELECT * FROM l LEFT JOIN range(3) s(x) ON k = x LEFT JOIN range(5) t(y) ON a = y
+            true  | SELECT /*+ EVENJOIN(s) */ * FROM l JOIN range(3) s(x) ON k = x JOIN range(5) t(y) ON a = y
+            """)
+    void aLongScanIsNoReasonUnderFurtherBroadcasts(boolean ours, String query, @TempDir Path folder)
+            throws IOException {
+        makeLeftLargeAndWide(folder);
+
+        String plan = explain(spark, "INSERT INTO " + TestSessions.tableFor(spark, query) + " " + query);
+
+        assertThat(plan.contains("EvenJoin ")).as(plan).isEqualTo(ours);
+    }
+
+    private void makeLeftLargeAndWide(Path folder) throws IOException {
         byte[] small = Files.readAllBytes(Path.of(URI.create(spark.table("l").inputFiles()[0])));
         // A hole before the footer makes the file large, and takes no disk.
         try (RandomAccessFile large = new RandomAccessFile(folder + "/large.parquet", "rw")) {
@@ -139,8 +161,6 @@ class StrategyTest {
                 .schema(spark.table("l").schema().toDDL() + ", c INT, d INT, e INT, f INT, g INT, h INT, i INT, j INT")
                 .parquet(folder.toString())
                 .createOrReplaceTempView("l");
-
-        assertThat(underOurWrite(query)).startsWith(decision);
     }
 
     @Test
