@@ -42,7 +42,7 @@ Spark decodes all 75 columns of `conversions` for the 99.9% of its rows that it 
 
 The narrow joins ran twice in one session, with equal counts and sums of hashes. There, Spark's join also had Spark's writer.
 Narrow selective joins lose, and the policy does not know how many rows are kept. So it asks for 12 columns, 128 MB, and 16 MB for each core. These limits are reasoned, not tuned,
-and no cluster was timed. A side with a subquery stays Spark's, because its broadcast may prune partitions.
+and no cluster was timed. A side with a subquery stays Spark's, because its broadcast may prune partitions. So does [a join under further broadcast joins](check-of-encodings-and-long-scans.md).
 
 ## Where the rest goes
 
