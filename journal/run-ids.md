@@ -43,7 +43,18 @@ The id once had no effect on these, so a retry added their rows again although t
 | Delta's `txnAppId`, or a property of Iceberg's snapshot. | Not built. Each stays after the rows are deleted, so a retry that first deletes the day would skip its append and lose it. That needs a walk through the later commits. Iceberg's property would not fence a woken driver either. |
 | Refuse the statement in its first run. | Chosen for all other appends, `MERGE` and `UPDATE`. The user learns of it while writing the job, and not in a retry. |
 
+## What a later check found
+
+| fault under an id | fix |
+| --- | --- |
+| An overwrite that Spark, Delta or Iceberg commits, and that reads its own table, applied its change again in a retry. | It is refused, and so is a `DELETE` with a subquery on its table. A checkpoint or an RDD counts as such a read, unless its rows were the driver's or the target is empty. |
+| An append that differed only in its format, or in options such as CSV's separator, was skipped. | They are part of the identity. In the shape, they would let a retry with a corrected option add the rows again. |
+| An append with two columns of one name committed files that Spark's own command refuses to write. | `SparkWrite` checks the names. |
+
+The write inside a `saveAsTable` is never refused, since the old table is gone by then. Since Spark 4.1, the command itself is refused before the drop.
+
 ## Limits
 
-An overwrite that Spark or a table format commits runs again in a retry, and so does one on an object store. If it reads its own table, it applies its change twice.
-A later overwrite of the folder removes the id with the rows.
+An overwrite that Spark or a table format commits runs again in a retry, and so does one on an object store. It still applies its change twice if the program has collected the table's rows itself,
+or before Spark 4.1 if a `saveAsTable` of files reads them through a checkpoint.
+A later overwrite of the folder removes the id with the rows, also one of the same run.

@@ -5,9 +5,9 @@ import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.failure.JobMonitor
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
-import io.evenjoin.spark.sql.{DirectWrite, FolderTarget, WritePolicy}
+import io.evenjoin.spark.sql.{DirectWrite, FolderTarget, OverwriteOfOwnInput, WritePolicy}
 import io.evenjoin.spark.statement.RunningStatement
-import io.evenjoin.storage.commit.Baseline
+import io.evenjoin.storage.commit.{Baseline, FolderOutput}
 import org.apache.spark.sql.{Row, SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.plans.logical.{AppendData, LogicalPlan, RowLevelWrite, V2CreateTableAsSelectPlan}
@@ -22,7 +22,8 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, 
  * {{{
  *   an append to a folder or a table of files    Spark's writer makes the files, and our commit keeps the id
  *   any other append, MERGE or UPDATE            is refused, since its commit cannot keep the id
- *   an overwrite, DELETE or CREATE TABLE         stays as it is, and runs again in a retry
+ *   an overwrite or DELETE that reads its table  likewise
+ *   any other of those, or CREATE TABLE          stays as it is, and runs again in a retry
  * }}}
  */
 object RunIdStrategy extends SparkStrategy with SQLConfHelper {
@@ -32,8 +33,7 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case _ if Setting.RUN_ID.text(conf).isEmpty => Nil
-    case write: InsertIntoHadoopFsRelationCommand
-        if write.mode == SaveMode.Append && !DirectWrite.wasOurs(write) && !WritePolicy.plan(write).exists(_.isRight) =>
+    case write: InsertIntoHadoopFsRelationCommand if write.mode == SaveMode.Append && !isOurs(write) =>
       Seq(ExecutedCommandExec(AppendOnce(write)))
     // Its retry would find the table, and be another statement.
     case create: CreateDataSourceTableAsSelectCommand
@@ -41,8 +41,25 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
       throw refusal(s"it appends to ${create.table.identifier}, which must be created first")
     case _ if changesRowsAgain(plan) && !RunningStatement.outermost(SparkSession.active).exists(makesNewTable) =>
       throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format")
-    case _ => Nil
+    case _ =>
+      val spark = SparkSession.active
+      for (reading <- new OverwriteOfOwnInput(spark).in(plan) if !keepsId(spark, plan) && !RunningStatement.outermost(spark).exists(hasBegun(_, plan))) {
+        throw refusal(s"$reading, and its commit cannot keep the id")
+      }
+      Nil
   }
+
+  private def isOurs(write: LogicalPlan): Boolean = DirectWrite.wasOurs(write) || WritePolicy.plan(write).exists(_.isRight)
+
+  private def keepsId(spark: SparkSession, overwrite: LogicalPlan): Boolean = overwrite match {
+    case write: InsertIntoHadoopFsRelationCommand =>
+      isOurs(write) && FolderOutput.supports(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath)
+    case _ => false
+  }
+
+  /** Whether the write is a step of a command that makes a table. That may have dropped the old one, so a refusal would leave none. */
+  private def hasBegun(command: LogicalPlan, write: LogicalPlan): Boolean =
+    command.getClass != write.getClass && (makesNewTable(command) || command.isInstanceOf[CreateDataSourceTableAsSelectCommand])
 
   private def changesRowsAgain(plan: LogicalPlan): Boolean = plan match {
     case _: AppendData => true
@@ -63,8 +80,8 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
   private[script] def refusal(reason: String) = new EvenJoinException(
     ErrorCode.UNSUPPORTED_WRITE,
     s"This statement has a run id, but a retry would apply it again: $reason. It has written nothing.",
-    s"Unset ${Setting.RUN_ID.key} for this statement, and make it safe to repeat: overwrite its partitions, MERGE on a key, or " +
-      "give Delta its options txnAppId and txnVersion.")
+    s"Unset ${Setting.RUN_ID.key} for this statement, and make it safe to repeat: overwrite its partitions from another table, " +
+      "MERGE on a key, or give Delta its options txnAppId and txnVersion.")
 }
 
 /** An append whose files Spark's writer makes, and that takes effect once for its run id. */
@@ -78,7 +95,7 @@ final case class AppendOnce(write: InsertIntoHadoopFsRelationCommand) extends Le
     val manifest =
       try target.finishInterrupted().map(_.manifest)
         .getOrElse(files.run(Baseline.NOTHING, new JobMonitor(spark), JoinProgress.NONE, () => target.beforeCommit()))
-      catch { case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure) }
+      catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
     target.afterCommit(spark, manifest)
     Nil
   }

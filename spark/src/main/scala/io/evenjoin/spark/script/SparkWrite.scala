@@ -1,7 +1,7 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.ErrorKind.USER
-import io.evenjoin.core.error.EvenJoinException
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.JoinProgress
 import io.evenjoin.spark.execution.JoinOutcome
 import io.evenjoin.spark.failure.JobMonitor
@@ -15,6 +15,7 @@ import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, DateTimeUtils}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.command.DDLUtils
 import org.apache.spark.sql.execution.datasources.{FileFormatWriter, InsertIntoHadoopFsRelationCommand}
+import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat
 import scala.jdk.CollectionConverters._
 
@@ -44,6 +45,14 @@ private final class SparkWrite(
   if (write.fileFormat.getClass != classOf[ParquetFileFormat] || write.bucketSpec.nonEmpty) {
     if (output.isInstanceOf[CommitterOutput]) throw unsafe("it is on an object store, and is not plain Parquet")
     if (write.bucketSpec.nonEmpty && write.catalogTable.exists(DDLUtils.isHiveTable)) throw unsafe("it is bucketed in Hive's way")
+  }
+
+  // Spark's own command checks this. It could not read such files, unless they are CSV.
+  if (!write.fileFormat.isInstanceOf[CSVFileFormat]) {
+    val names = write.outputColumnNames
+    for (name <- names.find(one => names.count(spark.sessionState.conf.resolver(one, _)) > 1)) {
+      throw new EvenJoinException(ErrorCode.BAD_OPTION, s"The write has two columns named '$name'. It has written nothing.", "Rename one of them.")
+    }
   }
 
   /** @param precondition may throw, just before the commit changes what a reader sees */

@@ -61,11 +61,7 @@ final case class DirectWrite(
 
   private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
     try target.finishInterrupted().getOrElse(unlessOvertaken(run(job(spark).notCountingBadValues())))
-    catch {
-      case failure: EvenJoinException if failure.code == ErrorCode.COMMIT_UNKNOWN => throw target.unknownOutcome(failure)
-      // The query's own error reaches the user as it would without us.
-      case failure: EvenJoinException if failure.code == ErrorCode.BAD_CONDITION => throw Option(failure.getCause).getOrElse(failure)
-    }
+    catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
 
   /** Another driver with the same run id may have committed meanwhile, or have died in its commit. */
   private def unlessOvertaken(write: => Committed): Committed =
@@ -98,6 +94,13 @@ final case class DirectWrite(
 
 object DirectWrite {
   private val Submitted = TreeNodeTag[Baseline]("evenjoin.baseline")
+
+  private[spark] def asReported(target: WriteTarget, failure: EvenJoinException): Throwable = failure.code match {
+    case ErrorCode.COMMIT_UNKNOWN => target.unknownOutcome(failure)
+    // The query's own error reaches the user as it would without us.
+    case ErrorCode.BAD_CONDITION => Option(failure.getCause).getOrElse(failure)
+    case _ => failure
+  }
 
   /** Whether an earlier plan of the command was our write. */
   private[spark] def wasOurs(command: LogicalPlan): Boolean = command.getTagValue(Submitted).nonEmpty

@@ -61,7 +61,10 @@ final class FolderTarget private (
 
   private lazy val receipt = runId.map { id =>
     val change = Seq(write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
-    new RunReceipt(spark, id, query, RunningStatement.asAnalysed(spark, write).map(_.query), change, hadoop, root)
+    // Parquet's options do not change what a reader gets.
+    val format = Seq(write.fileFormat).filter(FileSettings.timestampsIn(_).isEmpty)
+      .map(_.getClass.getName -> write.options.toSeq.filterNot(_._1.equalsIgnoreCase("path")).sorted)
+    new RunReceipt(spark, id, query, RunningStatement.asAnalysed(spark, write).map(_.query), change, format, hadoop, root)
   }
 
   /** An overwrite on an object store cannot be completed, and simply runs again. */

@@ -26,8 +26,9 @@ import io.evenjoin.storage.store.Location
  * @param change what the statement does with the query's rows
  */
 private final class RunReceipt(
-    spark: SparkSession, runId: String, query: LogicalPlan, written: Option[LogicalPlan], change: Seq[Any], hadoop: Configuration, root: Path)
-    extends RunStatement(spark, runId, query, written, change, root.toString) {
+    spark: SparkSession, runId: String, query: LogicalPlan, written: Option[LogicalPlan], change: Seq[Any], details: Seq[Any],
+    hadoop: Configuration, root: Path)
+    extends RunStatement(spark, runId, query, written, change, details, root.toString) {
   import RunReceipt._
 
   def exists: Boolean = receipts.contains(id)

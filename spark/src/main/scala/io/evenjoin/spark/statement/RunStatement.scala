@@ -23,13 +23,14 @@ import io.evenjoin.storage.commit.Statement
  *
  * @param written the query before the optimizer
  * @param change what the statement does with the query's rows
+ * @param details the rest of that, which is no part of its shape
  */
 private[spark] class RunStatement(
-    spark: SparkSession, runId: String, query: LogicalPlan, written: Option[LogicalPlan], change: Seq[Any], target: String) {
+    spark: SparkSession, runId: String, query: LogicalPlan, written: Option[LogicalPlan], change: Seq[Any], details: Seq[Any], target: String) {
   import RunStatement._
 
   private val digest = SessionScope.run(spark)(StatementDigest.of(spark, query, written, runId +: change, ignored = _ => false))
-  private val identity = written.toRight("its plan").flatMap(plan => SessionScope.run(spark)(StatementIdentity.of(plan, change)))
+  private val identity = written.toRight("its plan").flatMap(plan => SessionScope.run(spark)(StatementIdentity.of(plan, change ++ details)))
 
   /** The start of the [[id]], which is equal for the statements of this run that have the same operators. */
   val shape: String = Prefix + digest.shape.take(HexDigits)

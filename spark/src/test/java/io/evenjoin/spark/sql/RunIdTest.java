@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -187,6 +188,75 @@ class RunIdTest {
         assertThatThrownBy(() ->
                         spark.table("l").write().format(format).mode("append").saveAsTable("missing"))
                 .hasMessageContaining("must be created first");
+    }
+
+    @Test
+    void anAppendInAnotherFormatIsNotTakenForARetry() {
+        Dataset<Long> ids = session("monday").range(3);
+        ids.write().mode("append").csv(out.toString());
+        ids.write().mode("append").csv(out.toString());
+
+        assertThatThrownBy(() -> ids.write().mode("append").json(out.toString()))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThatThrownBy(
+                        () -> ids.write().mode("append").option("header", true).csv(out.toString()))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(session("").read().csv(out.toString()).count()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"id, id AS ID; [BAD_OPTION] The write has two columns", "1 / (id - 1) AS v; [DIVIDE_BY_ZERO]"})
+    void anAppendThatSparkWouldFailWritesNothing(String columns, String error) throws IOException {
+        Files.createDirectory(out);
+        SparkSession spark = session("monday");
+        spark.conf().set("spark.sql.ansi.enabled", true);
+
+        assertThatThrownBy(() -> spark.sql("SELECT " + columns + " FROM range(3)")
+                        .write()
+                        .mode("append")
+                        .parquet(out.toString()))
+                .hasMessageContaining(error)
+                .hasMessageNotContaining("[BAD_CONDITION]");
+
+        assertThat(out).isDirectoryNotContaining("glob:**.parquet");
+    }
+
+    @Test
+    void sparksOverwriteOfItsOwnInputIsRefused() {
+        write("monday", "SELECT 5L AS a, 1 AS day", "dynamic");
+        Function<SparkSession, Dataset<Row>> raised =
+                spark -> spark.read().parquet(out.toString()).selectExpr("a + 1 AS a", "day");
+
+        assertThatThrownBy(() -> write("monday", raised, "dynamic")).hasMessageContaining("[UNSUPPORTED_WRITE]");
+        assertThatThrownBy(() -> write("monday", raised.andThen(Dataset::localCheckpoint), "overwrite"))
+                .hasMessageContaining("[UNSUPPORTED_WRITE]");
+        write("", raised, "dynamic");
+
+        assertThat(session("").read().parquet(out.toString()).first().getLong(0))
+                .isEqualTo(6);
+    }
+
+    @Test
+    void aRefusalNeverFollowsTheDropOfATable() {
+        SparkSession spark = session("monday");
+        spark.sql("CREATE TABLE replaced USING parquet LOCATION '" + out + "' AS SELECT 5L AS a");
+        Runnable replace = () -> spark.table("replaced")
+                .localCheckpoint()
+                .write()
+                .mode("overwrite")
+                .option("path", out.toString())
+                .saveAsTable("replaced");
+
+        // Before Spark 4.1, the table is dropped before there is a plan.
+        if (SparkLine.isAtLeast("4.1")) {
+            assertThatThrownBy(replace::run).hasMessageContaining("[UNSUPPORTED_WRITE]");
+        } else {
+            replace.run();
+        }
+
+        assertThat(spark.table("replaced").count()).isOne();
     }
 
     @Test

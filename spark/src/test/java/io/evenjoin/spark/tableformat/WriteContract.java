@@ -112,6 +112,25 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void aRunIdRefusesAnOverwriteThatReadsItsTable() {
+        SparkSession retried = lake.newSession();
+        retried.conf().set(Setting.RUN_ID.key(), "monday");
+        Lake.Table table = lake.table("raised_under_run_id");
+        retried.sql(table.text("CREATE TABLE $t $using AS SELECT 4L AS a"));
+        retried.sql(table.text("REPLACE TABLE $t $using AS SELECT 5L AS a"));
+
+        for (String statement : List.of(
+                "INSERT OVERWRITE $t SELECT a + 1 FROM $t",
+                "INSERT OVERWRITE $t SELECT max(a) + 1 FROM $t",
+                "REPLACE TABLE $t $using AS SELECT a + 1 AS a FROM $t")) {
+            assertThatThrownBy(() -> retried.sql(table.text(statement)), "%s", statement)
+                    .hasMessageContaining("[UNSUPPORTED_WRITE]");
+        }
+
+        assertThat(Lake.sorted(retried.table(table.name))).containsExactly("{\"a\":5}");
+    }
+
+    @Test
     void thePlanShowsThatTheWriteIsOurs() {
         assertThat(lake.table("explained").prepare(CREATE).explain("INSERT INTO $t " + ROWS))
                 .containsIgnoringCase("EvenJoin" + format())
