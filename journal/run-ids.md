@@ -50,6 +50,7 @@ The id once had no effect on these, so a retry added their rows again although t
 | An overwrite that Spark, Delta or Iceberg commits, and that reads its own table, applied its change again in a retry. | It is refused, and so is a `DELETE` with a subquery on its table. A checkpoint or an RDD counts as such a read, unless its rows were the driver's or the target is empty. |
 | An append that differed only in its format, or in options such as CSV's separator, was skipped. | They are part of the identity. In the shape, they would let a retry with a corrected option add the rows again. |
 | An append with two columns of one name committed files that Spark's own command refuses to write. | `SparkWrite` checks the names. |
+| Two overwrites of a folder by its own checkpointed rows, `a + 1` and `a * 2`, gave 4, and 10 after a retry: the second had removed the id of the first. | The second fails, as it does after an append. The application remembers this, since a stored id does not show its run. |
 
 The write inside a `saveAsTable` is never refused, since the old table is gone by then. Since Spark 4.1, the command itself is refused before the drop.
 
@@ -57,4 +58,4 @@ The write inside a `saveAsTable` is never refused, since the old table is gone b
 
 An overwrite that Spark or a table format commits runs again in a retry, and so does one on an object store. It still applies its change twice if the program has collected the table's rows itself,
 or before Spark 4.1 if a `saveAsTable` of files reads them through a checkpoint.
-A later overwrite of the folder removes the id with the rows, also one of the same run.
+A later overwrite of the folder removes the id with the rows, even under the same id if another application runs it.

@@ -147,7 +147,10 @@ final class FolderTarget private (
 
   override def finishInterrupted(): Option[Committed] = {
     receipt.foreach(_.requireNoLoop())
-    for (own <- receipt if !leavesReceipt && mayReadItsFolder) own.requireNoSimilar(idOfResult)
+    for (own <- receipt if !leavesReceipt && mayReadItsFolder) {
+      own.requireNoSimilar(idOfResult)
+      own.requireNoIdToKeep()
+    }
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
     if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && (mayRestOnAPart || mayReadItsFolder)) {
       throughCommitter.requireNoInterruptedOverwrite()
@@ -192,7 +195,7 @@ final class FolderTarget private (
       announce(manifest.files)
       catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
     }
-    receipt.foreach(_.noteSuccess())
+    receipt.foreach(_.noteSuccess(needsItsId = leavesReceipt || (!effect.isInstanceOf[Create] && mayReadItsFolder)))
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =

@@ -56,7 +56,20 @@ private[spark] class RunStatement(
       _ => "by a statement that differs from this one only in details, such as its constants, tables or functions"))
   }
 
-  def noteSuccess(): Unit = succeeded(spark).put((target, id), digest.text)
+  /** @param needsItsId whether a retry that did not find the id would apply the statement twice */
+  def noteSuccess(needsItsId: Boolean): Unit = {
+    succeeded(spark).put((target, id), digest.text)
+    succeeded(spark).compute(neededId, (_, _) => if (needsItsId) id else null)
+  }
+
+  /** For a statement that may carry the target's rows over, and removes the ids that lie among them. */
+  def requireNoIdToKeep(): Unit = if (Option(succeeded(spark).get(neededId)).exists(_ != id)) {
+    throw ambiguous(
+      "and this overwrite would remove the record of that, so that a retry would apply it twice",
+      "Write this statement's result to another folder.")
+  }
+
+  private def neededId = (target, s"needed by $runId")
 
   /** A program that has seen the statement succeed, and runs it again on other rows, is more likely in a loop than in a retry. */
   def requireNoLoop(): Unit =

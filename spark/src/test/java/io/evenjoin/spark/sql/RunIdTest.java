@@ -285,6 +285,19 @@ class RunIdTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"append", "overwrite"})
+    void anOverwriteOfItsOwnRowsDoesNotRemoveAnIdOfItsRun(String earlier) {
+        write("sunday", JOIN, "overwrite");
+        Function<SparkSession, Dataset<Row>> own =
+                spark -> spark.read().parquet(out.toString()).localCheckpoint().join(spark.table("r"), "b");
+        write("monday", own.andThen(all -> all.selectExpr("a + 1 AS a", "b", "at", "day")), earlier);
+
+        assertThatThrownBy(() -> write(
+                        "monday", own.andThen(all -> all.selectExpr("a * 2 AS a", "b", "at", "day")), "overwrite"))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "would remove the record");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"append", "dynamic"})
     void aRetryThatHasFirstDroppedItsPartitionIsNotSkipped(String how) throws IOException {
         write("monday", JOIN, how);
