@@ -359,3 +359,50 @@ Each run kept all 17 checks. They are small, and the faults of the first all str
 | --- | --- | --- | --- |
 | `faults run`, three workers | 771203 | two kills, a power loss and an emptied disk, in three jobs | 1.06 |
 | `faults sql`, no control | 550917 | four kills in five statements, while routing or halfway | 1.17 |
+
+## The check of 0.3, before its last fixes
+
+On 8 January 2027, on `659102f4` with `silenceSeconds`, `speculation` and `smallestEncodings` on. Every node had its own process and network namespace, DuckDB supplied the true results, and each seed ran once.
+The two seeds of `faults run` were picked beforehand, for schedules that aim at routing and joining. The runs on a stock Spark had no plugin from SQL, and most set `silenceSeconds=2`.
+
+| run | seed | requests (struck) | where the faults struck | highest load ratio |
+| --- | --- | --- | --- | --- |
+| `faults run`, five workers: a paused driver, hidden input, cut, frozen and flapping workers, a killed coordinator | 2153432 | 16 (12) | `join 1` 3, `profile` 1, the start or the wait for a turn 8; the last includes a batch and an SQL write, whose faults were aimed at routing | 1.69 |
+| `faults run`, three workers: a power cut of every machine with one disk emptied, a paused driver | 3031037 | 6 (3) | after the commit 2, the start 1 | 1.15 |
+| `faults sql`, no control | 203105 | 11 (7) | routing 4, halfway 2, `profile` 1; also a driver killed in its commit | 1.05 |
+| stock Spark 4.3 with `spark.jars`, five executors of two cores (three in the second run): frozen or cut off | 203101, 203102 | 7 (5) | `join 1` 3, `route 1` 1, `build` 1 | 1.23 |
+| the same with the three fixes below: also slow, killed, or pausing in turn | 203103, 203107 | 32 (30) | `join 1` 14, `route 1` 13, `probe` 2, Spark's reading of the join 1 | 1.71 |
+| stock Spark 3.5 with the fixes, Kryo, dynamic allocation and three busy clients | 203106 | 13 (1) | `profile`, beside another client's write | 1.63 |
+| the command line on a stock Spark: `look-back` under its window, also in waves; `enrichment` with a killed driver and a run id | 203104 | 5 (3) | `route 1` and then `join 1` 2, `join 1` 1 | 1.45 |
+
+Of these 90 requests, none had a wrong or lost row, and each run of the harness kept all 17 checks. The runs 203101 and 203102 were stopped to try the fixes, each with one more statement unfinished.
+
+### The new promises
+
+| | promise | source | verdict |
+| --- | --- | --- | --- |
+| P118 | After a driver's death, the same command takes its finished files over, and the result is exact. | docs/long-jobs.md | held on a local disk (442,602 rows of 1,201,352 were resumed) |
+| P119 | A driver that wakes after another has taken its work over adds nothing. | docs/long-jobs.md | not checked: one paused job had a window, which does not resume, and the other had committed |
+| P120 | A retry with the same run id completes the run, or does nothing if that has committed. | docs/recovery.md | held, on unchanged inputs |
+| P121 | A write in waves keeps the five promises. | docs/long-jobs.md | held; no disk was really short |
+| P122 | A streamed join keeps them, with copied chunks too. | docs/guarantees.md | **broken** by a failure without any fault; held after the fix |
+| P123 | If most workers come late or leave early, each is held to twice its share by available time. | docs/load-and-faults.md | not checked; under a minority's faults the reported figure was 1.30 at most |
+| P124 | Without the plugin, a join goes on without a silent executor, and runs overdue tasks again. | docs/settings.md | **broken** by a stall, which is fixed; see also below |
+| P125 | Reading HDFS and writing the smallest encodings change no row. | docs/settings.md | held |
+
+### What broke
+
+- [A streamed join failed](../bug-new-streamed-join-misses-its-own-jar.md) on a cluster that got the jar with `--jars`. That is fixed.
+- [A pause made a join start over, and attempts that had lost hid a stall](../silent-workers.md#what-an-independent-check-found). Both are fixed.
+- **P21:** under a run id, an append that creates its folder is not atomic, and a reader listed a part of its files. The plan says so. Without an id, the same append is all or nothing.
+- Two jobs of 203107 waited out a fault of 40 s in spite of `silenceSeconds`. Two other executors had just come back from a cut, and their first tasks ended only with the fault.
+  They were probably fetching Spark's broadcast of the task from a silent executor. That was not confirmed.
+
+### The tests that replace old cases of uneven load
+
+This was checked by reading only. [Their replacements](../old-load-cases.md) test the present rule, which by default promises less than the scripts asked, and the old bound under `acceptUnevenLoad=false`.
+The two in `StageClaimsTest` cover less than the scripts did: one stage on a simulated clock, without routing or real executors. The test of the filter bounds the rows that a task routes, and not a worker's whole load.
+The harness's rule for resumed rows (`a278e0d8`) only adds conditions, and so is stricter than before.
+
+**The limits of this check.** The machine had up to five runnable threads for each core, and its clock jumped several times, so the runs say little about time.
+No run had three coordinators, a lost majority, a full or damaged disk, a table format or an object store.
