@@ -185,6 +185,8 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [A check of the new reads of tables, and of the shorter start](check-of-tables-and-start.md): they held.
 - [A check of any plan under the write](check-of-whole-statements.md): eight fixes, and where steady losses still fail a write.
 - [A check of exact sums, ordered fetches, restated filters and upgrades](check-of-sums-filters-and-upgrades.md): two fixes, and what exact sums cost.
+- [A check of the smallest encodings and of long scans](check-of-encodings-and-long-scans.md): no wrong row; a chain of inner broadcast joins had become slower, and is Spark's again.
+- [A check of run ids, resuming, exact sums, lost shuffles and cached footers](check-of-run-ids-sums-and-losses.md): four faults under a run id.
 
 ## Bugs
 
@@ -467,6 +469,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A refused write left no table](bug-new-refusal-after-the-drop.md)
 - [No memory was left for Spark's shuffle writer](bug-new-no-memory-for-the-shuffle-writer.md)
 - [The fourth loss of an executor in one stage made a write start over](bug-new-fourth-loss-starts-over.md)
+- [A streamed join failed on a cluster that got the jar with `--jars`](bug-new-streamed-join-misses-its-own-jar.md)
 
 ## The runs
 
