@@ -99,13 +99,10 @@ public enum Setting {
             "auto",
             "Whether a streamed join copies the large side's Parquet column chunks into the result without decoding them: auto"
                     + " where that pays, always or never. Copied chunks keep their codec unless the write names one."),
-    /**
-     * With auto, a result on HDFS or an object store is several percent smaller, and takes more CPU time to encode. It is off
-     * until it has been through a fault run. Turn it on where the network limits a job. See journal/price-of-a-byte.md.
-     */
+    /** See journal/price-of-a-byte.md and journal/high-bytes.md. */
     SMALLEST_ENCODINGS(
             "smallestEncodings",
-            "never",
+            "auto",
             "Whether the writer spends more time to make the result smaller: auto unless the result is on a local disk, always or never."),
     /** See journal/page-indexes.md. */
     PAGE_INDEXES("pageIndexes", "true", "Whether a result's files have Parquet's page indexes."),
