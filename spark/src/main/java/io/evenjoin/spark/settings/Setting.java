@@ -139,13 +139,10 @@ public enum Setting {
             "speculation",
             "false",
             "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation."),
-    /**
-     * With 10, a silent machine costs a job seconds in place of minutes. It is off until it has been through a fault run.
-     * Turn it on where the plugin for quick recovery is not wanted. See journal/silent-workers.md.
-     */
+    /** See journal/silent-workers.md. */
     SILENCE_SECONDS(
             "silenceSeconds",
-            "0",
+            "10",
             "How long a join without the plugin waits, at least, for an executor that does not answer; 0 leaves that to Spark."),
     RESUME(
             "resume",
