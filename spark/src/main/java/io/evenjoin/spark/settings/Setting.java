@@ -131,13 +131,10 @@ public enum Setting {
             "claimUnits",
             "true",
             "Whether the tasks of a write ask the driver for one unit of work after another. If not, each gets a fixed list."),
-    /**
-     * True spares a job the wait for a slow worker's scan tasks. It is off until it has been through a fault run. Turn it on
-     * where some machines are slow and {@code spark.speculation} is not wanted. See journal/slow-scan-tasks.md.
-     */
+    /** See journal/slow-scan-tasks.md. */
     SPECULATION(
             "speculation",
-            "false",
+            "true",
             "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation."),
     /** See journal/silent-workers.md. */
     SILENCE_SECONDS(
