@@ -30,6 +30,14 @@ With one executor at a tenth of its speed from the profile on, the job took 198 
 Speculation cut the idle time of `profile` from 34% to 6%, and that of `route 1` from 13% to 7%.
 **A wrong conclusion** was that it gained nothing, since a first run without it took 75 s. In that run the slow executor was lost at once, for a reason that was not found, and its replacement ran at full speed.
 
+## Join tasks with fixed lists
+
+At first these got speculative attempts too, and each joined its task's finished units again. In `SharedClusterTest`, a join of 4,000 pairs must join fewer than 4,500 when an executor dies.
+With a second executor at a fifth of its speed, it joined 4,244 to 4,623, and failed in three runs of five. Without those attempts it joined 4,249 to 4,263 in four runs.
+The gain above came from the scan stages, so these tasks now get none. A slow executor holds them up unless `spark.speculation` is on.
+
+**A wrong guess** was that they had failed that test in CI, with 5,130 pairs. There all processes had stood still for 57 s, and Spark's master then dropped all four workers. Such a pause fails the test without speculation too.
+
 ## What is left
 
 - Sides of plain rows, those of a local master, and those on over 64 cores keep their long tasks. So does a side whose slow expression is in the join's key.

@@ -135,7 +135,7 @@ public enum Setting {
     SPECULATION(
             "speculation",
             "true",
-            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation."),
+            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation. It leaves out those that join shuffled rows."),
     /** See journal/silent-workers.md. */
     SILENCE_SECONDS(
             "silenceSeconds",

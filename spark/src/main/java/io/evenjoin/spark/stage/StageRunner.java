@@ -114,7 +114,7 @@ public final class StageRunner {
      * Runs a result stage that does not count towards the workers' load, and returns the one value of each partition.
      */
     public <T> List<T> collect(String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, unplaced(tasks), costs, costs.size()).values();
+        return collect(name, unplaced(tasks), costs, costs.size(), speculates).values();
     }
 
     /**
@@ -122,11 +122,12 @@ public final class StageRunner {
      * as long again. Returns the values by partition.
      */
     public <T> Map<Integer, T> collectAtLeast(int enough, String name, RDD<T> tasks, List<TaskCost> costs) {
-        return collect(name, unplaced(tasks), costs, enough).byPartition();
+        return collect(name, unplaced(tasks), costs, enough, speculates).byPartition();
     }
 
     /**
-     * Like {@link #collect}, under the load cap.
+     * Like {@link #collect}, under the load cap. It asks for no speculative attempts, since one would join all the
+     * finished units of its task again.
      *
      * @param skipsAfterLoss whether the stage ends as soon as lost shuffle blocks have been made again. A task that had
      *     not run by then has no value.
@@ -137,7 +138,7 @@ public final class StageRunner {
         if (skipsAfterLoss) {
             placed.skipAfterLoss();
         }
-        return collect(name, placed, costs, costs.size()).values().stream()
+        return collect(name, placed, costs, costs.size(), /* repeatsOverdue= */ false).values().stream()
                 .map(Optional::ofNullable)
                 .toList();
     }
@@ -156,7 +157,13 @@ public final class StageRunner {
             placed.spareAttemptNumbers();
         }
         S shuffle = dependency.apply(placed);
-        new Stage(name, placed, costs.size(), () -> MapStage.submit(shuffle), () -> MapStage.finished(shuffle))
+        new Stage(
+                        name,
+                        placed,
+                        costs.size(),
+                        speculates,
+                        () -> MapStage.submit(shuffle),
+                        () -> MapStage.finished(shuffle))
                 .run(costs);
         // A mapper runs again when its host is lost, and should then read one of its other replicas.
         placed.prefer(Locality.hostsWithInput(costs));
@@ -173,9 +180,10 @@ public final class StageRunner {
         var unused = allJobsEnded.thenRun(() -> ShuffleFiles.remove(spark, shuffleIds));
     }
 
-    private <T> TaskResults<T> collect(String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough) {
+    private <T> TaskResults<T> collect(
+            String name, PlacedRdd<T> placed, List<TaskCost> costs, int enough, boolean repeatsOverdue) {
         TaskResults<T> results = new TaskResults<>(placed);
-        new Stage(name, placed, enough, results::submitUnfinished, results::finished).run(costs);
+        new Stage(name, placed, enough, repeatsOverdue, results::submitUnfinished, results::finished).run(costs);
         return results;
     }
 
@@ -231,6 +239,7 @@ public final class StageRunner {
         private final String name;
         private final PlacedRdd<?> placed;
         private final int enough;
+        private final boolean repeatsOverdue;
         private final Supplier<SimpleFutureAction<?>> submitUnfinished;
         private final IntSupplier finished;
         private final long startNanos = System.nanoTime();
@@ -241,11 +250,13 @@ public final class StageRunner {
                 String name,
                 PlacedRdd<?> placed,
                 int enough,
+                boolean repeatsOverdue,
                 Supplier<SimpleFutureAction<?>> submitUnfinished,
                 IntSupplier finished) {
             this.placed = placed;
             this.name = name;
             this.enough = enough;
+            this.repeatsOverdue = repeatsOverdue;
             this.submitUnfinished = submitUnfinished;
             this.finished = finished;
         }
@@ -299,7 +310,7 @@ public final class StageRunner {
                     if (silent.passOver()) {
                         return false;
                     }
-                    if (speculates && !computesSide.getAsBoolean()) {
+                    if (repeatsOverdue && !computesSide.getAsBoolean()) {
                         OverdueTasks.speculate(spark, placement.jobProperty());
                     }
                     if (watched.haveEnded()) {
