@@ -8,3 +8,39 @@ One machine has no network between its cores and no copies of its result, so it 
 2. Does the look-back resume after its driver's machine has died, when the same command runs on another machine?
 3. On twelve machines of four cores, how do the logs of 0.3 compare with tuned Spark, and do the smallest encodings save time?
 4. Does the customer's job run? That is 40 billion x 12 billion rows on 400 machines, verified, in at most 120,000 core-seconds.
+
+The machines are virtual, with 4 GiB a core, HDFS and encryption on. Their network uses their cores, and their processors differ. The driver had a machine of its own. Each time is a whole cold process, and every run is shown.
+
+## Sixteen of the 400 machines
+
+`nightly` 80, with seed 80131, has 45.2 GB and gives 72,892,718,564 rows. It ran on 16 machines of two cores, with two copies. These results were not verified.
+
+| build | seconds | before `route 1` | `route 1` | `join 1` |
+| --- | --- | --- | --- | --- |
+| 4dc6c761 | 210 | 33 | 35 | 128 |
+| 718db8c9 | 204 | 27 | 34 | 121 |
+| 718db8c9 with `spark.evenjoin.resume=off`, under a profiler | 179 | 23 | 34 | 109 |
+
+So the work on logs gained nothing here, where nearly every row has a partner. With one run of each, we cannot say whether recording finished ranges costs the difference of the last two rows; the profile, which records nothing, differs as much.
+The tasks of `join 1` ran for 3,445 s and used 822 s of CPU, so they mostly wait for the network and for HDFS. A shuffle in zstd saved 3% of the bytes. We stopped that run, which was on course to be slower.
+
+In `profile`, 60% of the time went to seeks in HDFS, since each one opened a new connection with its handshake. Reading each range with one request mended that (500ce882).
+
+## The look-back resumes
+
+`look-back` 90 has 63.3 GB. It ran on 16 machines of one core, on b4808302 with the reads of ranges. Its profile took 43 s, where it had [taken 85](logs-on-clusters.md#a-cores-part-of-the-look-back).
+The driver was killed after 487 s, at 90%. The same command on another machine took over 522,603,282 of the 695,763,712 rows, so it wrote 24.9% of them again or for the first time. The load ratios were 1.23 and 1.26, and a fiftieth of the keys was verified.
+
+The second run took 297 s, where the first had 22 s left. It had to read both tables again for the ranges that were missing.
+
+## Twelve machines of four cores
+
+This is 226799da, which has the defaults of 0.3, with three copies. Spark is tuned as [before](logs-on-clusters.md#twelve-machines-of-four-cores), and its results were not checked.
+
+| | evenjoin | with `smallestEncodings=never` | result in GB: default; never | Spark | speed | verified |
+| --- | --- | --- | --- | --- | --- | --- |
+| `nightly` 30 | 65.1, 66.1, 65.9 | 79.9 (the cluster's first job), 67.0, 65.9 | 14.7; 16.9 | | | one whole result |
+| `enrichment` 18 | 41.4, 42.9, 43.0 | 43.0, 44.0 | 4.19; 4.44 | 77.6, 82.6 | 1.9x | a twentieth of one |
+| `conversions` 20 | 30.9, 28.2, 28.0 | | | 87.0, 82.5 | 3.0x | a tenth of one |
+
+The smallest encodings save 6 to 13% of the bytes, and cost no time. They save none that we could measure, either. `enrichment` shuffled 5.9 GB, and Spark 31.8.
