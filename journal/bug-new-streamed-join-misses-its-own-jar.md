@@ -9,3 +9,5 @@ With the jar on the class path, as in the command line and the Java tests, both 
 **Fix.** `JavaSerialized` asks the thread's class loader, as Spark's own serialiser does.
 
 **Test.** `JavaSerializedTest`. The [check of the promises](runs/promise-check.md) also ran streamed joins on such a cluster.
+`.ci/pyspark-executors.py` writes nine kinds of join on two executors that got the jar with `--jars`, in 44 s on three cores. Without the fix, its first streamed join fails with `MISSING_CLASS`.
+It found no other such bug.
