@@ -51,6 +51,7 @@ The id once had no effect on these, so a retry added their rows again although t
 | An append that differed only in its format, or in options such as CSV's separator, was skipped. | They are part of the identity. In the shape, they would let a retry with a corrected option add the rows again. |
 | An append with two columns of one name committed files that Spark's own command refuses to write. | `SparkWrite` checks the names. |
 | Two overwrites of a folder by its own checkpointed rows, `a + 1` and `a * 2`, gave 4, and 10 after a retry: the second had removed the id of the first. | The second fails, as it does after an append. The application remembers this, since a stored id does not show its run. |
+| An overwrite of a folder by its own rows, `a + 3`, gave `a + 6` in a retry if an append or a partition overwrite had followed it. A result was reused only if the folder had exactly its files. | The retry fails. Skipping it would be wrong if the retry has itself changed the folder, by an earlier statement that runs again. |
 
 The write inside a `saveAsTable` is never refused, since the old table is gone by then. Since Spark 4.1, the command itself is refused before the drop.
 

@@ -60,8 +60,10 @@ final case class DirectWrite(
   private[sql] def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
 
   private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
-    try target.finishInterrupted().getOrElse(unlessOvertaken(run(job(spark).notCountingBadValues())))
-    catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
+    try target.finishInterrupted().getOrElse {
+      target.requireNoSecondEffect(isSkipped = job(spark).isCommitted)
+      unlessOvertaken(run(job(spark).notCountingBadValues()))
+    } catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
 
   /** Another driver with the same run id may have committed meanwhile, or have died in its commit. */
   private def unlessOvertaken(write: => Committed): Committed =

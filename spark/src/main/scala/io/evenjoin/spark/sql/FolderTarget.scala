@@ -165,6 +165,13 @@ final class FolderTarget private (
     })
   }
 
+  override def requireNoSecondEffect(isSkipped: => Boolean): Unit =
+    for (own <- receipt if !leavesReceipt && mayReadItsFolder && isResultOfThisRun && !isSkipped) {
+      throw own.ambiguous(
+        "by this overwrite, which may read that folder, and the folder has changed since",
+        "Leave this statement out of the retry. To apply it once more, give it a run id of its own.")
+    }
+
   override def idOfRun: Option[String] = receipt.map(_.id)
 
   override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {

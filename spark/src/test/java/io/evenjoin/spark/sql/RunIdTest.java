@@ -299,6 +299,29 @@ class RunIdTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"append", "dynamic"})
+    void anOverwriteOfItsOwnRowsIsNotAppliedAgainAfterALaterWrite(String later) throws IOException {
+        write("sunday", JOIN, "overwrite");
+        Function<SparkSession, Dataset<Row>> raised = spark -> spark.read()
+                .parquet(out.toString())
+                .join(spark.table("r"), "b")
+                .selectExpr("a + 1 AS a", "b", "at", "day");
+        write("monday", raised, "overwrite");
+        write("monday", JOIN, later);
+        List<Path> committed = files();
+        // Under another name, the folder is as new to this application as to any other.
+        Path alias = Files.createSymbolicLink(folder.resolve("link"), folder).resolve("out");
+
+        assertThatThrownBy(() -> raised.apply(session("monday"))
+                        .write()
+                        .mode("overwrite")
+                        .partitionBy("day")
+                        .parquet(alias.toString()))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has changed since");
+        assertThat(files()).isEqualTo(committed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "dynamic"})
     void aRetryThatHasFirstDroppedItsPartitionIsNotSkipped(String how) throws IOException {
         write("monday", JOIN, how);
         out = Files.move(out, folder.resolve("moved"));
