@@ -1,7 +1,11 @@
 package io.evenjoin.core.round;
 
+import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.join.TileOutcome;
+import io.evenjoin.core.profile.KeyCount;
+import io.evenjoin.core.profile.Profile;
+import io.evenjoin.core.shuffle.Routes;
 import io.evenjoin.core.shuffle.ShuffleCounts;
 import io.evenjoin.core.spec.JoinSpec;
 import io.evenjoin.core.task.Task;
@@ -12,6 +16,9 @@ import io.evenjoin.core.task.WorkUnit.Budget;
 import io.evenjoin.core.task.WorkUnit.Chunks;
 import io.evenjoin.core.task.WorkUnit.Deferral;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Applies the budgets of a lazy or aggregated join in advance. Its units run, or run again, after the last round has been
@@ -26,13 +33,37 @@ import java.util.List;
  * </pre>
  *
  * That fetches the rows twice, so it is left out where the plan knows enough of the output.
+ *
+ * @param coldKeyPairs see {@link #mostPairsOfColdKey}
  */
-record DryRuns(JoinSpec spec, ShuffleCounts counts, TaskLimits limits) {
+record DryRuns(JoinSpec spec, ShuffleCounts counts, TaskLimits limits, double coldKeyPairs) {
     /**
      * A cold key has at most a 32nd of a core's load in rows. If no pair is more than this many average rows wide, it
      * has at most a quarter in bytes.
      */
     private static final int TOLERATED_WIDTH = 8;
+
+    /** On each side, a key may have had this many more samples than it got. */
+    private static final double MISSED_SAMPLES = 4;
+
+    /**
+     * Returns the most candidate pairs that a key in a bucket is likely to have. A condition can only lower its output.
+     * The result is infinite unless the profile is that of a lazy join, which has sampled all rows.
+     */
+    static double mostPairsOfColdKey(JoinSpec spec, Profile profile, Routes firstRound) {
+        Both<Long> unseen = profile.unseenRows();
+        if (!spec.isLazy() || unseen.left() == 0 || unseen.right() == 0) {
+            return Double.POSITIVE_INFINITY;
+        }
+        Set<Long> hot =
+                firstRound.hotRoutes().stream().map(Routes.HotRoute::hash).collect(Collectors.toSet());
+        KeyCount unlisted = new KeyCount(0, 0, 0);
+        return Stream.concat(Stream.of(unlisted), profile.keys().stream().filter(key -> !hot.contains(key.hash())))
+                .mapToDouble(key -> (key.leftRows() + MISSED_SAMPLES * unseen.left())
+                        * (key.rightRows() + MISSED_SAMPLES * unseen.right()))
+                .max()
+                .orElseThrow();
+    }
 
     /** Returns a dry run for each of these units whose output may be over its budget. */
     List<Task> of(List<Task> units) {
@@ -84,10 +115,13 @@ record DryRuns(JoinSpec spec, ShuffleCounts counts, TaskLimits limits) {
     private boolean mayExceedBudget(WorkUnit unit) {
         double pairs = (double) unit.fetch().expected().left().rows()
                 * (double) unit.fetch().expected().right().rows();
-        Volume most = new Volume(pairs, pairs * (double) counts.maxPairBytes());
         if (unit instanceof Bucket bucket) {
-            return most.exceeds(bucket.budget().keyOutput());
+            return output(Math.min(pairs, coldKeyPairs)).exceeds(bucket.budget().keyOutput());
         }
-        return unit instanceof Chunks tile && most.exceeds(tile.budget());
+        return unit instanceof Chunks tile && output(pairs).exceeds(tile.budget());
+    }
+
+    private Volume output(double pairs) {
+        return new Volume(pairs, pairs * (double) counts.maxPairBytes());
     }
 }

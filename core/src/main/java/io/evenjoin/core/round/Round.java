@@ -60,6 +60,7 @@ final class Round {
     private final PaddingPlanner paddingAfterTiles;
 
     private final TileBudgets budgets;
+    private final DryRuns dryRuns;
     private final DeferredWork deferredWork;
     private final List<Task> unshuffled = new ArrayList<>();
     private final List<OverBudget> overBudget = new ArrayList<>();
@@ -69,7 +70,7 @@ final class Round {
     /** A tile that emitted nothing because its estimated output was over its budget. */
     private record OverBudget(WorkUnit.Chunks tile, Volume output) {}
 
-    Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting) {
+    Round(Planner planner, JobSize jobSize, ShuffleCounts counts, RowAccounting accounting, double coldKeyPairs) {
         this.planner = planner;
         this.jobSize = jobSize;
         this.counts = counts;
@@ -87,6 +88,7 @@ final class Round {
                 : planner.limitsForReplication(limits, hotKeys.keySet(), jobSize.inputBytes());
         tiler = new Tiler(planner, ofTiles, counts, new BroadcastPolicy(counts));
         budgets = new TileBudgets(planner.spec(), ofTiles);
+        dryRuns = new DryRuns(planner.spec(), counts, limits, coldKeyPairs);
         deferredWork = new DeferredWork(planner, jobSize, counts, accounting);
         paddingWithoutPartners = new PaddingPlanner(planner.spec(), counts, limits, accounting);
         paddingAfterTiles = new PaddingPlanner(planner.spec(), counts, limits, accounting);
@@ -127,7 +129,6 @@ final class Round {
 
     /** Returns the units with their budgets applied in advance, less the tiles that are over theirs. */
     private List<Task> settled(Stages stages, List<Task> units) {
-        DryRuns dryRuns = new DryRuns(planner.spec(), counts, limits);
         IdentityHashMap<WorkUnit, TileOutcome> estimates = new IdentityHashMap<>();
         runAll(stages, dryRuns.of(units), stages::estimate, (worker, run, outcome) -> {
             accounting.ranAhead(worker, run, outcome);

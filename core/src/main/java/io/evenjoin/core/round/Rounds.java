@@ -57,9 +57,10 @@ public final class Rounds {
         ShuffleCounts counts = TwoPassRouting.routeInput(fromEstimates, profile, keys, stages, accounting);
         Planner planner = new Planner(fromEstimates.spec(), Both.of(counts::meanRowBytes));
         JobSize jobSize = new JobSize(planner.spec(), counts);
+        double coldKeyPairs = DryRuns.mostPairsOfColdKey(planner.spec(), profile, counts.routes());
         while (counts.routes().round() <= MAX_ROUNDS) {
             accounting.beginRound(counts);
-            Round round = new Round(planner, jobSize, counts, accounting);
+            Round round = new Round(planner, jobSize, counts, accounting, coldKeyPairs);
             if (counts.routes().round() == 1) {
                 round.addUnrouted(unrouted.get());
             }

@@ -150,6 +150,22 @@ class RunsOnceTest {
     @ParameterizedTest
     @ValueSource(strings = {"FULL", "SEMI", "ANTI"})
     void noRowIsJoinedBeforeTheResultIsRead(String how) throws TimeoutException {
+        Dataset<Row> joined = spark.sql("SELECT * FROM l " + how + " JOIN r USING (k)");
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 64);
+
+        assertThat(rowsFetchedAhead(joined)).as("the samples, and no rows").isLessThan(100);
+    }
+
+    @Test
+    void bucketsOfRareKeysNeedNoDryRunUnderACondition() throws TimeoutException {
+        spark.conf().unset(Setting.MIN_TASK_ROWS.key());
+
+        assertThat(rowsFetchedAhead(spark.sql("SELECT * FROM l FULL JOIN r ON a = b AND l.k + r.k > 500")))
+                .as("the samples, and no rows")
+                .isLessThan(100);
+    }
+
+    private long rowsFetchedAhead(Dataset<Row> joined) throws TimeoutException {
         AtomicLong rowsFetched = new AtomicLong();
         SparkListener listener = new SparkListener() {
             @Override
@@ -157,8 +173,6 @@ class RunsOnceTest {
                 rowsFetched.addAndGet(task.taskMetrics().shuffleReadMetrics().recordsRead());
             }
         };
-        Dataset<Row> joined = spark.sql("SELECT * FROM l " + how + " JOIN r USING (k)");
-        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 64);
         spark.sparkContext().listenerBus().waitUntilEmpty();
         spark.sparkContext().addSparkListener(listener);
 
@@ -166,7 +180,7 @@ class RunsOnceTest {
 
         spark.sparkContext().listenerBus().waitUntilEmpty();
         spark.sparkContext().removeSparkListener(listener);
-        assertThat(rowsFetched).as("the samples, and no rows").hasValueLessThan(100);
+        return rowsFetched.get();
     }
 
     private long runChain() {
