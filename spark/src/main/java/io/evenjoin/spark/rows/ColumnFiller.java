@@ -16,6 +16,9 @@ import org.apache.spark.unsafe.types.UTF8String;
 
 /** Copies one field of Spark's rows into a column. {@link RowView} is its inverse. */
 public final class ColumnFiller {
+    /** Up to this length, a loop over words is faster than a call that copies memory. */
+    private static final int MAX_BYTES_BY_WORDS = 64;
+
     private final int ordinal;
     private final DataType type;
     private final ValueEncoding encoding;
@@ -39,6 +42,37 @@ public final class ColumnFiller {
             longs.appendValue(longOf(row, ordinal, type, encoding));
         } else {
             appendBytes(row, (BytesColumn.Builder) column);
+        }
+    }
+
+    /** The same as {@link #append}, but it reads the common types from the row's bytes, without making an object. */
+    void appendUnsafe(UnsafeRow row) {
+        if (row.isNullAt(ordinal)) {
+            column.appendNull();
+        } else if (encoding == ValueEncoding.LONG || encoding == ValueEncoding.DECIMAL) {
+            ((LongColumn.Builder) column).appendValue(row.getLong(ordinal));
+        } else if (encoding == ValueEncoding.INT) {
+            ((LongColumn.Builder) column).appendValue(row.getInt(ordinal));
+        } else if (encoding == ValueEncoding.STRING || encoding == ValueEncoding.BINARY) {
+            long offsetAndLength = row.getLong(ordinal);
+            appendPadded(row.getBaseObject(), row.getBaseOffset() + (offsetAndLength >> Integer.SIZE), (int)
+                    offsetAndLength);
+        } else {
+            append(row);
+        }
+    }
+
+    /** An unsafe row pads each value to whole words, and a column has slack after its last. */
+    private void appendPadded(Object base, long offset, int length) {
+        BytesColumn.Builder bytes = (BytesColumn.Builder) column;
+        if (length > MAX_BYTES_BY_WORDS) {
+            append(bytes, base, offset, length);
+            return;
+        }
+        long to = (long) Platform.BYTE_ARRAY_OFFSET + bytes.appendValue(length);
+        byte[] target = bytes.bytes();
+        for (long done = 0; done < length; done += Long.BYTES) {
+            Platform.putLong(target, to + done, Platform.getLong(base, offset + done));
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 
 /** Collects some fields of Spark's rows into batches. Each batch is valid until the next is begun. */
 public final class RowBatcher {
@@ -68,8 +69,14 @@ public final class RowBatcher {
     }
 
     public void append(InternalRow row) {
-        for (ColumnFiller filler : fillers) {
-            filler.append(row);
+        if (row instanceof UnsafeRow unsafe) {
+            for (ColumnFiller filler : fillers) {
+                filler.appendUnsafe(unsafe);
+            }
+        } else {
+            for (ColumnFiller filler : fillers) {
+                filler.append(row);
+            }
         }
         count++;
     }

@@ -182,12 +182,9 @@ public final class FolderBuffers implements AutoCloseable {
     private long bytesOf(Chunk chunk) {
         long paddingBytes =
                 (long) Long.BYTES * Math.max(types.left().size(), types.right().size());
-        long bytes = 0;
-        for (int i = chunk.from(); i < chunk.to(); i++) {
-            int row = chunk.positions()[i];
-            bytes += row == PADDING ? paddingBytes : chunk.batch().sizeBytes(row, row + 1);
-        }
-        return bytes;
+        return chunk.rows() == 0 || chunk.positions()[chunk.from()] == PADDING
+                ? paddingBytes * chunk.rows()
+                : chunk.batch().sizeBytes(chunk.positions(), chunk.from(), chunk.to());
     }
 
     private static Chunk firstHalf(Chunk chunk) {
