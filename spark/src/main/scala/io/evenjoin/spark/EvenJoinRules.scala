@@ -51,6 +51,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      v
  *   adaptive     AggregateBeforeJoin.AfterShuffle        After each stage, Spark optimizes and plans again.
  *      |         KeepWriteSafe                           A new plan that takes a write from evenjoin is refused.
+ *      |         EvenWaves                               Spark has coalesced the stage's partitions.
  *      v
  *   columnar     7 the formats' inputs, VersionedScans   Only this phase sees the final plan, with or without adaptive
  *                  FillCaches, FillLateCaches            execution. The rules go from the leaves to the root: scans,

@@ -43,6 +43,13 @@ public enum Setting {
             "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
+    // Off until it has been tried under faults. It shortens a write's last stage by up to a third:
+    // journal/even-waves.md.
+    EVEN_WAVES(
+            "evenWaves",
+            "false",
+            "Whether a write that reads a shuffle of Spark's, as after a sort or a window, coalesces its partitions into"
+                    + " equal tasks whose number is a multiple of the cores."),
     MERGE_STATEMENTS(
             "mergeStatements",
             "true",

@@ -25,6 +25,7 @@ private[spark] object SqlRules {
     extensions.injectPlannerStrategy(_ => ReplaceTableStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectQueryStagePrepRule(_ => KeepWriteSafe)
+    extensions.injectQueryStageOptimizerRule(_ => EvenWaves)
     SinceSpark40.addToExplain(extensions, new FallbackReasons)
   }
 

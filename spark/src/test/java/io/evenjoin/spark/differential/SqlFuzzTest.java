@@ -29,6 +29,13 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SqlFuzzTest {
     private static final int CASES = 22;
+    private static final Map<String, Object> WAVES_OF_TINY_TASKS = Map.of(
+            Setting.EVEN_WAVES.key(),
+            true,
+            "spark.sql.adaptive.coalescePartitions.minPartitionNum",
+            2,
+            "spark.sql.adaptive.coalescePartitions.minPartitionSize",
+            1);
     private static final int QUERIES_PER_CASE = 9;
     private static final int STATEMENTS_PER_CASE = Integer.getInteger("statements", 2);
     private static final int REWRITES_PER_CASE = Integer.getInteger("rewrites", 2);
@@ -105,6 +112,9 @@ class SqlFuzzTest {
         settings.addAll(apply(sessions, Map.of(Setting.LESS_AFTER_JOIN.key(), rewrites)));
         if (unusual || isStatement) {
             settings.addAll(apply(sessions, unusualSettings(dice)));
+        }
+        if (isStatement && dice.seed() % 2 == 0) {
+            settings.addAll(apply(sessions, WAVES_OF_TINY_TASKS));
         }
         boolean written = isStatement || dice.oneIn(unusual ? 3 : 5);
         RandomQuery queries = new RandomQuery(dice);
