@@ -1,6 +1,5 @@
 package io.evenjoin.storage.scan;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -26,8 +25,7 @@ public record FieldRenames(Map<List<String>, String> byStoredPath) implements Se
         if (byStoredPath.isEmpty()) {
             return stored;
         }
-        FileMetaData footer =
-                Thrift.read(new FileMetaData(), new ByteArrayInputStream(stored), stored.length, "its footer");
+        FileMetaData footer = Thrift.readFooter(stored);
         renameBelow(footer.getSchema(), 0, List.of());
         footer.getRow_groups().stream()
                 .flatMap(group -> group.getColumns().stream())

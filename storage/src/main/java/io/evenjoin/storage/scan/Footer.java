@@ -2,7 +2,6 @@ package io.evenjoin.storage.scan;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -70,7 +69,7 @@ public final class Footer {
 
     Footer(byte[] stored) {
         this.stored = stored;
-        metadata = Thrift.read(new FileMetaData(), new ByteArrayInputStream(stored), stored.length, "its footer");
+        metadata = Thrift.readFooter(stored);
         MalformedFileException.check(
                 metadata.getRow_groups().stream().allMatch(group -> group.getNum_rows() >= 0),
                 "a row group has a negative number of rows");
