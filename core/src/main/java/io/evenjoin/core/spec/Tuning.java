@@ -21,6 +21,7 @@ import java.io.Serializable;
  * @param maxTaskRows about the most rows that a task should read, or their worth in pairs, so that other users get its
  *     core soon
  * @param wholeRowGroups whether a scan should rather make uneven tasks than cut a row group, because whole ones can be copied
+ * @param scannedPerRouted a scan routes at most one byte in this many, so its tasks may be so many times as large in bytes
  */
 public record Tuning(
         int cores,
@@ -34,7 +35,8 @@ public record Tuning(
         int workers,
         long maxTaskRows,
         HostShuffle hostShuffle,
-        boolean wholeRowGroups)
+        boolean wholeRowGroups,
+        int scannedPerRouted)
         implements Serializable {
     private static final int WIDE_ROW_BYTES = 128;
 
@@ -47,6 +49,7 @@ public record Tuning(
                 || sampleStride < 1
                 || workers < 1
                 || maxTaskRows < 1
+                || scannedPerRouted < 1
                 || maxBuckets < 1) {
             throw new IllegalArgumentException("sizes must be positive, and the fan-out at least 2");
         }
@@ -77,7 +80,8 @@ public record Tuning(
                 workers,
                 maxTaskRows,
                 hostShuffle,
-                false);
+                false,
+                1);
     }
 
     /** Does not shuffle by host. */
@@ -150,25 +154,33 @@ public record Tuning(
 
     /** Returns the same sizes for another number of cores. */
     public Tuning withCores(int count) {
-        return with(count, maxBuckets, hostShuffle, wholeRowGroups);
+        return with(count, maxBuckets, hostShuffle, wholeRowGroups, scannedPerRouted);
     }
 
     public Tuning withWholeRowGroups() {
-        return with(cores, maxBuckets, hostShuffle, true);
+        return with(cores, maxBuckets, hostShuffle, true, scannedPerRouted);
+    }
+
+    public Tuning withScannedPerRouted(int ratio) {
+        return with(cores, maxBuckets, hostShuffle, wholeRowGroups, ratio);
     }
 
     public Tuning with(HostShuffle other) {
-        return with(cores, maxBuckets, other, wholeRowGroups);
+        return with(cores, maxBuckets, other, wholeRowGroups, scannedPerRouted);
     }
 
     /** Returns the sizes for planning the routes of a second pass. */
     public Tuning forSecondPass() {
         int buckets = hostShuffle.maxBuckets();
         return with(
-                cores, buckets, new HostShuffle(HostShuffle.Mode.ALWAYS, hostShuffle.hosts(), buckets), wholeRowGroups);
+                cores,
+                buckets,
+                new HostShuffle(HostShuffle.Mode.ALWAYS, hostShuffle.hosts(), buckets),
+                wholeRowGroups,
+                scannedPerRouted);
     }
 
-    private Tuning with(int count, int buckets, HostShuffle shuffle, boolean wholeGroups) {
+    private Tuning with(int count, int buckets, HostShuffle shuffle, boolean wholeGroups, int ratio) {
         return new Tuning(
                 count,
                 taskMemoryBytes,
@@ -181,7 +193,8 @@ public record Tuning(
                 workers,
                 maxTaskRows,
                 shuffle,
-                wholeGroups);
+                wholeGroups,
+                ratio);
     }
 
     /** About how many shuffle blocks a hot key has at least, if its rows are in all parts of both tables. */

@@ -24,6 +24,9 @@ public record StreamPlan(
 
     private static final double NEARLY_ALL = 0.98;
 
+    /** Larger tasks would save little more of their fixed costs, and would end less evenly. */
+    private static final int MAX_SCANNED_PER_ROUTED = 4;
+
     public Side streamed() {
         return built.other();
     }
@@ -41,5 +44,10 @@ public record StreamPlan(
     /** Whether the streamed side's keys are looked up before its other columns are decoded. */
     public boolean selects(JoinType type) {
         return !type.keepsUnmatched(streamed()) && matchedShare <= MAX_SELECTED_SHARE;
+    }
+
+    /** See {@link io.evenjoin.core.spec.Tuning#scannedPerRouted}. */
+    public int scannedPerRouted(JoinType type) {
+        return selects(type) && matchedShare * MAX_SCANNED_PER_ROUTED <= 1 ? MAX_SCANNED_PER_ROUTED : 1;
     }
 }

@@ -27,7 +27,19 @@ public final class ScanTasks {
     /** With eight buckets for each core, this leaves 512 rows in a shuffle block. */
     private static final long MIN_SLOW_TASK_ROWS_PER_CORE = 4096;
 
+    /** A side is much larger than the other if it has this many times the rows and the bytes. */
+    private static final int MUCH_LARGER = 8;
+
     private ScanTasks() {}
+
+    /**
+     * Returns the tuning for a sample of a side's keys. A sample routes nothing, so its tasks may be large in bytes, and
+     * a large task leaves out most of its row groups. That blurs the estimate of how many rows of the <i>other</i> side
+     * have a partner. So it is done only if the other side is too small to matter.
+     */
+    public static Tuning forSample(Volume side, Volume other, Tuning tuning) {
+        return other.times(MUCH_LARGER).exceeds(side) ? tuning : tuning.withScannedPerRouted(Integer.MAX_VALUE);
+    }
 
     /**
      * Returns how many tasks for each core a side is worth if its rows take far longer than reading them. A scan task
@@ -40,7 +52,9 @@ public final class ScanTasks {
 
     /** Returns how many tasks scan a side of this size. */
     public static int count(Volume side, int fewestPerCore, Tuning tuning) {
-        Volume largest = new Volume((double) Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()), maxMapperBytes(tuning));
+        Volume largest = new Volume(
+                (double) Math.min(MAX_TASK_ROWS, tuning.maxTaskRows()),
+                maxMapperBytes(tuning) * tuning.scannedPerRouted());
         long perCore = Math.max(fewestPerCore, 1 + (long) side.over(largest.times(tuning.cores())));
         return (int) Math.min(perCore * tuning.cores(), 1 + (long) side.over(tuning.minTask()));
     }

@@ -46,11 +46,27 @@ record InputScan(RDD<Rows> partitions, int leftTasks, List<Optional<Volume>> kno
             Both<SideLayout> layouts,
             JoinSpec spec,
             Both<RDD<BatchSource>> sources) {
-        Tuning tuning = spec.tuning();
-        Both<RDD<Rows>> sides = Both.of(side -> scan(side, sources.on(side), layouts.on(side), tuning));
+        return union(spark, inputs, layouts, Both.of(side -> spec.tuning()), sources);
+    }
+
+    /** A sample whose partitions are those of each side's own tuning. */
+    static InputScan sample(
+            SparkContext spark, Both<JoinInput> inputs, Both<SideLayout> layouts, JoinSpec spec, Both<Tuning> tunings) {
+        Both<RDD<BatchSource>> sources = Both.of(
+                side -> sources(side, inputs.on(side), layouts.on(side), spec.with(tunings.on(side)), Coverage.SAMPLE));
+        return union(spark, inputs, layouts, tunings, sources);
+    }
+
+    private static InputScan union(
+            SparkContext spark,
+            Both<JoinInput> inputs,
+            Both<SideLayout> layouts,
+            Both<Tuning> tunings,
+            Both<RDD<BatchSource>> sources) {
+        Both<RDD<Rows>> sides = Both.of(side -> scan(side, sources.on(side), layouts.on(side), tunings.on(side)));
         List<Optional<Volume>> knownSizes = new ArrayList<>();
         for (Side side : Side.values()) {
-            knownSizes.addAll(knownSizes(inputs.on(side), sides.on(side), tuning));
+            knownSizes.addAll(knownSizes(inputs.on(side), sides.on(side), tunings.on(side)));
         }
         return new InputScan(
                 union(spark, sides), sides.left().getNumPartitions(), knownSizes, inputs.map(JoinInput::isFiltered));

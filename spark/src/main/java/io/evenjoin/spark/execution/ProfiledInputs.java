@@ -2,6 +2,7 @@ package io.evenjoin.spark.execution;
 
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
+import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.filter.KeysFirstPlan;
 import io.evenjoin.core.key.KeyHash;
 import io.evenjoin.core.plan.Planner;
@@ -10,7 +11,9 @@ import io.evenjoin.core.profile.Profile;
 import io.evenjoin.core.result.CopyPolicy;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.spec.JoinSpec;
+import io.evenjoin.core.spec.Tuning;
 import io.evenjoin.core.stream.StreamPlan;
+import io.evenjoin.core.task.ScanTasks;
 import io.evenjoin.core.task.TaskCost;
 import io.evenjoin.spark.execution.JoinInput.Coverage;
 import io.evenjoin.spark.execution.TaskWork.Rows;
@@ -105,7 +108,7 @@ final class ProfiledInputs implements AutoCloseable {
         int cores = spec.tuning().cores();
         KeyHash hash = spec.hash();
         Both<SideLayout> keys = operands.layouts().map(SideLayout::keysAndBand);
-        InputScan scan = InputScan.of(spark, inputs, keys, spec, Coverage.SAMPLE);
+        InputScan scan = InputScan.sample(spark, inputs, keys, spec, Both.of(this::sampleTuning));
         int scanTasks = scan.partitions().getNumPartitions();
         DaemonThreads.named("evenjoin-dictionaries").newThread(withDictionaries).start();
         RDD<Profile> tasks = tasksOf(scan, keys, (rows, layout) -> {
@@ -117,6 +120,22 @@ final class ProfiledInputs implements AutoCloseable {
         FileProfile sum = FileProfile.of(runner, scan, tasks, beside);
         rowsByScanTask = scan.bySide(sum.rowsByTask());
         return sum.profile();
+    }
+
+    /** Under a filter, or without known sizes, the profile counts the rows of the later scans' tasks, and so keeps those. */
+    private Tuning sampleTuning(Side side) {
+        if (inputs.on(side).isFiltered()) {
+            return spec.tuning();
+        }
+        return size(side)
+                .flatMap(own -> size(side.other()).map(other -> ScanTasks.forSample(own, other, spec.tuning())))
+                .orElse(spec.tuning());
+    }
+
+    private Optional<Volume> size(Side side) {
+        return inputs.on(side)
+                .sizesByPartition(spec.tuning())
+                .map(sizes -> sizes.stream().reduce(Volume.NONE, Volume::plus));
     }
 
     /** Scans these columns of every row. */

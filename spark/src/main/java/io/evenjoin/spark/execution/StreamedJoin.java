@@ -137,8 +137,9 @@ final class StreamedJoin implements AutoCloseable {
         boolean mayPay =
                 ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type());
         copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
-        Tuning ofScan =
-                spec.tuning().withCores(Math.max(fewestSplits, spec.tuning().cores()));
+        Tuning ofScan = spec.tuning()
+                .withCores(Math.max(fewestSplits, spec.tuning().cores()))
+                .withScannedPerRouted(choice.plan().scannedPerRouted(spec.type()));
         scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
