@@ -82,7 +82,7 @@ public final class StoredJoin {
                 table::rowBytes,
                 Batch.rowsFitting(spec.columnTypes().on(table.side).size(), tuning.batchRows()),
                 TableGatherer.batchBytes(tuning));
-        further = new FurtherPairs(side, stored, partners, maxFurtherPairs(tuning), output);
+        further = new FurtherPairs(side, stored, this.tested, partners, maxFurtherPairs(tuning), output);
         partnerOf = new int[Math.toIntExact(stored.files().rows())];
     }
 
@@ -92,7 +92,7 @@ public final class StoredJoin {
     }
 
     public static long memoryBytes(long rows, Tuning tuning) {
-        return (Integer.BYTES + 1) * rows + 2L * Integer.BYTES * maxFurtherPairs(tuning);
+        return (Integer.BYTES + 1) * rows + FurtherPairs.memoryBytes(maxFurtherPairs(tuning));
     }
 
     private static int maxFurtherPairs(Tuning tuning) {
@@ -110,7 +110,7 @@ public final class StoredJoin {
             int end = readRows + batch.rows();
             int ifAllPresent = presentRows + batch.rows();
             Arrays.fill(partnerOf, readRows, end, ABSENT);
-            int count = join.joinUnrouted(batch.placedAt(tested), pairs -> note((RowPairs) pairs));
+            int count = join.joinUnrouted(batch.placedAt(tested), pairs -> note(batch, (RowPairs) pairs));
             for (int i = 0; i < count; i++) {
                 routed.set(readRows + join.routedRows()[i]);
             }
@@ -148,11 +148,11 @@ public final class StoredJoin {
                                 + spec.tuning().batchRows();
     }
 
-    private void note(RowPairs pairs) {
+    private void note(Batch batch, RowPairs pairs) {
         if (pairs.isPadding(table.side)) {
             notePadding(pairs.positions(side), pairs.count());
         } else {
-            notePairs(pairs.positions(side), pairs.positions(table.side), pairs.count());
+            notePairs(batch, pairs.positions(side), pairs.positions(table.side), pairs.count());
         }
     }
 
@@ -163,7 +163,7 @@ public final class StoredJoin {
         presentRows += count;
     }
 
-    private void notePairs(int[] positions, int[] others, int count) {
+    private void notePairs(Batch batch, int[] positions, int[] others, int count) {
         int[] ids = join.tableRows();
         for (int i = 0; i < count; i++) {
             int row = readRows + positions[i];
@@ -173,7 +173,7 @@ public final class StoredJoin {
                 presentRows++;
                 partnerBytes += table.rowBytes(id);
             } else {
-                further.add(row, id);
+                further.add(row, id, batch, positions, i);
             }
         }
     }
