@@ -3,7 +3,6 @@ package io.evenjoin.spark.scan;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.BatchSource;
 import io.evenjoin.core.batch.Column;
-import io.evenjoin.core.batch.Gatherer;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.RowSelector.Range;
@@ -136,10 +135,7 @@ record TaskReader(
         private final List<Integer> lead;
         private final List<Range> ranges;
         private final List<Integer> order;
-        private final Gatherer gatherer = new Gatherer();
-        private final int[] kept = new int[batchRows];
-        private Batch batch;
-        private int count;
+        private final Selection kept = new Selection(batchRows);
         private int done;
 
         KeptRows(List<FileRange> fileRanges, RowSelector selector, LongConsumer rowsRead) {
@@ -160,18 +156,22 @@ record TaskReader(
 
         @Override
         public boolean hasNext() {
-            return done < count || early.hasNext();
+            return done < kept.count() || early.hasNext();
         }
 
         @Override
         public Batch next() {
-            while (done == count && early.reader.hasNext()) {
-                TaskKill.throwIfKilled(TaskContext.get());
-                selectNext();
+            while (done == kept.count() && early.reader.hasNext()) {
+                kept.clear();
+                done = 0;
+                do {
+                    TaskKill.throwIfKilled(TaskContext.get());
+                    selectNext();
+                } while (early.reader.leftInGroup() > 0 && kept.prepareForMore());
             }
-            Batch rest = early.reader.late(kept, done, count);
+            Batch rest = early.reader.late(kept.positions(), done, kept.count());
             early.reserveMemory();
-            Batch first = rest.rows() == batch.rows() ? batch : gatherer.gather(batch, kept, done, done + rest.rows());
+            Batch first = kept.rows(done, done + rest.rows());
             done += rest.rows();
             return columnsOf(first.plus(rest.columns()), order);
         }
@@ -180,13 +180,11 @@ record TaskReader(
             long skipped = early.skipOutside(ranges);
             if (skipped > 0) {
                 selector.skipped(skipped);
-                batch = early.next(0);
-                count = 0;
+                kept.add(early.next(0), positions -> 0);
             } else {
-                batch = early.next();
-                count = selector.select(columnsOf(batch, lead), kept);
+                Batch batch = early.next();
+                kept.add(batch, positions -> selector.select(columnsOf(batch, lead), positions));
             }
-            done = 0;
         }
 
         /** Where one of the three sources' columns is, once the late ones have been moved to the end. */

@@ -5,6 +5,7 @@ import io.evenjoin.core.batch.Column;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.commons.lang3.Validate;
 import org.apache.parquet.format.RowGroup;
 
 /** Some columns that are read in step. They decode a window of rows, and hand it out in batches of bounded size. */
@@ -12,16 +13,44 @@ final class ColumnSet {
     private final List<ScanColumn> columns;
     private final ColumnReader[] readers;
     private final long maxBatchBytes;
+    private final int[] windowPositions;
     private InputParquetFile file;
     private List<Footer.Source> sources;
+    private RowGroup group;
+    private long endRow;
     private long rowsLeft;
     private int windowRows;
     private int takenRows;
 
-    ColumnSet(List<ScanColumn> columns, Function<ScanColumn, ColumnReader> newReader, long maxBatchBytes) {
+    ColumnSet(List<ScanColumn> columns, Function<ScanColumn, ColumnReader> newReader, int maxRows, long maxBatchBytes) {
+        this(columns, columns.stream().map(newReader).toArray(ColumnReader[]::new), new int[maxRows], maxBatchBytes);
+    }
+
+    private ColumnSet(List<ScanColumn> columns, ColumnReader[] readers, int[] windowPositions, long maxBatchBytes) {
         this.columns = columns;
+        this.readers = readers;
+        this.windowPositions = windowPositions;
         this.maxBatchBytes = maxBatchBytes;
-        readers = columns.stream().map(newReader).toArray(ColumnReader[]::new);
+    }
+
+    /**
+     * Returns one of its columns, to be read ahead of the others within the row group. Before this set is read again, it
+     * must be told that all have {@link #passed} the same rows, or be {@linkplain #reopenGroup reopened}.
+     */
+    ColumnSet only(int column) {
+        ColumnSet one = new ColumnSet(
+                List.of(columns.get(column)), new ColumnReader[] {readers[column]}, windowPositions, maxBatchBytes);
+        one.rowsLeft = rowsLeft;
+        return one;
+    }
+
+    void passed(long rows) {
+        rowsLeft -= rows;
+    }
+
+    /** Puts all its columns back at the set's next row. */
+    void reopenGroup() {
+        openGroup(group, endRow - rowsLeft, rowsLeft);
     }
 
     void openFile(InputParquetFile opened, Footer footer) {
@@ -39,12 +68,26 @@ final class ColumnSet {
                 .toList();
     }
 
+    /** The mean size of a row's strings and binaries in the row group, by the footer. */
+    long statedValueBytesPerRow() {
+        long bytes = 0;
+        for (int i = 0; i < readers.length; i++) {
+            if (columns.get(i).holdsBytes()) {
+                bytes += ColumnChunkSizes.decodedBytes(
+                        group.getColumns().get(sources.get(i).chunkIndex()).getMeta_data());
+            }
+        }
+        return Math.max(0, bytes) / group.getNum_rows();
+    }
+
     Footer.Source source(int column) {
         return sources.get(column);
     }
 
     /** Prepares to read some of a row group's rows. Nothing is fetched until a window is decoded. */
     void openGroup(RowGroup group, long firstRow, long rows) {
+        this.group = group;
+        endRow = firstRow + rows;
         rowsLeft = rows;
         for (int i = 0; i < readers.length; i++) {
             readers[i].open(file, sources.get(i), group);
@@ -64,11 +107,27 @@ final class ColumnSet {
         }
     }
 
-    /** See {@link ColumnReader#wantOnly}. */
-    void wantOnly(int[] positions, int kept) {
-        for (ColumnReader reader : readers) {
-            reader.wantOnly(positions, kept);
+    /** Skips rows until so many are left. */
+    void skipUntil(long left) {
+        Validate.validState(left <= rowsLeft, "A row was asked for after a later one");
+        skip(rowsLeft - left);
+    }
+
+    /** Decodes a window of the first few of the rows {@code kept[from .. to)}. The first of them is the set's next row. */
+    void decodeAt(int[] kept, int from, int to) {
+        int near = 0;
+        for (; from + near < to && kept[from + near] - kept[from] < windowPositions.length; near++) {
+            windowPositions[near] = kept[from + near] - kept[from];
         }
+        for (ColumnReader reader : readers) {
+            reader.wantOnly(windowPositions, near);
+        }
+        int rows = nextWindowRows(windowPositions[near - 1] + 1);
+        int count = 0;
+        while (count < near && windowPositions[count] < rows) {
+            count++;
+        }
+        decode(rows, windowPositions, count);
     }
 
     /** How many of the next {@code most} rows one window can span. */
@@ -93,6 +152,10 @@ final class ColumnSet {
     /** The window's rows that have not been taken. */
     int untakenRows() {
         return windowRows - takenRows;
+    }
+
+    long untakenBytes() {
+        return valueBytes(takenRows, windowRows);
     }
 
     /** The most rows of the window that the next batch can have. */

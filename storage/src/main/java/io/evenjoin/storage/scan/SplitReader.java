@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.Validate;
@@ -27,7 +28,7 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
     private final Decompressor decompressor;
     private final ColumnSet early;
     private final ColumnSet late;
-    private final int[] positions;
+    private final ScatteredRows scattered;
     private long prefetchBytes = ChunkPrefetcher.SMALL_BUDGET_BYTES;
     private long leftInSplit;
 
@@ -63,9 +64,9 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         Presence presence = new Presence(maxRows);
         Function<ScanColumn, ColumnReader> newReader =
                 column -> new ColumnReader(column, maxRows, allColumns, decompressor, presence);
-        early = new ColumnSet(columns, newReader, limits.bytes());
-        late = new ColumnSet(lateColumns, newReader, limits.bytes());
-        positions = new int[maxRows];
+        early = new ColumnSet(columns, newReader, maxRows, limits.bytes());
+        late = new ColumnSet(lateColumns, newReader, maxRows, limits.bytes());
+        scattered = new ScatteredRows(late, lateColumns, maxRows, limits.bytes());
         leftInSplit = ranges.stream().mapToLong(RowRange::rows).sum();
     }
 
@@ -113,13 +114,13 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
      * Returns the late columns of the latest batch's rows {@code kept[from .. to)}, which ascend. It may return only
      * the first few of them, and must then be called for the rest. It must be called for the last batch even if no
      * row of that is kept, since it then finishes its checks of the file.
+     *
+     * @param kept negative positions are those of earlier batches of the same row group. Where few rows are kept, it is
+     *     faster to ask for those of many batches at once.
      */
     public Batch late(int[] kept, int from, int to) {
         return withFileErrors(() -> {
-            if (late.untakenRows() == 0 && from < to) {
-                decodeLate(kept, from, to);
-            }
-            Batch batch = late.take(late.nextBatchRows());
+            Batch batch = nextLate(kept, from, to);
             if (leftInGroup() == 0 && from + batch.rows() == to) {
                 late.checkCounts();
             }
@@ -148,9 +149,14 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         });
     }
 
+    /** How many rows follow the latest batch in its row group. */
+    public long leftInGroup() {
+        return early.rowsLeft() + early.untakenRows();
+    }
+
     /** The memory in use, which depends on the sizes of the file's pages and dictionaries. */
     public long heldBytes() {
-        return early.heldBytes() + late.heldBytes() + (file == null ? 0 : file.heldBytes());
+        return early.heldBytes() + late.heldBytes() + scattered.heldBytes() + (file == null ? 0 : file.heldBytes());
     }
 
     private <T> T withFileErrors(Supplier<T> step) {
@@ -161,23 +167,17 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         }
     }
 
-    private long leftInGroup() {
-        return early.rowsLeft() + early.untakenRows();
-    }
-
-    private void decodeLate(int[] kept, int from, int to) {
-        int first = kept[from];
-        late.skip(late.rowsLeft() - (leftBeforeBatch - first));
-        for (int i = from; i < to; i++) {
-            positions[i - from] = kept[i] - first;
+    private Batch nextLate(int[] kept, int from, int to) {
+        if (late.untakenRows() == 0 && from < to) {
+            late.skipUntil(leftBeforeBatch - kept[from]);
+            Optional<Batch> batch =
+                    kept[from] < 0 ? scattered.read(kept, from, to, leftInGroup() == 0) : Optional.empty();
+            if (batch.isPresent()) {
+                return batch.get();
+            }
+            late.decodeAt(kept, from, to);
         }
-        late.wantOnly(positions, to - from);
-        int rows = late.nextWindowRows(kept[to - 1] + 1 - first);
-        int count = 0;
-        while (count < to - from && positions[count] < rows) {
-            count++;
-        }
-        late.decode(rows, positions, count);
+        return late.take(late.nextBatchRows());
     }
 
     private RowGroup openGroup() {

@@ -64,21 +64,15 @@ class NestedLeavesTest {
         write(version, rows, NestedLeavesTest::tags);
         for (int stride : new int[] {1, 3, 6, 499, 6000}) {
             for (int first : new int[] {0, 1, 999, 12_345}) {
-                List<String> read = new ArrayList<>();
-                try (SplitReader reader = new SplitReader(rowsFrom(first, rows), ID, LEAVES, LIMITS, hadoop)) {
-                    while (reader.hasNext()) {
-                        Batch ids = reader.next();
-                        int[] kept = IntStream.range(0, ids.rows())
-                                .filter(row -> number(ids, 0, row) % stride == 0)
-                                .toArray();
-                        for (int done = 0; done < kept.length; ) {
-                            Batch late = reader.late(kept, done, kept.length);
-                            read.addAll(show(late));
-                            done += late.rows();
-                        }
+                for (int batchesAtOnce : new int[] {1, 7, Integer.MAX_VALUE}) {
+                    List<String> read = new ArrayList<>();
+                    try (SplitReader reader = new SplitReader(rowsFrom(first, rows), ID, LEAVES, LIMITS, hadoop)) {
+                        LateReads.forEach(
+                                reader, id -> id % stride == 0, batchesAtOnce, late -> read.addAll(show(late)));
                     }
+                    assertThat(read)
+                            .isEqualTo(expected(IntStream.range(first, rows).filter(id -> id % stride == 0)));
                 }
-                assertThat(read).isEqualTo(expected(IntStream.range(first, rows).filter(id -> id % stride == 0)));
             }
         }
     }

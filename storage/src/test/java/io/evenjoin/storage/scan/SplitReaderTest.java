@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batch limits and corrupt files. The spark module's tests compare types and encodings with Spark's reader. */
 class SplitReaderTest {
@@ -106,6 +107,34 @@ class SplitReaderTest {
         assertReadsLate(15_000, text, id -> id % 2500 < 10 || id % 97 == 0);
     }
 
+    /** The footer's mean width suggests that all the kept rows of a task fit in one batch. */
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "always"})
+    void boundsTheBatchesOfScatteredRowsThatAreWiderThanTheOthers(String wholeChunks) throws IOException {
+        hadoop.set(ChunkPrefetcher.SETTING, wholeChunks);
+        IntFunction<String> text = id -> id % 500 == 7 ? "x".repeat(100_000) + id : "thin";
+        write(60_000, text, builder -> builder);
+
+        assertReadsLate(60_000, text, id -> id % 250 == 7);
+    }
+
+    @Test
+    void holdsThePagesOfOneColumnAtATimeForScatteredRows() throws IOException {
+        write(20_000, id -> "%100d".formatted(id), builder -> builder.withDictionaryEncoding(false));
+        List<ScanColumn> late = Collections.nCopies(20, COLUMNS.get(1));
+        List<Long> heldBytes = new ArrayList<>();
+
+        for (int batchesAtOnce : new int[] {1, Integer.MAX_VALUE}) {
+            try (SplitReader reader = new SplitReader(
+                    List.of(new RowRange(input(), 20_000, 0, 20_000)), COLUMNS.subList(0, 1), late, LIMITS, hadoop)) {
+                LateReads.forEach(
+                        reader, id -> id % 1000 == 0, batchesAtOnce, batch -> heldBytes.add(reader.heldBytes()));
+            }
+        }
+
+        assertThat(heldBytes.get(heldBytes.size() - 1)).isLessThan(heldBytes.get(0) / 4);
+    }
+
     @Test
     void readsNoPageOfALateColumnWithoutAKeptRow() throws IOException {
         IntFunction<String> text = id -> (id / 100 % 4 == 1 ? "intact " : "broken ") + id;
@@ -135,7 +164,10 @@ class SplitReaderTest {
         System.arraycopy(damaged.toByteArray(), 0, bytes, start, damaged.size());
         Files.write(file(), bytes);
 
-        assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200)).hasMessageContaining("CORRUPT_INPUT");
+        assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200, 1))
+                .hasMessageContaining("CORRUPT_INPUT");
+        assertThatThrownBy(() -> assertReadsLate(1000, text, id -> id == 200, 9))
+                .hasMessageContaining("CORRUPT_INPUT");
     }
 
     @ParameterizedTest
@@ -329,30 +361,22 @@ class SplitReaderTest {
 
     /** Reads the text of only some rows, in three tasks. */
     private void assertReadsLate(int rows, IntFunction<String> text, IntPredicate keeps) throws IOException {
+        for (int batchesAtOnce : new int[] {1, 3, Integer.MAX_VALUE}) {
+            assertReadsLate(rows, text, keeps, batchesAtOnce);
+        }
+    }
+
+    private void assertReadsLate(int rows, IntFunction<String> text, IntPredicate keeps, int batchesAtOnce)
+            throws IOException {
         List<String> read = new ArrayList<>();
         for (List<RowRange> split : Splits.divide(List.of(new RowRange(input(), rows, 0, rows)), 3)) {
             try (SplitReader reader =
                     new SplitReader(split, COLUMNS.subList(0, 1), COLUMNS.subList(1, 2), LIMITS, hadoop)) {
-                while (reader.hasNext()) {
-                    Batch batch = reader.next();
-                    long[] ids = ((LongColumn) batch.column(0)).values();
-                    int[] kept = IntStream.range(0, batch.rows())
-                            .filter(row -> keeps.test((int) ids[row]))
-                            .toArray();
-                    int done = 0;
-                    do {
-                        Batch late = reader.late(kept, done, kept.length);
-                        for (String value : values(late, 0)) {
-                            read.add(ids[kept[done++]] + " " + value);
-                        }
-                    } while (done < kept.length);
-                }
+                LateReads.forEach(reader, keeps, batchesAtOnce, late -> read.addAll(values(late, 0)));
             }
         }
-        assertThat(read.equals(IntStream.range(0, rows)
-                        .filter(keeps)
-                        .mapToObj(id -> id + " " + text.apply(id))
-                        .toList()))
+        assertThat(read.equals(
+                        IntStream.range(0, rows).filter(keeps).mapToObj(text).toList()))
                 .isTrue();
     }
 
