@@ -45,6 +45,9 @@ final class SyntheticTable {
     /** The column whose values repeat enough for a dictionary. The right side has some that the left side's lacks. */
     static final int LABEL = 6;
 
+    /** The column that numbers the rows. */
+    static final int SERIAL = 2;
+
     static final List<ColumnType> COLUMN_TYPES = COLUMNS.stream()
             .map(column -> column.kind() == Kind.STRING ? ColumnType.BYTES : ColumnType.LONG)
             .toList();
@@ -57,7 +60,11 @@ final class SyntheticTable {
             optional int64 SIDE_noise; optional int32 SIDE_small; optional double SIDE_real;
             optional binary SIDE_label (STRING); optional binary SIDE_fixed_key (STRING);""";
 
-    private SyntheticTable() {}
+    private final int rows;
+
+    private SyntheticTable(int rows) {
+        this.rows = rows;
+    }
 
     /** The layout of a file with this table's columns, once for each of the sides. */
     static ResultLayout layout(Side... sides) {
@@ -71,12 +78,16 @@ final class SyntheticTable {
         return new ResultLayout(MessageTypeParser.parseMessageType("message m {" + schema + "}"), Map.of(), fields);
     }
 
-    static Batch rows(Side side) {
+    static Batch rows(Side side, int count) {
+        return new SyntheticTable(count).rows(side);
+    }
+
+    private Batch rows(Side side) {
         SplittableRandom random = new SplittableRandom(side.ordinal());
         long[] keys =
-                IntStream.range(0, ROWS).mapToLong(row -> key(side, random)).toArray();
+                IntStream.range(0, rows).mapToLong(row -> key(side, random)).toArray();
         return new Batch(
-                ROWS,
+                rows,
                 List.of(
                         text(row -> keys[row] == 0 ? null : Long.toHexString(Key.mix(keys[row]) >>> keys[row] % 32)),
                         numbers(row -> keys[row]),
@@ -91,32 +102,32 @@ final class SyntheticTable {
     }
 
     /** Keys 1 and 2 are hot in one side each, those from 3 on are hot in both less and less, and 0 stands for null. */
-    private static long key(Side side, SplittableRandom random) {
-        int draw = random.nextInt(ROWS);
+    private long key(Side side, SplittableRandom random) {
+        int draw = random.nextInt(rows);
         if (draw < 4) {
             return side.of(2, 1);
         }
-        if (draw < ROWS / 20) {
+        if (draw < rows / 20) {
             return draw % 8 == 0 ? 0 : side.of(1, 2);
         }
-        return 3 + (draw < ROWS / 10 ? (long) (200 * Math.pow(random.nextDouble(), 4)) : random.nextInt(ROWS / 2));
+        return 3 + (draw < rows / 10 ? (long) (200 * Math.pow(random.nextDouble(), 4)) : random.nextInt(rows / 2));
     }
 
-    private static Column zerosAsNulls(LongColumn numbers) {
-        boolean[] nulls = new boolean[ROWS];
-        IntStream.range(0, ROWS).forEach(row -> nulls[row] = numbers.values()[row] == 0);
+    private Column zerosAsNulls(LongColumn numbers) {
+        boolean[] nulls = new boolean[rows];
+        IntStream.range(0, rows).forEach(row -> nulls[row] = numbers.values()[row] == 0);
         return new LongColumn(numbers.values(), nulls);
     }
 
-    private static LongColumn numbers(IntToLongFunction value) {
-        return new LongColumn(IntStream.range(0, ROWS).mapToLong(value).toArray(), null);
+    private LongColumn numbers(IntToLongFunction value) {
+        return new LongColumn(IntStream.range(0, rows).mapToLong(value).toArray(), null);
     }
 
-    private static Column text(IntFunction<String> value) {
+    private Column text(IntFunction<String> value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        int[] offsets = new int[ROWS + 1];
-        boolean[] nulls = new boolean[ROWS];
-        for (int row = 0; row < ROWS; row++) {
+        int[] offsets = new int[rows + 1];
+        boolean[] nulls = new boolean[rows];
+        for (int row = 0; row < rows; row++) {
             String text = value.apply(row);
             nulls[row] = text == null;
             bytes.writeBytes(nulls[row] ? new byte[0] : text.getBytes(US_ASCII));

@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -93,10 +94,17 @@ public final class WarmUp implements Stages {
      */
     public static void begin() {
         if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
-            DaemonThreads.named("evenjoin-warm-up")
-                    .newThread(new FutureTask<>(() -> run(JOINS)))
-                    .start();
+            start(() -> run(JOINS));
+            if (ClassLinker.hasIdleCores()) {
+                start(StreamedWarmUp::run);
+            }
         }
+    }
+
+    private static void start(Callable<Long> joins) {
+        DaemonThreads.named("evenjoin-warm-up")
+                .newThread(new FutureTask<>(joins))
+                .start();
     }
 
     /** Returns the rows of all the joins' results. */
@@ -205,7 +213,7 @@ public final class WarmUp implements Stages {
     private static InputFile write(Side side) throws IOException {
         File file = File.createTempFile("evenjoin-warm-up", ".parquet");
         file.deleteOnExit();
-        Batch rows = SyntheticTable.rows(side);
+        Batch rows = SyntheticTable.rows(side, SyntheticTable.ROWS);
         int[] all = IntStream.range(0, rows.rows()).toArray();
         try (ResultWriter writer =
                 new ResultWriter(SyntheticTable.layout(Side.LEFT), () -> new NewFile("", new FileOutputStream(file)))) {

@@ -11,4 +11,9 @@ class WarmUpTest {
     void runsToTheEndOnEachKindOfKey() throws IOException {
         assertThat(WarmUp.run(SyntheticTable.KEYS.size())).isGreaterThan(10L * SyntheticTable.ROWS);
     }
+
+    @Test
+    void theStreamedJoinsRunToTheEnd() {
+        assertThat(StreamedWarmUp.run()).isGreaterThan(SyntheticTable.ROWS);
+    }
 }
