@@ -216,7 +216,7 @@ public final class KeysFirstPlanner {
     }
 
     /** Text is taken to be as long as a usual id. */
-    private double keyBytes() {
+    public double keyBytes() {
         return spec.keys().left().parts().stream()
                 .mapToInt(part -> spec.columnTypes().left().get(part.column()) == ColumnType.LONG ? Long.BYTES : 32)
                 .sum();

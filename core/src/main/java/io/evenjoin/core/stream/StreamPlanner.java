@@ -157,7 +157,7 @@ public final class StreamPlanner {
 
     /** The sample may have missed the partners of a key that is hot in the streamed side. So it counts, unless keys are unique. */
     private List<KeyCount> routedKeys(Side built) {
-        boolean repeats = rowsPerKey(built) > NEARLY_UNIQUE;
+        boolean repeats = rowsPerKey(built, MAX_PARTNERS) > NEARLY_UNIQUE;
         return profile.keys().stream()
                 .filter(key -> key.rows(built) > 1 || (repeats && isHot(key, built.other())))
                 .toList();
@@ -165,18 +165,22 @@ public final class StreamPlanner {
 
     /** The part of the other keys' rows that is routed. */
     private double routedShare(Side built) {
-        return Math.min(1, (rowsPerKey(built) - 1) / maxPartners());
+        return Math.min(1, (rowsPerKey(built, MAX_PARTNERS) - 1) / maxPartners());
     }
 
-    /** How many rows have the key of a side's average row. Two rows that the profile has read stand for many pairs. */
-    private double rowsPerKey(Side side) {
+    /**
+     * How many rows have the key of a side's average row. Two rows that the profile has read stand for many pairs.
+     *
+     * @param countedRows how many of a key's sampled rows count
+     */
+    private double rowsPerKey(Side side, int countedRows) {
         LowKeys sample = profile.lowKeys().on(side);
         long[] hashes = sample.rows().hashes().clone();
         Arrays.sort(hashes);
         double equalPairs = 0;
         for (int row = 1, earlier = 0; row < hashes.length; row++) {
             earlier = hashes[row] == hashes[row - 1] ? earlier + 1 : 0;
-            equalPairs += earlier < MAX_PARTNERS ? 2 * earlier : 0;
+            equalPairs += earlier < countedRows ? 2 * earlier : 0;
         }
         return 1
                 + equalPairs
@@ -200,6 +204,8 @@ public final class StreamPlanner {
         return tables
                 + shuffle.testCost(streamed)
                 + (1 - share) * partnerCost(built, Both.of(side -> matched.on(side) * rows(side)))
+                + paddedKeyCost(built, estimate, shuffle)
+                + paddedKeyCost(streamed, estimate, shuffle)
                 + (shuffle.byteCost() + GATHER) * routed
                 + countingCost(streamed, shuffle)
                 + STAGE * tuning.cores()
@@ -212,7 +218,7 @@ public final class StreamPlanner {
      * @param matched the rows that have a partner, apart from those of frequent keys
      */
     private double partnerCost(Side built, Both<Double> matched) {
-        double candidates = matched.on(built.other()) * rowsPerKey(built);
+        double candidates = matched.on(built.other()) * rowsPerKey(built, MAX_PARTNERS);
         double pairs = Math.max(candidates, matched.on(built));
         double rowBytes = inputs.on(built).rowBytes();
         double idBytes = Math.log(rows(built) + 1)
@@ -221,6 +227,19 @@ public final class StreamPlanner {
         double repeatedBytes = rows(built) <= DICTIONARY_ROWS ? Math.min(rowBytes, idBytes) : rowBytes;
         return pairs * (LOOKUP + GATHER * rowBytes)
                 + (spec.type().emitsPairs() ? REPEAT * (pairs - matched.on(built)) * repeatedBytes : 0);
+    }
+
+    /**
+     * A shuffle that routes the rows without a partner pads those of one key together, so that the result stores the key
+     * once. That saves nothing if the keys are few enough for a dictionary.
+     */
+    private double paddedKeyCost(Side side, MatchEstimate estimate, KeysFirstPlanner shuffle) {
+        boolean areRouted = spec.type().keepsUnmatched(side)
+                && shuffle.best().filter(plan -> plan.tested().on(side)).isEmpty();
+        double keys = rows(side) / rowsPerKey(side, Integer.MAX_VALUE);
+        return areRouted && keys > DICTIONARY_ROWS
+                ? REPEAT * (1 - estimate.keptShares().on(side)) * (rows(side) - keys) * shuffle.keyBytes()
+                : 0;
     }
 
     /** See {@link StreamLoads}. */
