@@ -146,6 +146,11 @@ public final class Words {
         return UNSAFE.getByte(flags, FLAGS_BASE + Objects.checkIndex(index, flags.length));
     }
 
+    /** Sets one flag as {@link #putBits} does. */
+    public static void putBit(boolean[] flags, int index, int bit) {
+        UNSAFE.putByte(flags, FLAGS_BASE + Objects.checkIndex(index, flags.length), (byte) (bit & 1));
+    }
+
     /** Sets flags to the lowest bit of each word, without a branch. Returns whether any is set. */
     public static boolean putBits(long[] bits, int count, boolean[] flags) {
         Objects.checkFromIndexSize(0, count, flags.length);

@@ -39,18 +39,34 @@ public final class PartnerRows {
      */
     public int gather(int[] ids, int from, int to, long maxBytes) {
         int most = Math.min(to - from, positions.length);
+        int matched = listMatched(ids, from, most);
+        int fitting = countFitting(distinct.find(somePartners, 0, matched), Math.min(batchBytes, maxBytes));
+        batch = source.gather(distinct.rows(), 0, fitting);
+        return place(most, matched, fitting);
+    }
+
+    /** Only padding is negative, and a branch on it could not be predicted. */
+    private int listMatched(int[] ids, int from, int count) {
         int matched = 0;
-        for (int i = 0; i < most; i++) {
+        for (int i = 0; i < count; i++) {
+            int id = ids[from + i];
             someRows[matched] = i;
-            somePartners[matched] = ids[from + i];
-            matched += ids[from + i] == RowPairs.PADDING ? 0 : 1;
+            somePartners[matched] = id;
+            matched += ~id >>> (Integer.SIZE - 1);
         }
-        int found = distinct.find(somePartners, 0, matched);
+        return matched;
+    }
+
+    private int countFitting(int found, long maxBytes) {
         int fitting = 0;
-        for (long room = Math.min(batchBytes, maxBytes); fitting < found && room >= 0; fitting++) {
+        for (long room = maxBytes; fitting < found && room >= 0; fitting++) {
             room -= rowBytes.applyAsInt(distinct.rows()[fitting]);
         }
-        batch = source.gather(distinct.rows(), 0, fitting);
+        return fitting;
+    }
+
+    /** Sets the positions up to the first whose partner did not fit, and returns their number. */
+    private int place(int most, int matched, int fitting) {
         Arrays.fill(positions, 0, most, RowPairs.PADDING);
         int[] order = distinct.order();
         for (int i = 0; i < matched; i++) {

@@ -94,8 +94,38 @@ record StoredColumn(
         return base + (Words.get(records, row * stride + numberAt) & mask);
     }
 
-    boolean isNull(int row) {
-        return (records[row * stride + nullAt] & nullMask) != 0;
+    /** Returns one for a null, and otherwise zero. */
+    int nullBit(int row) {
+        return records[row * stride + nullAt] & nullMask;
+    }
+
+    /** Reads both ends of a row's record, which brings a short one into the cache. The result means nothing. */
+    int prefetch(int row) {
+        return records[row * stride] + records[row * stride + stride];
+    }
+
+    /** Copies the numbers of the rows at {@code rows[0 .. count)} to {@code numbers[at ..)}. */
+    void gatherNumbers(int[] rows, int count, long[] numbers, int at) {
+        for (int i = 0; i < count; i++) {
+            numbers[at + i] = number(rows[i]);
+        }
+    }
+
+    void gatherIds(int[] rows, int count, int[] ids, int at) {
+        for (int i = 0; i < count; i++) {
+            ids[at + i] = (int) number(rows[i]);
+        }
+    }
+
+    /** Returns whether any of the rows is null. */
+    boolean gatherNulls(int[] rows, int count, boolean[] nulls, int at) {
+        int any = 0;
+        for (int i = 0; i < count; i++) {
+            int bit = nullBit(rows[i]);
+            Words.putBit(nulls, at + i, bit);
+            any |= bit;
+        }
+        return any != 0;
     }
 
     int start(int row) {

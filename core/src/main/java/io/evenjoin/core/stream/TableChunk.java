@@ -9,6 +9,7 @@ import io.evenjoin.core.key.Key;
 import io.evenjoin.core.spec.JoinSpec;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 
 /** Some consecutive rows of a {@link SharedTable}. They are never changed, so that all tasks can read them at once. */
@@ -28,6 +29,8 @@ public final class TableChunk {
     /** Each row's size in a batch. */
     final int[] rowBytes;
 
+    private final LongSummaryStatistics sizes;
+
     final Reach reach;
 
     /** The low half of the hash, and the position, of each row that can match. They are sorted by part of the index. */
@@ -39,7 +42,7 @@ public final class TableChunk {
         columns = StoredColumn.of(batch, scratch);
         batch.sizeOfEachRow(scratch);
         rowBytes = new int[batch.rows()];
-        Arrays.setAll(rowBytes, row -> (int) Math.min(Integer.MAX_VALUE, scratch[row]));
+        sizes = narrow(scratch, rowBytes);
         keyed.load(spec, plan.built(), spec.keys().on(plan.built()), batch);
         reach = new Reach(spec.band(), plan.built());
         reach.add(keyed);
@@ -77,11 +80,11 @@ public final class TableChunk {
     }
 
     long sizeBytes() {
-        return Arrays.stream(rowBytes).asLongStream().sum();
+        return sizes.getSum();
     }
 
     int maxRowBytes() {
-        return Arrays.stream(rowBytes).max().orElse(0);
+        return (int) sizes.getMax();
     }
 
     long heldBytes() {
@@ -95,6 +98,15 @@ public final class TableChunk {
         return Arrays.stream(columns)
                 .mapToLong(StoredColumn::checksum)
                 .reduce(StoredColumn.crcOf(columns[0].records()), (sum, column) -> Key.mix(sum + column));
+    }
+
+    private static LongSummaryStatistics narrow(long[] sizes, int[] narrowed) {
+        LongSummaryStatistics summary = new LongSummaryStatistics();
+        for (int row = 0; row < narrowed.length; row++) {
+            narrowed[row] = (int) Math.min(Integer.MAX_VALUE, sizes[row]);
+            summary.accept(narrowed[row]);
+        }
+        return summary;
     }
 
     private static int[] partStarts(KeyedRows keyed, int rows, int parts) {

@@ -24,9 +24,18 @@ public final class TableGatherer {
 
     private final TableRows table;
     private final List<Integer> wanted;
+
+    /** Those of the wanted columns that have a field in the records. */
+    private final int[] inRecords;
+
     private final Target[] targets;
+    private final int[] positions = new int[StoredColumn.STEP_ROWS];
     private int[] starts = {};
     private long[] rowSizes = {};
+
+    /** What was read only to fetch it into the cache. Unless it is stored, the compiler leaves those reads out. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
 
     /** The arrays of one column. One that it does not need is null. */
     private static final class Target {
@@ -57,6 +66,10 @@ public final class TableGatherer {
     TableGatherer(TableRows table, List<Integer> wanted) {
         this.table = table;
         this.wanted = wanted;
+        inRecords = wanted.stream()
+                .filter(column -> table.columns.get(column).hasFields())
+                .mapToInt(Integer::intValue)
+                .toArray();
         targets = new Target[table.columns.size()];
         Arrays.setAll(targets, column -> new Target(table.columns.get(column), starts.length));
     }
@@ -74,13 +87,9 @@ public final class TableGatherer {
             rowSizes = new long[starts.length];
             Arrays.setAll(targets, column -> new Target(table.columns.get(column), starts.length));
         }
-        for (int i = from; i < to; i++) {
-            rowSizes[i - from] = table.rowBytes(ids[i]);
-        }
+        gatherSizes(ids, from, to);
         for (int first = from; first < to; first += StoredColumn.STEP_ROWS) {
-            for (int index : wanted) {
-                gatherFields(index, ids, first, Math.min(to, first + StoredColumn.STEP_ROWS), from);
-            }
+            gatherRecords(ids, first, Math.min(to, first + StoredColumn.STEP_ROWS), from);
         }
         Column[] columns = new Column[targets.length];
         wanted.forEach(index -> columns[index] = gather(table.columns.get(index), targets[index], ids, from, to));
@@ -110,7 +119,57 @@ public final class TableGatherer {
         };
     }
 
-    /** @param origin the index among the ids of the batch's first row */
+    private void gatherSizes(int[] ids, int from, int to) {
+        for (int i = from; i < to; i++) {
+            rowSizes[i - from] = table.rowBytes(ids[i]);
+        }
+    }
+
+    /**
+     * Rows that are padded, or whose partners come in the same order, mostly lie in one chunk. All others are far apart.
+     *
+     * @param origin the index among the ids of the batch's first row
+     */
+    private void gatherRecords(int[] ids, int from, int to, int origin) {
+        if (inRecords.length == 0) {
+            return;
+        }
+        if (listPositionsInOneChunk(ids, from, to)) {
+            for (int index : inRecords) {
+                gatherFieldsOfChunk(index, ids[from] >>> TableChunk.ROW_BITS, to - from, from - origin);
+            }
+        } else {
+            prefetched = prefetchRecords(table.columns.get(inRecords[0]).chunks(), ids, from, to);
+            for (int index : inRecords) {
+                gatherFields(index, ids, from, to, origin);
+            }
+        }
+    }
+
+    /** Returns false if the rows are in several chunks. */
+    private boolean listPositionsInOneChunk(int[] ids, int from, int to) {
+        int differences = 0;
+        for (int i = from; i < to; i++) {
+            positions[i - from] = TableChunk.positionOf(ids[i]);
+            differences |= ids[i] ^ ids[from];
+        }
+        return differences >>> TableChunk.ROW_BITS == 0;
+    }
+
+    private void gatherFieldsOfChunk(int column, int chunk, int count, int at) {
+        StoredColumn stored = table.columns.get(column).chunks()[chunk];
+        Target target = targets[column];
+        if (target.nulls != null) {
+            target.hasNulls |= stored.gatherNulls(positions, count, target.nulls, at);
+        }
+        if (target.numbers != null) {
+            stored.gatherNumbers(positions, count, target.numbers, at);
+        }
+        if (target.ids != null) {
+            stored.gatherIds(positions, count, target.ids, at);
+        }
+    }
+
     private void gatherFields(int column, int[] ids, int from, int to, int origin) {
         StoredColumn[] chunks = table.columns.get(column).chunks();
         Target target = targets[column];
@@ -145,21 +204,40 @@ public final class TableGatherer {
         if (target.text.length - BytesColumn.SLACK_BYTES < length) {
             target.text = new byte[Math.addExact(length, Math.min(length / 2, 1 << 20) + BytesColumn.SLACK_BYTES)];
         }
-        if (length > 0) {
-            copyTexts(column.chunks(), ids, from, to, starts, target.offsets, target.text);
+        for (int first = from; first < to && length > 0; first += StoredColumn.STEP_ROWS) {
+            int end = Math.min(to, first + StoredColumn.STEP_ROWS);
+            prefetched = prefetchTexts(column.chunks(), ids, first, end, from);
+            copyTexts(column.chunks(), ids, first, end, from, target.offsets, target.text);
         }
         return new BytesColumn(target.offsets, target.text, nulls, length == 0 ? 0 : column.fixedLength());
     }
 
+    /** So short a loop has many more cache misses under way at once than those that use the bytes. */
+    private static int prefetchRecords(StoredColumn[] chunks, int[] ids, int from, int to) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += chunks[ids[i] >>> TableChunk.ROW_BITS].prefetch(TableChunk.positionOf(ids[i]));
+        }
+        return sum;
+    }
+
+    private int prefetchTexts(StoredColumn[] chunks, int[] ids, int from, int to, int origin) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += chunks[ids[i] >>> TableChunk.ROW_BITS].text()[starts[i - origin]];
+        }
+        return sum;
+    }
+
     private static boolean gatherNulls(
             StoredColumn[] chunks, int[] ids, int from, int to, int origin, boolean[] nulls) {
-        boolean any = false;
+        int any = 0;
         for (int i = from; i < to; i++) {
-            boolean isNull = chunks[ids[i] >>> TableChunk.ROW_BITS].isNull(TableChunk.positionOf(ids[i]));
-            nulls[i - origin] = isNull;
-            any |= isNull;
+            int bit = chunks[ids[i] >>> TableChunk.ROW_BITS].nullBit(TableChunk.positionOf(ids[i]));
+            Words.putBit(nulls, i - origin, bit);
+            any |= bit;
         }
-        return any;
+        return any != 0;
     }
 
     private static void gatherNumbers(StoredColumn[] chunks, int[] ids, int from, int to, int origin, long[] numbers) {
@@ -189,10 +267,9 @@ public final class TableGatherer {
         return Math.toIntExact(end);
     }
 
-    private static void copyTexts(
-            StoredColumn[] chunks, int[] ids, int from, int to, int[] starts, int[] offsets, byte[] text) {
-        for (int row = 0; row < to - from; row++) {
-            byte[] source = chunks[ids[from + row] >>> TableChunk.ROW_BITS].text();
+    private void copyTexts(StoredColumn[] chunks, int[] ids, int from, int to, int origin, int[] offsets, byte[] text) {
+        for (int row = from - origin; row < to - origin; row++) {
+            byte[] source = chunks[ids[origin + row] >>> TableChunk.ROW_BITS].text();
             Words.copyWithSlack(source, starts[row], text, offsets[row], offsets[row + 1] - offsets[row]);
         }
     }

@@ -24,6 +24,10 @@ final class TableRows {
      */
     record TableColumn(
             ColumnType type, Dictionary dictionary, StoredColumn[] chunks, int fixedLength, boolean hasNulls) {
+        boolean hasFields() {
+            return type == ColumnType.LONG || dictionary != null || hasNulls;
+        }
+
         long number(int id) {
             return chunks[id >>> TableChunk.ROW_BITS].number(TableChunk.positionOf(id));
         }
