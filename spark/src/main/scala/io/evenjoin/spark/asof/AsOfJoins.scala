@@ -3,7 +3,7 @@ package io.evenjoin.spark.asof
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.evidence.TableSamples
 import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, OncePerGroup}
-import io.evenjoin.spark.plan.{JoinPolicy, TagNumberedRows}
+import io.evenjoin.spark.plan.{Demand, JoinPolicy}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -38,7 +38,7 @@ object AsOfJoins extends SparkStrategy {
       case join: Join => JoinPolicy.underOurWrite(join).toOption.map(_ => operator(join, JoinPolicy.AsWritten))
       case _ => None
     }
-    if (TagNumberedRows.hasRepeatableValues(query) || TagNumberedRows.drawsRepeatableValues(query)) unapply(query).flatMap(physical) else None
+    if (Demand.RepeatableValues.isOn(query) || Demand.drawsRepeatableValues(query)) unapply(query).flatMap(physical) else None
   }
 
   /**

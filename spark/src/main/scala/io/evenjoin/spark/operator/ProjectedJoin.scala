@@ -4,7 +4,7 @@ import scala.annotation.tailrec
 
 import io.evenjoin.spark.input.Subqueries
 import io.evenjoin.spark.nested.LeafColumns
-import io.evenjoin.spark.plan.TagNumberedRows
+import io.evenjoin.spark.plan.Demand
 import io.evenjoin.spark.projection.{Pipeline, ProjectionPlan, ProjectionPlanner}
 import io.evenjoin.spark.shim.{BroadcastTable, SessionScope}
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -30,7 +30,7 @@ final class ProjectedJoin private (val plan: SparkPlan, val operator: EvenJoinEx
   }
 
   /** Whether a row's values, or its being kept, depend on its task and its position there. */
-  def dependsOnPositions: Boolean = nodes.flatMap(_.expressions).exists(TagNumberedRows.dependsOnPosition)
+  def dependsOnPositions: Boolean = nodes.flatMap(_.expressions).exists(Demand.dependsOnPosition)
 
   /** For each broadcast join, the lowest first, whether it could make several rows of one. It waits for their tables. */
   def lookupsMayMultiply: Seq[Boolean] = SessionScope.run(operator.session) {

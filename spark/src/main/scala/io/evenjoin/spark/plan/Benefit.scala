@@ -123,7 +123,7 @@ private object Benefit extends SQLConfHelper {
 
   /** A value that depends on a row's position must be the same in a query without the write. */
   private def isLargeUnderWrite(join: Join): Boolean =
-    WholeStatements.hasWriteAbove(join) && !TagNumberedRows.isAnywhereBelow(join) && gainsWithoutSkew(join)
+    WholeStatements.hasWriteAbove(join) && !Demand.RowOrder.isOn(join) && gainsWithoutSkew(join)
 
   /** If the rows are grouped by the key, their further shuffle costs all that our join saves. */
   private def gainsWithoutSkew(join: Join): Boolean =

@@ -35,9 +35,9 @@ object JoinEligibility {
     else if (join.exists(_.isInstanceOf[CollectMetrics]))
       Some(SPECIAL_SIDE.because("a side is observed, and evenjoin may have to compute it again"))
     else if (hasBarrier(join)) Some(SPECIAL_SIDE.because("a side runs as a barrier stage, whose tasks evenjoin could not place one by one"))
-    else if (TagRandomSplits.isTagged(join)) Some(RANDOM_SPLIT.because("randomSplit needs the same partitions from each run"))
-    else if (TagInputFileReads.isTagged(join)) Some(INPUT_FILE_NAME.because("an operator above it asks for its rows' input file"))
-    else if (TagMultipleWrites.isTagged(join)) Some(SEVERAL_WRITES.because("its statement has several writes"))
+    else if (Demand.SamePartitions.isOn(join)) Some(RANDOM_SPLIT.because("randomSplit needs the same partitions from each run"))
+    else if (Demand.InputFile.isOn(join)) Some(INPUT_FILE_NAME.because("an operator above it asks for its rows' input file"))
+    else if (Demand.ReadBeforeWrites.isOn(join)) Some(SEVERAL_WRITES.because("its statement has several writes"))
     else if (resourceProfiles(join).distinct.size > 1)
       Some(SPECIAL_SIDE.because("its sides ask for different resources, and evenjoin scans both in one stage"))
     else None

@@ -39,7 +39,7 @@ object JoinPolicy extends SQLConfHelper {
       Some(Left(SHARED_SIDE.because("the query uses its small side twice, and Spark broadcasts that once")))
     case _ if TagPickedRows.isTagged(join) =>
       Some(Left(PICKED_TWICE.because("an operator above it picks among rows that tie, and its other use must pick the same")))
-    case None if TagNumberedRows.isTagged(join) =>
+    case None if Demand.Positions.isOn(join) =>
       broadcast(join).map(small => Left(ROW_POSITIONS.because(s"${small.why}, and a value above it depends on the positions of its rows")))
     case forced => forced
   })
@@ -55,8 +55,8 @@ object JoinPolicy extends SQLConfHelper {
   /** For a join whose rows go to Spark's operators. */
   def underSparksOperators(join: Join): Decision = sharesUncheckedSide(join).orElse(settled(join)).getOrElse {
     // The same rows may be written too, and must then get the same values. So both decisions must be the same.
-    if (TagNumberedRows.hasRepeatableValues(join)) Benefit.bySizeOrEvidence(join, AsWritten)
-    else if (TagLimitedPlans.isTagged(join)) Left(UNDER_LIMIT.because("a limit above it may need only its first rows"))
+    if (Demand.RepeatableValues.isOn(join)) Benefit.bySizeOrEvidence(join, AsWritten)
+    else if (Demand.FirstRows.isOn(join)) Left(UNDER_LIMIT.because("a limit above it may need only its first rows"))
     else if (DeferredColumns.leavesFallible(join))
       Left(SKIPPED_ERRORS.because("Spark's broadcast join computes a column that may fail only where it is used"))
     else if (fallibleJoinsMergedBy(join).exists(underSparksOperators(_).isRight))

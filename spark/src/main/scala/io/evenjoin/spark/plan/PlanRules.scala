@@ -6,13 +6,9 @@ import org.apache.spark.sql.SparkSessionExtensions
 private[spark] object PlanRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
-    extensions.injectPreCBORule(_ => UnlessOff(TagRandomSplits))
     extensions.injectPreCBORule(_ => CopySubquery)
     extensions.injectPreCBORule(_ => UnlessOff(MakeComparedSumsExact))
-    extensions.injectPreCBORule(_ => UnlessOff(TagLimitedPlans))
-    extensions.injectPreCBORule(_ => UnlessOff(TagInputFileReads))
-    extensions.injectPreCBORule(_ => UnlessOff(TagMultipleWrites))
-    extensions.injectPreCBORule(_ => UnlessOff(TagNumberedRows))
+    extensions.injectPreCBORule(_ => UnlessOff(TagDemands))
     extensions.injectPreCBORule(_ => UnlessOff(TagSharedSides))
     extensions.injectPreCBORule(_ => UnlessOff(TagPickedRows))
     extensions.injectPreCBORule(_ => UnlessOff(TagReusedPartitioning))

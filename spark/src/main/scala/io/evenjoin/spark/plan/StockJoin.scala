@@ -3,11 +3,12 @@ package io.evenjoin.spark.plan
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.plan.FallbackCode._
 import io.evenjoin.spark.plan.JoinEligibility.clauseOf
+import io.evenjoin.spark.shim.SinceSpark40.ArrowMap
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.JoinSelectionHelper
 import org.apache.spark.sql.catalyst.planning.{ExtractEquiJoinKeys, PhysicalOperation}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, Generate, Join, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{BROADCAST => _, _}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, LogicalQueryStage}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 
@@ -46,15 +47,29 @@ private[spark] object StockJoin extends JoinSelectionHelper with SQLConfHelper {
    * @param query has the join in it
    */
   def sparkMaySkipRows(join: Join, query: LogicalPlan): Boolean =
-    TagLimitedPlans.isTagged(join) || broadcast(join).nonEmpty || Seq(query, join).exists(TagLimitedPlans.streamedJoins(_).size > 1)
+    Demand.FirstRows.isOn(join) || broadcast(join).nonEmpty || Seq(query, join).exists(streamedJoins(_).size > 1)
 
   /** Whether a limit above the join may not need the rows on which its condition fails. */
   def mayFailBeyondLimit(join: Join): Boolean =
-    TagLimitedPlans.isTagged(join) && TagLimitedPlans.streamedJoins(join).flatMap(clauseOf).exists(_.canFail)
+    Demand.FirstRows.isOn(join) && streamedJoins(join).flatMap(clauseOf).exists(_.canFail)
+
+  /** The plan's joins that a limit above it stops too, because Spark may stream their rows into it. */
+  private def streamedJoins(plan: LogicalPlan): Seq[Join] =
+    Seq(plan).collect { case join: Join => join } ++ streamedChildren(plan).flatMap(streamedJoins)
+
+  /** The children whose rows an operator may stream. Any join may become a broadcast join, which streams one side. */
+  private[plan] def streamedChildren(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
+    case _: Project | _: Filter | _: Join | _: Union | _: Generate | _: Offset | _: Sample | _: Expand => plan.children
+    case _: DeserializeToObject | _: SerializeFromObject | _: MapElements | _: MapPartitions | _: TypedFilter => plan.children
+    case _: MapInPandas | _: ArrowMap | _: ScriptTransformation | _: CollectMetrics => plan.children
+    case coalesce: Repartition if !coalesce.shuffle => plan.children
+    case stage: LogicalQueryStage => Seq(stage.logicalPlan)
+    case _ => Nil
+  }
 
   /** Overflow does not count here, or no chain of time windows on one key would be ours. */
   def mayFailOnUnmergedRows(join: Join): Boolean =
-    TagReusedPartitioning.feedsMergeJoin(join) && !TagNumberedRows.hasRepeatableValues(join) &&
+    TagReusedPartitioning.feedsMergeJoin(join) && !Demand.RepeatableValues.isOn(join) &&
       clauseOf(join).exists(_.refusesValues) && broadcast(UnbuiltScans.hiddenIn(join)).isEmpty
 
   /** The joins whose condition can fail, and which Spark's merge join would stop reading once its other side has ended. */

@@ -17,7 +17,7 @@ private object UserChoice extends SQLConfHelper {
     hints(join) match {
       case names if names.contains(EvenJoinHint.Enable.name) => forced(s"it has the hint ${EvenJoinHint.Enable.name}")
       case name +: _ => Some(Left(HINT.because(s"it has the hint $name")))
-      case _ if mayFailBeyondLimit(join) && !TagNumberedRows.hasRepeatableValues(join) =>
+      case _ if mayFailBeyondLimit(join) && !Demand.RepeatableValues.isOn(join) =>
         Some(Left(SKIPPED_ERRORS.because("its condition, or that of a join below it, may fail on rows that a limit above it does not need")))
       case _ =>
         mode match {

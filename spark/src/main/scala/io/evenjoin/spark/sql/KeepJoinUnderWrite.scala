@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.plan.{JoinPolicy, TagNumberedRows, TagSharedSides, UnbuiltScans}
+import io.evenjoin.spark.plan.{Demand, JoinPolicy, TagSharedSides, UnbuiltScans}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.FixedPointRules
@@ -51,7 +51,7 @@ object KeepJoinUnderWrite {
         join.withNewChildren(Seq(Barrier(join.left), join.right))
       case common: WithCTE => common.withNewPlan(withBarrier(common.plan))
       // A query over the same rows has the join where Spark moves it, and the write must give them the same positions.
-      case _ if TagNumberedRows.drawsRepeatableValues(query) => query
+      case _ if Demand.drawsRepeatableValues(query) => query
       case _ if keepsWriteOurs(query) => query.mapChildren(withBarrier)
       case _ => query
     }

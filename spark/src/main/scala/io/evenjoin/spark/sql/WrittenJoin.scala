@@ -5,7 +5,7 @@ import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.operator.EvenJoinExec
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.FallbackCode.OPERATOR
-import io.evenjoin.spark.plan.{DeferredColumns, JoinPolicy, TagNumberedRows, UnbuiltScans, WholeStatements}
+import io.evenjoin.spark.plan.{DeferredColumns, Demand, JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.projection.Pipeline
 import io.evenjoin.spark.rows.Expressions
 import io.evenjoin.spark.shim.{PythonFunctions, SinceSpark40}
@@ -77,7 +77,7 @@ object WrittenJoin {
   /** We copy a row for each of its results, so one that keeps the generator's own array or text would take quadratic time. */
   private def isKnown(node: Generate): Boolean = WholeStatements.doesLessAfterJoin && (node.generator match {
     case _: Explode | _: PosExplode | _: Inline =>
-      node.generator.deterministic && !Expressions.callsUdf(node.generator) && !TagNumberedRows.isAnywhereBelow(node) &&
+      node.generator.deterministic && !Expressions.callsUdf(node.generator) && !Demand.RowOrder.isOn(node) &&
         node.requiredChildOutput.filter(node.generator.references.contains).forall(column => UnsafeRow.isFixedLength(column.dataType))
     case _ => false
   })

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import io.evenjoin.spark.operator.ForcedJoin;
-import io.evenjoin.spark.plan.TagLimitedPlans;
+import io.evenjoin.spark.plan.Demand;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,7 +97,7 @@ class OptimizerRulesTest {
                 .queryExecution()
                 .optimizedPlan();
         LogicalPlan join = limit.find(Join.class::isInstance).get();
-        assertThat(TagLimitedPlans.isTagged(join)).isEqualTo(isTagged);
+        assertThat(Demand.FirstRows().isOn(join)).isEqualTo(isTagged);
     }
 
     /** Spark copies a cached relation without its tags. */
@@ -112,6 +112,18 @@ class OptimizerRulesTest {
         } finally {
             spark.catalog().clearCache();
         }
+    }
+
+    /** Spark does not copy the plan of a subquery, so its tables are the nodes that later queries read. */
+    @Test
+    void aRandomSplitInASubqueryLeavesLaterJoinsAlone() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        spark.table("l").randomSplit(new double[] {1, 1}, 1)[0].createOrReplaceTempView("part");
+        spark.sql("SELECT * FROM r WHERE k IN (SELECT k FROM part)").collectAsList();
+
+        Dataset<Row> later = spark.sql("SELECT * FROM l FULL JOIN r ON l.k = r.k");
+
+        assertThat(later.queryExecution().executedPlan().toString()).contains("EvenJoin FULL");
     }
 
     @Test
