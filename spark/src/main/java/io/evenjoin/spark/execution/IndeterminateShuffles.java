@@ -1,15 +1,8 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.Determinism;
 import io.evenjoin.spark.shim.MapOutputs;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
 
@@ -19,24 +12,14 @@ import org.apache.spark.rdd.RDD;
  * {@link StaleShuffles} cannot see, as with a remote shuffle service.
  */
 final class IndeterminateShuffles {
-    private final List<ShuffleDependency<?, ?, ?>> shuffles = new ArrayList<>();
+    private final List<ShuffleDependency<?, ?, ?>> shuffles;
     private final List<List<Object>> lostBefore;
 
     IndeterminateShuffles(RDD<?> side) {
-        Set<Integer> seen = new HashSet<>();
-        Queue<RDD<?>> unseen = new ArrayDeque<>(List.of(side));
-        while (!unseen.isEmpty()) {
-            for (Dependency<?> input : Expressions.list(unseen.remove().dependencies())) {
-                if (Determinism.mayDiffer(input.rdd())) {
-                    if (input instanceof ShuffleDependency<?, ?, ?> shuffle) {
-                        shuffles.add(shuffle);
-                    }
-                    if (seen.add(input.rdd().id())) {
-                        unseen.add(input.rdd());
-                    }
-                }
-            }
-        }
+        Lineage found = Lineage.of(side, rdd -> rdd.id() == side.id() || Determinism.mayDiffer(rdd), any -> true);
+        shuffles = found.shuffles().stream()
+                .filter(shuffle -> Determinism.mayDiffer(shuffle.rdd()))
+                .toList();
         lostBefore = lost();
     }
 

@@ -1,19 +1,13 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.MapOutputs;
 import io.evenjoin.spark.shuffle.FrameSerializer;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
-import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.rdd.RDD;
 
 /**
  * Says which outputs of a shuffle may have replaced others. After a failed fetch Spark starts the unfinished map tasks
@@ -50,22 +44,9 @@ public final class LateDuplicates {
                 || (RAN_ALONE.contains(written) && MapOutputs.lost(written).isEmpty())) {
             return NEVER;
         }
-        long settled = NEVER;
-        Set<Integer> seen = new HashSet<>();
-        Queue<RDD<?>> unseen = new ArrayDeque<>(List.of(written.rdd()));
-        while (!unseen.isEmpty()) {
-            RDD<?> rdd = unseen.remove();
-            if (seen.add(rdd.id()) && rdd.getNumPartitions() > 0) {
-                for (Dependency<?> input : Expressions.list(rdd.dependencies())) {
-                    if (input instanceof ShuffleDependency<?, ?, ?> shuffle) {
-                        settled = Math.max(settled, lastLossSeenAt(shuffle));
-                    } else {
-                        unseen.add(input.rdd());
-                    }
-                }
-            }
-        }
-        return settled;
+        return Lineage.ofStage(written.rdd(), rdd -> rdd.getNumPartitions() > 0).shuffles().stream()
+                .mapToLong(LateDuplicates::lastLossSeenAt)
+                .reduce(NEVER, Math::max);
     }
 
     /** Notes the shuffle's losses, and returns the id of the first attempt after the last was noted. */

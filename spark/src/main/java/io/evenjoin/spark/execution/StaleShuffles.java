@@ -1,19 +1,12 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.MapOutputs;
 import io.evenjoin.spark.shuffle.FrameSerializer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.stream.LongStream;
-import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
 
@@ -120,26 +113,16 @@ public final class StaleShuffles {
      * partitions.
      */
     private static Inputs inputsOf(RDD<?> stage) {
-        Inputs inputs = new Inputs(new ArrayList<>(), new ArrayList<>());
-        Set<Integer> seen = new HashSet<>();
-        Queue<RDD<?>> unseen = new ArrayDeque<>(List.of(stage));
-        while (!unseen.isEmpty()) {
-            RDD<?> rdd = unseen.remove();
-            if (!seen.add(rdd.id()) || rdd.getNumPartitions() == 0) {
-                continue;
-            }
-            if (rdd.id() != stage.id() && rdd.getStorageLevel().isValid()) {
-                inputs.caches.add(rdd);
-                continue;
-            }
-            for (Dependency<?> input : Expressions.list(rdd.dependencies())) {
-                if (!(input instanceof ShuffleDependency<?, ?, ?> shuffle)) {
-                    unseen.add(input.rdd());
-                } else if (!(shuffle.serializer() instanceof FrameSerializer)) {
-                    inputs.shuffles.add(shuffle);
-                }
-            }
-        }
-        return inputs;
+        Lineage found = Lineage.ofStage(
+                stage,
+                rdd -> rdd.getNumPartitions() > 0
+                        && (rdd.id() == stage.id() || !rdd.getStorageLevel().isValid()));
+        return new Inputs(
+                found.shuffles().stream()
+                        .filter(shuffle -> !(shuffle.serializer() instanceof FrameSerializer))
+                        .toList(),
+                found.closed().stream()
+                        .filter(rdd -> rdd.getNumPartitions() > 0)
+                        .toList());
     }
 }

@@ -1,19 +1,14 @@
 package io.evenjoin.spark.execution;
 
-import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.shim.CachedBlocks;
 import io.evenjoin.spark.shim.MapOutputs;
 import io.evenjoin.spark.shuffle.FrameSerializer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
-import org.apache.spark.Dependency;
+import java.util.function.Predicate;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
 
@@ -78,22 +73,8 @@ public final class UnwatchedCaches {
 
     /** At any depth, but not those of another join of ours, whose readers compare every rerun with the first run. */
     private static List<ShuffleDependency<?, ?, ?>> shufflesUnder(RDD<?> cache) {
-        List<ShuffleDependency<?, ?, ?>> shuffles = new ArrayList<>();
-        Set<Integer> seen = new HashSet<>();
-        Queue<RDD<?>> unseen = new ArrayDeque<>(List.of(cache));
-        while (!unseen.isEmpty()) {
-            RDD<?> rdd = unseen.remove();
-            if (seen.add(rdd.id()) && rdd.getNumPartitions() > 0 && !REPEATABLE.contains(rdd)) {
-                for (Dependency<?> input : Expressions.list(rdd.dependencies())) {
-                    if (!(input instanceof ShuffleDependency<?, ?, ?> shuffle)) {
-                        unseen.add(input.rdd());
-                    } else if (!(shuffle.serializer() instanceof FrameSerializer)) {
-                        shuffles.add(shuffle);
-                        unseen.add(shuffle.rdd());
-                    }
-                }
-            }
-        }
-        return shuffles;
+        Predicate<ShuffleDependency<?, ?, ?>> isSparks = shuffle -> !(shuffle.serializer() instanceof FrameSerializer);
+        Lineage found = Lineage.of(cache, rdd -> rdd.getNumPartitions() > 0 && !REPEATABLE.contains(rdd), isSparks);
+        return found.shuffles().stream().filter(isSparks).toList();
     }
 }

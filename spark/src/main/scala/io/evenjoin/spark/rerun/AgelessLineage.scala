@@ -7,7 +7,6 @@ import org.apache.spark.ShuffleDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.trees.{TreeNode, TreeNodeTag}
 import org.apache.spark.sql.execution.SparkPlan
-import org.apache.spark.storage.StorageLevel
 import scala.jdk.CollectionConverters._
 
 /**
@@ -53,8 +52,7 @@ private object AgelessLineage {
   }
 
   private def discardsOfCaches(rdd: RDD[_], isOlder: Boolean): Int =
-    RddLeaves.lineageOf(rdd).filter(each => each.getStorageLevel != StorageLevel.NONE && !each.isCheckpointed)
-      .map(cache => doubts(cache, cache, isOlder, isFull(cache))(CachedBlocks.discard(cache))).sum
+    RddLeaves.cachesOf(rdd).map(cache => doubts(cache, cache, isOlder, isFull(cache))(CachedBlocks.discard(cache))).sum
 
   /** Spark itself starts an indeterminate shuffle over, or gives the job up. */
   private def doubtsOfShuffles(rdd: RDD[_], isOlder: Boolean): Int =

@@ -119,7 +119,7 @@ object CheckCachedBlocksExec {
     val unseen = mutable.Queue[(RDD[_], Int)]((scan, partition))
     while (unseen.nonEmpty) {
       val next = unseen.dequeue()
-      if (seen.add(next)) RddLeaves.inputsOf(next._1).foreach {
+      if (seen.add(next) && RddLeaves.showsInputs(next._1)) next._1.dependencies.foreach {
         case input: NarrowDependency[_] => input.getParents(next._2).foreach(parent => unseen.enqueue((input.rdd, parent)))
         case _ =>
       }

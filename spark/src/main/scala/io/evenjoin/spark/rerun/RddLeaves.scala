@@ -1,12 +1,12 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.execution.{LateDuplicates, StaleShuffles, UnwatchedCaches}
+import io.evenjoin.spark.execution.{LateDuplicates, Lineage, StaleShuffles, UnwatchedCaches}
 import io.evenjoin.spark.plan.{LateJoins, UnlessOff}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{LazyCheckpoints, MapOutputs, MapperOrderRdd}
 import java.util.{Collections, WeakHashMap}
-import org.apache.spark.{Dependency, ShuffleDependency}
+import org.apache.spark.ShuffleDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -15,7 +15,7 @@ import org.apache.spark.sql.execution.{ExternalRDD, ExternalRDDScanExec, Logical
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
 import org.apache.spark.storage.StorageLevel
-import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
 /**
  * Looks at the RDDs that a query with a join reads, before its first stage. They are older than the query, and so may be
@@ -30,7 +30,7 @@ object RddLeaves extends Rule[LogicalPlan] {
   private final class Look(val rdd: RDD[_]) {
     val lineage: Seq[RDD[_]] = lineageOf(rdd)
     val shuffles: Seq[ShuffleDependency[_, _, _]] = shufflesOf(rdd)
-    val caches: Seq[RDD[_]] = lineage.filter(each => each.getStorageLevel != StorageLevel.NONE && !each.isCheckpointed)
+    val caches: Seq[RDD[_]] = cachesOf(rdd)
     private val unfinished = lineage.filterNot(_.isCheckpointed)
     private val lost = shuffles.map(MapOutputs.lost)
 
@@ -104,20 +104,15 @@ object RddLeaves extends Rule[LogicalPlan] {
     leaf.setTagValue(Before, new Look(rdd))
   }
 
-  private[rerun] def shufflesOf(rdd: RDD[_]): Seq[ShuffleDependency[_, _, _]] =
-    lineageOf(rdd).flatMap(inputsOf).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
+  private[rerun] def shufflesOf(rdd: RDD[_]): Seq[ShuffleDependency[_, _, _]] = walk(rdd).shuffles.asScala.toList
 
-  private[rerun] def lineageOf(rdd: RDD[_]): Seq[RDD[_]] = {
-    val seen = mutable.LinkedHashSet.empty[RDD[_]]
-    val unseen = mutable.Queue[RDD[_]](rdd)
-    while (unseen.nonEmpty) {
-      val next = unseen.dequeue()
-      if (seen.add(next)) unseen ++= inputsOf(next).map(_.rdd)
-    }
-    seen.toList
-  }
+  private[rerun] def lineageOf(rdd: RDD[_]): Seq[RDD[_]] = walk(rdd).rdds.asScala.toList
 
-  /** None under an RDD of ours, whose rows are checked where they are read. Asking a packed result would run its join. */
-  private[rerun] def inputsOf(rdd: RDD[_]): Seq[Dependency[_]] =
-    if (rdd.getClass.getName.startsWith("io.evenjoin.") && !rdd.isInstanceOf[MapperOrderRdd]) Nil else rdd.dependencies
+  private[rerun] def cachesOf(rdd: RDD[_]): Seq[RDD[_]] =
+    lineageOf(rdd).filter(each => each.getStorageLevel != StorageLevel.NONE && !each.isCheckpointed)
+
+  private def walk(rdd: RDD[_]) = Lineage.of(rdd, showsInputs(_), _ => true)
+
+  /** False for an RDD of ours, whose rows are checked where they are read. Asking a packed result would run its join. */
+  private[rerun] def showsInputs(rdd: RDD[_]): Boolean = !rdd.getClass.getName.startsWith("io.evenjoin.") || rdd.isInstanceOf[MapperOrderRdd]
 }
