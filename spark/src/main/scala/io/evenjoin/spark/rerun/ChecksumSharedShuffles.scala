@@ -19,8 +19,7 @@ object ChecksumSharedShuffles extends ColumnarRule {
       shuffle.withNewChildren(Seq(ChecksumRowsExec(shuffle.child)))
   }
 
-  private def mayBeShared(shuffle: ShuffleExchangeExec): Boolean =
-    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).exists(TagSharedSides.mayDifferBetweenUses)
+  private def mayBeShared(shuffle: ShuffleExchangeExec): Boolean = PlannedShuffles.queryOf(shuffle).exists(TagSharedSides.mayDifferBetweenUses)
 }
 
 /** Reports a checksum of each partition's rows, in any order. Only newer versions of Spark keep one, and only if asked. */

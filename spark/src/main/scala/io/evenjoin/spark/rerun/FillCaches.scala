@@ -4,10 +4,8 @@ import io.evenjoin.spark.execution.{LateDuplicates, UnwatchedCaches, WatchedCach
 import io.evenjoin.spark.plan.TagSharedSides
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
-import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanHelper, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.{ReusedExchangeExec, ShuffleExchangeExec}
@@ -49,13 +47,7 @@ object FillCaches extends ColumnarRule with AdaptiveSparkPlanHelper {
 }
 
 /** Fills the cache under it when the plan is prepared, which is before any broadcast above it begins. */
-final case class FillCacheExec(child: SparkPlan) extends UnaryExecNode {
-  override def output: Seq[Attribute] = child.output
-
-  override def outputPartitioning: Partitioning = child.outputPartitioning
-
-  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
-
+final case class FillCacheExec(child: SparkPlan) extends PassThroughExec {
   override protected def doPrepare(): Unit = child.collectFirst { case scan: InMemoryTableScanExec => scan }.foreach(FillCaches.fill)
 
   override protected def doExecute(): RDD[InternalRow] = child.execute()

@@ -4,6 +4,7 @@ import io.evenjoin.spark.execution.RepeatedShuffles
 import io.evenjoin.spark.plan.TagSharedSides
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.ShuffleDependency
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.exchange.{ShuffleExchangeExec, ShuffleExchangeLike}
 
@@ -14,8 +15,10 @@ import org.apache.spark.sql.execution.exchange.{ShuffleExchangeExec, ShuffleExch
 private object PlannedShuffles {
   def isForeign(node: SparkPlan): Boolean = node.isInstanceOf[ShuffleExchangeLike] && !node.isInstanceOf[ShuffleExchangeExec]
 
-  def mayDiffer(shuffle: ShuffleExchangeLike): Boolean = isForeign(shuffle) ||
-    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages).forall(TagSharedSides.mayDiffer)
+  def mayDiffer(shuffle: ShuffleExchangeLike): Boolean = isForeign(shuffle) || queryOf(shuffle).forall(TagSharedSides.mayDiffer)
+
+  /** The query whose rows are shuffled. An exchange that Spark has added has no link of its own. */
+  def queryOf(shuffle: SparkPlan): Option[LogicalPlan] = shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages)
 
   /** None until it has written something. Asking earlier would begin to compute it. */
   def dependencyOf(shuffle: ShuffleExchangeLike): Option[ShuffleDependency[_, _, _]] = shuffle match {

@@ -30,8 +30,7 @@ object RecordWrittenShuffles extends ColumnarRule with SQLConfHelper {
       shuffle.withNewChildren(Seq(RecordShuffleExec(shuffle.child)))
   }
 
-  private def isWritten(shuffle: SparkPlan): Boolean =
-    shuffle.find(_.logicalLink.nonEmpty).flatMap(_.logicalLink).exists(ScannedFiles.withoutStages(_).exists(_.getTagValue(Written).nonEmpty))
+  private def isWritten(shuffle: SparkPlan): Boolean = PlannedShuffles.queryOf(shuffle).exists(_.exists(_.getTagValue(Written).nonEmpty))
 
   /** Whether a map task that gets the same rows in any order sends the same ones to each partition. */
   private def followsFromRows(partitioning: Partitioning): Boolean = partitioning match {

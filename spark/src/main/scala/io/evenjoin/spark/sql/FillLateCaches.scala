@@ -1,13 +1,11 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.execution.WatchedCaches
-import io.evenjoin.spark.rerun.FailedOperators
+import io.evenjoin.spark.rerun.{FailedOperators, PassThroughExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.{InternalRow, SQLConfHelper}
-import org.apache.spark.sql.catalyst.expressions.{Attribute, SortOrder}
-import org.apache.spark.sql.catalyst.plans.physical.Partitioning
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 
 /**
@@ -23,13 +21,7 @@ object FillLateCaches extends ColumnarRule with SQLConfHelper {
   }
 }
 
-final case class FillLateCacheExec(child: SparkPlan) extends UnaryExecNode {
-  override def output: Seq[Attribute] = child.output
-
-  override def outputPartitioning: Partitioning = child.outputPartitioning
-
-  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
-
+final case class FillLateCacheExec(child: SparkPlan) extends PassThroughExec {
   override protected def doExecute(): RDD[InternalRow] = FailedOperators.addOnFailure(this) {
     child.collect { case scan: InMemoryTableScanExec => WatchedCaches.read(scan.baseCacheRDD()) }
     child.execute()
