@@ -348,19 +348,6 @@
       </build>
     </profile>
 
-    <!-- With under eight cores, a fork for every four would leave one, which keeps little more than a core busy. -->
-    <profile>
-      <id>few-cores</id>
-      <activation>
-        <file>
-          <missing>/sys/devices/system/cpu/cpu7</missing>
-        </file>
-      </activation>
-      <properties>
-        <forkCount>2</forkCount>
-      </properties>
-    </profile>
-
     <!-- The fast tests, of which only that of the plans starts Spark. -Dtest overrides the list. -->
     <profile>
       <id>quick</id>
@@ -371,6 +358,7 @@
       </activation>
       <properties>
         <excludedGroups>slow,exhaustive</excludedGroups>
+        <forkCount>4</forkCount>
       </properties>
       <build>
         <plugins>
@@ -390,6 +378,8 @@
                 <include>**/ReferencePagesTest.java</include>
               </includes>
               <excludes>
+                <exclude>**/ChangingClusterTest.java</exclude>
+                <exclude>**/HostShuffleTest.java</exclude>
                 <exclude>**/LoadBoundTest.java</exclude>
                 <exclude>**/WorstLoadTest.java</exclude>
               </excludes>
@@ -411,6 +401,21 @@
         <excludedGroups />
         <skipITs>false</skipITs>
         <oneCaseIn>1</oneCaseIn>
+        <forkCount>0.25C</forkCount>
+      </properties>
+    </profile>
+
+    <!-- With under eight cores, a fork for every four would leave one, which keeps little more than a core busy.
+         It overrides the two profiles above. -->
+    <profile>
+      <id>few-cores</id>
+      <activation>
+        <file>
+          <missing>/sys/devices/system/cpu/cpu7</missing>
+        </file>
+      </activation>
+      <properties>
+        <forkCount>2</forkCount>
       </properties>
     </profile>
 
