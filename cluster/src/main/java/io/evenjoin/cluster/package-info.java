@@ -1,7 +1,7 @@
 /**
  * Launches real Spark and HDFS daemons, for trials, tests and private networks. Start at {@code
  * node.NodeProcess} for what runs on a machine, and at {@code client.ClusterClient} for what a job
- * does. Each package uses only those below it:
+ * does. The launcher gets fixes, and no features. Each package uses only those below it:
  *
  * <pre>
  *   client   what a command needs: the status, the driver's settings, waiting for workers
