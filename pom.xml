@@ -378,10 +378,16 @@
                 <include>**/ReferencePagesTest.java</include>
               </includes>
               <excludes>
+                <!-- The longer simulations, and the harness's tests that start DuckDB. -->
+                <exclude>**/AsOfTest.java</exclude>
                 <exclude>**/ChangingClusterTest.java</exclude>
                 <exclude>**/HostShuffleTest.java</exclude>
                 <exclude>**/LoadBoundTest.java</exclude>
+                <exclude>**/StageClaimsTest.java</exclude>
+                <exclude>**/StreamTest.java</exclude>
                 <exclude>**/WorstLoadTest.java</exclude>
+                <exclude>**/bench/AnswerTest.java</exclude>
+                <exclude>**/client/*ReferenceTest.java</exclude>
               </excludes>
             </configuration>
           </plugin>
