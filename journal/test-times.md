@@ -97,3 +97,17 @@ We replayed the times of one run's classes on its six or eight forks, in several
 
 The reverse order needs one line, but it starts nearly all classes that have clusters at once, and we feared for the memory. Splitting `DeltaWriteTest` would leave `InterruptedAppendTest`, of up to 850 s, to chance.
 So `.ci/longest-first` writes the file of times that Surefire's order `balanced` reads. Only Surefire 3.5.5 lets us name that file, so the build now uses that version.
+
+## The fast tests in four forks
+
+On eight cores `mvn -Dquick test` had two forks, which kept three cores busy, and it missed its goal of 120 s. It now has four forks, or two on a machine with under eight cores.
+It also leaves out five simulations of `core` and three tests of the harness that start DuckDB, which `mvn verify` and CI still run.
+Each row is one run, once built, on a machine of 32 cores whose load was between 23 and 42.
+
+| | cores | seconds | CPU seconds | `core` | `storage` | `spark` |
+| --- | --- | --- | --- | --- | --- | --- |
+| two forks | 8 | 144 | 421 | 60 | 41 | 24 |
+| four forks, without two simulations | 4 | 160 | 453 | 67 | 37 | 30 |
+| four forks, without all eight | 4 | 127 | 355 | 39 | 38 | 32 |
+
+The last set was not timed on eight cores. There the modules' longest classes had taken 21, 19, 21 and 13 s, so we expect about 90 s.
