@@ -169,8 +169,7 @@ record TaskReader(
                     selectNext();
                 } while (early.reader.leftInGroup() > 0 && kept.prepareForMore());
             }
-            Batch rest = early.reader.late(kept.positions(), done, kept.count());
-            early.reserveMemory();
+            Batch rest = early.late(kept.positions(), done, kept.count());
             Batch first = kept.rows(done, done + rest.rows());
             done += rest.rows();
             return columnsOf(first.plus(rest.columns()), order);
@@ -265,7 +264,16 @@ record TaskReader(
             return rows;
         }
 
-        void reserveMemory() {
+        /** See {@link SplitReader#late}. */
+        Batch late(int[] kept, int from, int to) {
+            Batch batch = reader.late(kept, from, to);
+            reserveMemory();
+            // This brings the count of bytes up to date.
+            rowsRead.accept(0);
+            return batch;
+        }
+
+        private void reserveMemory() {
             memory.growTo(reader.heldBytes() + otherBytes);
         }
 

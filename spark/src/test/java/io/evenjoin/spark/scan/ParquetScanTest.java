@@ -8,6 +8,7 @@ import io.evenjoin.core.batch.BytesColumn;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.Dictionary;
 import io.evenjoin.core.batch.DictionaryColumn;
+import io.evenjoin.core.batch.ListedRows;
 import io.evenjoin.core.batch.LongColumn;
 import io.evenjoin.core.batch.RowSelector;
 import io.evenjoin.core.batch.Volume;
@@ -27,6 +28,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
@@ -44,6 +46,7 @@ import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -364,6 +367,27 @@ class ParquetScanTest {
                         .collect());
         assertThat(tasks.stream().mapToLong(ByRange.Outcome::skipped).sum()).isEqualTo(skipped);
         assertThat(tasks.stream().mapToLong(ByRange.Outcome::seen).sum()).isEqualTo(side.count() - skipped);
+    }
+
+    @Test
+    void theInputMetricsCountTheLateColumnsOfTheLastRowGroup() throws SQLException {
+        writeInDuckDb("SELECT id, md5(id::VARCHAR) AS text FROM range(9000) t(id)", "COMPRESSION uncompressed");
+        Dataset<Row> table = spark.read().parquet(table());
+        List<Attribute> columns =
+                Expressions.list(table.queryExecution().sparkPlan().output());
+
+        List<Long> bytesRead = scanOf(table)
+                .orElseThrow()
+                .sources(columns, Map.of(), tuning(1, 100), Coverage.ALL)
+                .toJavaRDD()
+                .map(source -> {
+                    source.select(new ListedRows(BitSet.valueOf(new long[] {1})))
+                            .forEachRemaining(batch -> {});
+                    return TaskContext.get().taskMetrics().inputMetrics().bytesRead();
+                })
+                .collect();
+
+        assertThat(bytesRead).isNotEmpty().allMatch(bytes -> bytes > 9000 * 32);
     }
 
     @Test
