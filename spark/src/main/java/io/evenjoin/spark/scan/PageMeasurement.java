@@ -6,8 +6,10 @@ import io.evenjoin.spark.execution.Measurement;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.scan.ScanEligibility.Checked;
 import io.evenjoin.spark.shim.TaskKill;
+import io.evenjoin.spark.shim.TaskMemory;
 import io.evenjoin.spark.stage.ListRdd;
 import io.evenjoin.spark.stage.MappedRdd;
+import io.evenjoin.storage.scan.ChunkPrefetcher;
 import io.evenjoin.storage.scan.CutCost;
 import io.evenjoin.storage.scan.Footer;
 import io.evenjoin.storage.scan.InputFile;
@@ -16,14 +18,19 @@ import io.evenjoin.storage.scan.PageSizes.Measured;
 import io.evenjoin.storage.scan.RowRange;
 import io.evenjoin.storage.scan.Splits;
 import io.evenjoin.storage.scan.Splits.FileRows;
+import io.evenjoin.storage.store.Concurrently;
+import java.io.IOException;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.util.SerializableConfiguration;
 
@@ -44,6 +51,8 @@ final class PageMeasurement {
     /** With smaller batches than usual the driver takes less, so that small tables reach the stage too. */
     private static final long DRIVER_BYTES_PER_BATCH_ROW = 64 << 10;
 
+    private static final int MAX_TASK_READERS = 8;
+
     private final Tuning tuning;
     private final Inspector inspector;
     private final List<FileRows> doubtfulFiles = new ArrayList<>();
@@ -59,6 +68,30 @@ final class PageMeasurement {
             implements Serializable {
         List<Measured> measure(RowRange range) {
             return PageSizes.measure(range, fields, largeBytes, hadoop.value().value());
+        }
+
+        boolean prefetches(RowRange range) {
+            return ChunkPrefetcher.isUsedFor(range.file(), hadoop.value().value());
+        }
+
+        /** On an object store it mostly waits, so it takes as many ranges at once as fit in the memory. */
+        List<Measured> measureInTask(List<RowRange> ranges, long memoryBytes, TaskContext context) {
+            Function<RowRange, List<Measured>> one = range -> {
+                TaskKill.throwIfKilled(context);
+                return measure(range);
+            };
+            int readers = (int) Math.min(MAX_TASK_READERS, memoryBytes / ChunkPrefetcher.SMALL_BUDGET_BYTES);
+            if (readers < 2 || !prefetches(ranges.get(0))) {
+                return ranges.stream().map(one).flatMap(List::stream).toList();
+            }
+            TaskMemory memory = TaskMemory.reserve(context, readers * ChunkPrefetcher.SMALL_BUDGET_BYTES);
+            try (memory) {
+                return Concurrently.map(ranges, readers, one::apply).stream()
+                        .flatMap(List::stream)
+                        .toList();
+            } catch (IOException interrupted) {
+                throw new UncheckedIOException(interrupted);
+            }
         }
     }
 
@@ -93,15 +126,14 @@ final class PageMeasurement {
                 .mapToObj(task -> merged(share(rowGroups, task, count)))
                 .toList();
         Inspector shipped = inspector;
+        long memoryBytes = tuning.taskMemoryBytes() / 4;
         MappedRdd<RowRange, List<Measured>> stage =
                 new MappedRdd<>(new ListRdd<>(spark, List.of(), tasks), (ranges, context) -> {
                     RetryPolicy.delayFailureOnMissingInput(context);
-                    List<Measured> measured = new ArrayList<>();
-                    ranges.forEachRemaining(range -> {
-                        TaskKill.throwIfKilled(context);
-                        measured.addAll(shipped.measure(range));
-                    });
-                    return List.of(measured).iterator();
+                    List<RowRange> all = new ArrayList<>();
+                    ranges.forEachRemaining(all::add);
+                    return List.of(shipped.measureInTask(all, memoryBytes, context))
+                            .iterator();
                 });
         return new Measurement<>(
                 stage,
@@ -140,18 +172,27 @@ final class PageMeasurement {
         return all.subList((int) (task * all.size() / tasks), (int) ((task + 1) * all.size() / tasks));
     }
 
-    /** Joins adjacent row groups, so that their file is opened once. */
-    private static List<RowRange> merged(List<RowRange> ranges) {
+    /**
+     * Joins adjacent row groups, so that their file is opened once. On an object store it joins only what a reader can
+     * fetch at once, since that reader's further requests would wait for one another.
+     */
+    private List<RowRange> merged(List<RowRange> ranges) {
         List<RowRange> runs = new ArrayList<>();
         for (RowRange range : ranges) {
             int last = runs.size() - 1;
             boolean adjacent = last >= 0
                     && runs.get(last).file().equals(range.file())
-                    && runs.get(last).toRow() == range.fromRow();
+                    && runs.get(last).toRow() == range.fromRow()
+                    && (storedBytes(runs.get(last)) + storedBytes(range) <= ChunkPrefetcher.SMALL_BUDGET_BYTES
+                            || !inspector.prefetches(range));
             long from = adjacent ? runs.remove(last).fromRow() : range.fromRow();
             runs.add(new RowRange(range.file(), range.fileRows(), from, range.toRow()));
         }
         return runs;
+    }
+
+    private static long storedBytes(RowRange range) {
+        return (long) ((double) range.file().lengthBytes() * (double) range.rows() / (double) range.fileRows());
     }
 
     private long largeBytes(long tableBytes) {

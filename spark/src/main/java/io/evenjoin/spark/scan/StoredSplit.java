@@ -20,6 +20,8 @@ record StoredSplit(TaskReader whole, List<FileRange> ranges) implements StoredRo
                 new StoredRanges(
                         ranges.stream().map(FileRange::rowRange).toList(),
                         whole.flat(),
+                        // The task may read other columns at the same time.
+                        whole.prefetchBytes() / 2,
                         whole.hadoop().value().value()),
                 whole.wanted().stream()
                         .map(place -> place < whole.flat().size() ? place : StoredRows.NOT_STORED)

@@ -166,9 +166,16 @@ class UnevenLoadTest {
 
     /** With small batches the driver measures less, and leaves this table to the workers. Only a filter keeps them from doing that in the stage of the profile. */
     @ParameterizedTest
-    @CsvSource({"4096, true, false", "4096, k >= 0, false", "256, true, false", "256, k >= 0, true"})
-    void tasksShareALargePage(int batchRows, String filter, boolean hasStage) throws SQLException {
+    @CsvSource({
+        "4096, true, false, auto",
+        "4096, k >= 0, false, auto",
+        "256, true, false, auto",
+        "256, k >= 0, true, auto",
+        "256, k >= 0, true, always"
+    })
+    void tasksShareALargePage(int batchRows, String filter, boolean hasStage, String wholeChunks) throws SQLException {
         spark.conf().set(Setting.BATCH_ROWS.key(), batchRows);
+        spark.conf().set(Setting.WHOLE_CHUNKS.key(), wholeChunks);
         duckDbTable(
                 "page",
                 "SELECT k, if(k < 750, repeat(md5(k::TEXT), 1000), '') AS text FROM range(100000) t(k)",

@@ -62,18 +62,16 @@ final class CopyingWriter {
         if (plan.groups().isEmpty()) {
             return;
         }
-        InOrderEncoder encoder = new InOrderEncoder(groups, pairs, plan, moreMemory);
+        long aheadBytes = stretch.announce(plan.groups().stream()
+                .flatMap(group -> IntStream.range(0, leaves.size())
+                        .boxed()
+                        .flatMap(leaf -> plan.chunk(group, leaf).stream())
+                        .distinct())
+                .toList());
+        InOrderEncoder encoder = new InOrderEncoder(groups, pairs, plan, bytes -> moreMemory.test(aheadBytes + bytes));
         for (Group group : plan.groups()) {
             PageMemory memory = new PageMemory();
             encoder.encode(group, memory).ifPresent(encoded -> {
-                long aheadBytes = groups.limits().groupBytes();
-                stretch.announce(
-                        IntStream.range(0, encoded.length)
-                                .boxed()
-                                .flatMap(leaf -> plan.chunk(group, leaf).stream())
-                                .distinct()
-                                .toList(),
-                        aheadBytes);
                 write(pairs, plan, group, encoded, memory.size() + aheadBytes);
                 left.clear(group.firstRow(), group.firstRow() + group.rows());
             });

@@ -25,8 +25,11 @@ public interface InputChunks extends StoredRows.Files {
         /** The row groups that lie wholly within it, if the file is of a kind whose pages may be passed on. */
         List<Group> groups();
 
-        /** Says which chunks will be read next, so that an object store gets few requests. */
-        void announce(List<Chunk> chunks, long memoryBytes);
+        /**
+         * Says which chunks will be read, in that order, so that an object store gets few requests. Returns the most
+         * memory that fetching them ahead will take.
+         */
+        long announce(List<Chunk> chunks);
 
         @Override
         void close();

@@ -18,11 +18,11 @@ import org.apache.hadoop.util.functional.FutureIO;
  * steps, each of which replaces the one before.
  */
 final class ChunkBundle {
-    /** A connection carries about this much in the time that another request would take to begin. */
-    private static final long MAX_GAP_BYTES = 4 << 20;
+    /** A connection carries about this much in the time that another request would take to begin, on a store that throttles. */
+    private static final long MAX_GAP_BYTES = 8 << 20;
 
-    /** A longer span is cut, so that several connections carry it. */
-    private static final long MAX_REQUEST_BYTES = 32 << 20;
+    /** A long span is cut into equal requests of about this size, so that several connections carry it. */
+    private static final long REQUEST_BYTES = 32 << 20;
 
     private final FileBytes file;
     private final List<ByteSpan> chunks = new ArrayList<>();
@@ -52,15 +52,29 @@ final class ChunkBundle {
         });
     }
 
-    List<ByteSpan> chunks() {
-        return chunks;
+    /** Sorts the spans, and joins those that overlap or are close, up to a length. */
+    static List<ByteSpan> joined(List<ByteSpan> spans, long maxBytes) {
+        List<ByteSpan> joined = new ArrayList<>();
+        spans.stream().sorted(Comparator.comparingLong(ByteSpan::start)).forEachOrdered(span -> {
+            ByteSpan last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
+            if (last != null && span.start() - last.end() <= MAX_GAP_BYTES && span.end() - last.start() <= maxBytes) {
+                joined.set(joined.size() - 1, new ByteSpan(last.start(), Math.max(last.end(), span.end())));
+            } else {
+                joined.add(span);
+            }
+        });
+        return joined;
+    }
+
+    /** Starts its first requests, unless it has done so. */
+    void fetch() throws IOException {
+        if (requests.isEmpty() && !chunks.isEmpty()) {
+            request(firstSpans());
+        }
     }
 
     /** Reads bytes that lie within one of its chunks. */
     void read(ByteSpan chunk, long position, byte[] target, int offset, int length) throws IOException {
-        if (requests.isEmpty()) {
-            request(firstSpans());
-        }
         for (int done = 0; done < length; ) {
             long next = position + done;
             Request request = requestAt(next, chunk);
@@ -139,8 +153,9 @@ final class ChunkBundle {
     private void request(List<ByteSpan> spans) throws IOException {
         List<ByteSpan> pieces = new ArrayList<>();
         for (ByteSpan span : spans) {
-            for (long start = span.start(); start < span.end(); start += MAX_REQUEST_BYTES) {
-                pieces.add(new ByteSpan(start, span.end()).first(MAX_REQUEST_BYTES));
+            long step = 1 + span.length() / Math.max(1, Math.round((double) span.length() / REQUEST_BYTES));
+            for (long start = span.start(); start < span.end(); start += step) {
+                pieces.add(new ByteSpan(start, span.end()).first(step));
             }
         }
         List<CompletableFuture<ByteBuffer>> answers = file.fetch(pieces);

@@ -7,19 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 
 /**
- * Fetches the column chunks that a reader has announced, whole and several at once. It holds one <em>window</em> at a
- * time: as many row groups as fit in its budget. Each set of columns in a window is a {@link ChunkBundle}, which is
- * fetched when the first of its bytes is read. So a set that is never read costs nothing.
+ * Fetches the column chunks that a reader has announced, whole and several at once. A {@link ChunkWindow} has as many
+ * row groups as fit in half of the budget, and the next one is fetched while it is read. A larger row group is held alone.
  *
  * <pre>
- *   row groups      [ k  a b c ][ k  a b c ][ k  a b c ][ k       a      b      c      ]
- *   windows         [                                  ][   too large: read in steps   ]
- *   early columns     k           k           k           k
- *   late columns         a b c       a b c       a b c            a      b      c
+ *   row groups      [ k  a b c ][ k  a b c ][ k  a b c ][ k  a b c ][ k       a      b      c      ]
+ *   windows         [      being read      ][     being fetched    ][   too large: read in steps   ]
+ *   early columns     k           k           k           k           k
+ *   late columns         a b c       a b c       a b c       a b c            a      b      c
  * </pre>
  *
  * What is announced affects only speed. Any other bytes are read from the file directly, unless they came along.
@@ -28,27 +27,28 @@ public final class ChunkPrefetcher {
     /** The Hadoop setting that says for which files this is used: off, auto for those on object stores, or always. */
     public static final String SETTING = "evenjoin.scan.wholeChunks";
 
-    /** The budget of a reader whose memory nobody is charged for. */
-    static final long SMALL_BUDGET_BYTES = 8 << 20;
-
-    /**
-     * What such a reader may fetch between the dictionary pages of a row group, which would otherwise take a request for
-     * each column. The driver runs 64 of those readers at once.
-     */
-    static final long BETWEEN_PAGES_BYTES =
-            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
+    /** The budget of a reader whose memory nobody is charged for. The driver runs 64 of those at once. */
+    public static final long SMALL_BUDGET_BYTES =
+            (8 << 20) + Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     private final FileBytes file;
+    private final AtomicBoolean expectsAllSets;
 
-    /** By the start of each of their chunks. */
-    private final NavigableMap<Long, Announced> bundles = new TreeMap<>();
+    /** By the start of each chunk. */
+    private final NavigableMap<Long, Announced> chunks = new TreeMap<>();
 
-    private List<ChunkBundle> held = List.of();
+    private final List<ChunkWindow> windows = new ArrayList<>();
+    private long budgetBytes;
 
-    private record Announced(ByteSpan chunk, ChunkBundle bundle, List<ChunkBundle> window) {}
+    /** The window that is being read, and perhaps the next. */
+    private List<ChunkWindow> held = List.of();
 
-    ChunkPrefetcher(FileBytes file) {
+    private record Announced(ByteSpan chunk, int set, int window) {}
+
+    /** @param expectsAllSets see {@link ChunkWindow} */
+    ChunkPrefetcher(FileBytes file, AtomicBoolean expectsAllSets) {
         this.file = file;
+        this.expectsAllSets = expectsAllSets;
     }
 
     public static boolean isUsedFor(InputFile file, Configuration hadoop) {
@@ -57,39 +57,29 @@ public final class ChunkPrefetcher {
     }
 
     /**
-     * Replaces what was announced before.
+     * Replaces what was announced before. With the gaps between the spans, it may hold half as much again as the budget.
      *
-     * @param groups the spans of each set of columns, for each row group in the order of reading
+     * @param groups the spans of one or two sets of columns, for each row group in the order of reading
      */
     void announce(List<List<List<ByteSpan>>> groups, long budgetBytes) {
-        announce(groups, budgetBytes, budgetBytes / 4);
+        announce(groups, budgetBytes, budgetBytes / 2);
     }
 
-    /** @param gapBytes how much each set of columns may fetch besides, between its spans */
-    void announce(List<List<List<ByteSpan>>> groups, long budgetBytes, long gapBytes) {
-        release();
-        bundles.clear();
-        int first = 0;
-        long bytes = 0;
-        for (int group = 0; group < groups.size(); group++) {
-            long more = bytesOf(groups.get(group));
-            if (group > first && bytes + more > budgetBytes) {
-                addWindow(groups.subList(first, group), bytes, budgetBytes, gapBytes);
-                first = group;
-                bytes = 0;
-            }
-            bytes += more;
-        }
-        if (first < groups.size()) {
-            addWindow(groups.subList(first, groups.size()), bytes, budgetBytes, gapBytes);
-        }
+    /** The same for spans that are read one after another, in the file's order. This budget includes the gaps. */
+    void announceInOrder(List<ByteSpan> spans, long budgetBytes) {
+        announce(
+                ChunkBundle.joined(spans, budgetBytes).stream()
+                        .map(span -> List.of(List.of(span)))
+                        .toList(),
+                budgetBytes,
+                0);
     }
 
     void read(long position, byte[] target, int offset, int length) throws IOException {
-        Map.Entry<Long, Announced> entry = bundles.floorEntry(position);
+        Map.Entry<Long, Announced> entry = chunks.floorEntry(position);
         if (entry == null || position + length > entry.getValue().chunk().end()) {
-            for (ChunkBundle bundle : held) {
-                if (bundle.readIfHeld(position, target, offset, length)) {
+            for (ChunkWindow window : held) {
+                if (window.readIfHeld(position, target, offset, length)) {
                     return;
                 }
             }
@@ -97,46 +87,67 @@ public final class ChunkPrefetcher {
             return;
         }
         Announced found = entry.getValue();
-        if (!held.equals(found.window())) {
-            release();
-            held = found.window();
+        if (held.isEmpty() || !held.get(0).equals(windows.get(found.window()))) {
+            moveTo(found.window());
         }
-        found.bundle().read(found.chunk(), position, target, offset, length);
+        for (ChunkWindow window : held) {
+            window.fetch(found.set());
+        }
+        held.get(0).read(found.set(), found.chunk(), position, target, offset, length);
     }
 
     long heldBytes() {
         long bytes = 0;
-        for (ChunkBundle bundle : held) {
-            bytes += bundle.heldBytes();
+        for (ChunkWindow window : held) {
+            bytes += window.heldBytes();
         }
         return bytes;
     }
 
     void release() {
-        held.forEach(ChunkBundle::release);
+        held.forEach(ChunkWindow::release);
         held = List.of();
     }
 
-    private void addWindow(List<List<List<ByteSpan>>> groups, long bytes, long budgetBytes, long gapBytes) {
-        int sets = groups.get(0).size();
-        long chunks = groups.get(0).stream().mapToLong(List::size).sum();
-        // Half of the budget goes by size, and half in equal shares, so that a small chunk still takes one request.
-        ToLongFunction<ByteSpan> stepBytes = chunk -> bytes <= budgetBytes
-                ? chunk.length()
-                : 1 + (long) (budgetBytes / 2.0 * ((double) chunk.length() / (double) bytes + 1.0 / (double) chunks));
-        List<ChunkBundle> window = new ArrayList<>();
-        for (int set = 0; set < sets; set++) {
-            List<ByteSpan> spans = new ArrayList<>();
-            for (List<List<ByteSpan>> group : groups) {
-                spans.addAll(group.get(set));
+    private void announce(List<List<List<ByteSpan>>> groups, long budgetBytes, long gapBytes) {
+        release();
+        chunks.clear();
+        windows.clear();
+        this.budgetBytes = budgetBytes;
+        long windowBytes = ChunkWindow.bytesOf(groups) <= budgetBytes ? budgetBytes : budgetBytes / 2;
+        int first = 0;
+        long bytes = 0;
+        for (int group = 0; group < groups.size(); group++) {
+            long more = ChunkWindow.bytesOf(List.of(groups.get(group)));
+            if (group > first && bytes + more > windowBytes) {
+                addWindow(groups.subList(first, group), gapBytes);
+                first = group;
+                bytes = 0;
             }
-            ChunkBundle bundle = new ChunkBundle(file, spans, stepBytes, gapBytes);
-            window.add(bundle);
-            bundle.chunks().forEach(chunk -> bundles.put(chunk.start(), new Announced(chunk, bundle, window)));
+            bytes += more;
+        }
+        if (first < groups.size()) {
+            addWindow(groups.subList(first, groups.size()), gapBytes);
         }
     }
 
-    private static long bytesOf(List<List<ByteSpan>> group) {
-        return group.stream().flatMap(List::stream).mapToLong(ByteSpan::length).sum();
+    private void addWindow(List<List<List<ByteSpan>>> groups, long gapBytes) {
+        for (List<List<ByteSpan>> group : groups) {
+            for (int set = 0; set < group.size(); set++) {
+                for (ByteSpan chunk : group.get(set)) {
+                    chunks.putIfAbsent(chunk.start(), new Announced(chunk, set, windows.size()));
+                }
+            }
+        }
+        int sharers = ChunkWindow.bytesOf(groups) <= budgetBytes / 2 ? 2 : 1;
+        windows.add(new ChunkWindow(file, groups, budgetBytes, gapBytes / sharers, expectsAllSets));
+    }
+
+    private void moveTo(int window) {
+        List<ChunkWindow> both = windows.subList(window, Math.min(window + 2, windows.size()));
+        boolean fit = both.stream().allMatch(each -> each.bytes() <= budgetBytes / 2);
+        List<ChunkWindow> next = fit ? List.copyOf(both) : List.of(both.get(0));
+        held.stream().filter(old -> !next.contains(old)).forEach(ChunkWindow::release);
+        held = next;
     }
 }

@@ -10,12 +10,10 @@ import io.evenjoin.core.key.KeyHash;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -49,6 +47,9 @@ public final class DictionarySampler {
     /** A row group's dictionary page, and the number of its rows. */
     public record Page(Batch values, long rows) {}
 
+    /** What is read of one column chunk. */
+    private record Sample(int column, Footer.Source source, RowGroup group, ByteSpan span) {}
+
     private DictionarySampler() {}
 
     /**
@@ -60,16 +61,18 @@ public final class DictionarySampler {
         try (Decompressor decompressor = new Decompressor(hadoop)) {
             PageReader reader = new PageReader(decompressor);
             return InputParquetFile.inspect(file, hadoop, (open, footer) -> {
-                        List<List<Page>> pages = new ArrayList<>(none);
-                        IntConsumer read = index ->
-                                pages.set(index, pages(open, footer, columns.get(index), reader, decompressor));
-                        IntPredicate isList = index -> columns.get(index).isRepeated();
-                        open.announce(dictionarySpans(footer, columns));
-                        IntStream.range(0, columns.size())
-                                .filter(isList.negate())
-                                .forEach(read);
-                        open.announce(listSpans(footer, columns));
-                        IntStream.range(0, columns.size()).filter(isList).forEach(read);
+                        List<Sample> samples = samples(open, footer, columns);
+                        open.announceInOrder(samples.stream().map(Sample::span));
+                        List<List<Page>> pages = columns.stream()
+                                .<List<Page>>map(column -> new ArrayList<>())
+                                .toList();
+                        for (Sample sample : samples) {
+                            ScanColumn column = columns.get(sample.column());
+                            Optional<Page> page = column.isRepeated()
+                                    ? firstLists(open, sample, column, decompressor)
+                                    : dictionaryPage(open, sample, reader);
+                            page.ifPresent(pages.get(sample.column())::add);
+                        }
                         return Optional.of(pages);
                     })
                     .orElse(none);
@@ -141,67 +144,55 @@ public final class DictionarySampler {
         return evenlySpaced(footer.rowGroups(), (int) Math.min(MAX_PAGES_PER_FILE, ROWS_PER_FILE / (meanRows + 1) + 1));
     }
 
-    private static Stream<ByteSpan> dictionarySpans(Footer footer, List<ScanColumn> columns) {
-        return columns.stream()
-                .filter(column -> !column.isRepeated())
-                .flatMap(column -> footer.source(column).stream())
-                .flatMap(source -> sampledGroups(footer).stream()
-                        .map(group -> group.getColumns().get(source.chunkIndex())))
-                .map(chunk -> ByteSpan.ofDictionary(chunk.getMeta_data()).first(MAX_PAGE_BYTES));
+    /** In the order of the file, so that neighbours share a request to an object store. */
+    private static List<Sample> samples(InputParquetFile file, Footer footer, List<ScanColumn> columns) {
+        List<RowGroup> sampled = sampledGroups(footer);
+        List<Sample> samples = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            Footer.Source source = footer.source(columns.get(index)).orElseThrow(() -> file.changed(null));
+            boolean isList = columns.get(index).isRepeated();
+            for (RowGroup group :
+                    isList ? groupForLists(footer, source).stream().toList() : sampled) {
+                ColumnMetaData chunk = chunkOf(group, source);
+                ByteSpan span = isList
+                        ? ByteSpan.of(chunk)
+                        : ByteSpan.ofDictionary(chunk).first(MAX_PAGE_BYTES);
+                samples.add(new Sample(index, source, group, span));
+            }
+        }
+        samples.sort(Comparator.comparingLong(sample -> sample.span().start()));
+        return samples;
     }
 
-    private static Stream<ByteSpan> listSpans(Footer footer, List<ScanColumn> columns) {
-        return columns.stream()
-                .filter(ScanColumn::isRepeated)
-                .flatMap(column -> footer.source(column).stream())
-                .flatMap(source -> groupForLists(footer, source).stream()
-                        .map(group -> group.getColumns().get(source.chunkIndex())))
-                .map(chunk -> ByteSpan.of(chunk.getMeta_data()));
+    private static ColumnMetaData chunkOf(RowGroup group, Footer.Source source) {
+        return group.getColumns().get(source.chunkIndex()).getMeta_data();
     }
 
     /** A large chunk may be one giant page. */
     private static Optional<RowGroup> groupForLists(Footer footer, Footer.Source source) {
         return footer.rowGroups().stream()
                 .filter(group -> group.getNum_rows() > 0)
-                .filter(group -> group.getColumns()
-                                .get(source.chunkIndex())
-                                .getMeta_data()
-                                .getTotal_uncompressed_size()
-                        <= MAX_LIST_CHUNK_BYTES)
+                .filter(group -> chunkOf(group, source).getTotal_uncompressed_size() <= MAX_LIST_CHUNK_BYTES)
                 .findFirst();
     }
 
-    private static List<Page> pages(
-            InputParquetFile file, Footer footer, ScanColumn column, PageReader reader, Decompressor decompressor) {
-        Footer.Source source = footer.source(column).orElseThrow(() -> file.changed(null));
-        if (column.isRepeated()) {
-            return firstLists(file, footer, source, column, decompressor);
-        }
-        List<Page> pages = new ArrayList<>();
-        for (RowGroup group : sampledGroups(footer)) {
-            ColumnMetaData chunk = group.getColumns().get(source.chunkIndex()).getMeta_data();
-            reader.open(file, source.element(), chunk);
-            reader.dictionaryPage(MAX_PAGE_BYTES)
-                    .ifPresent(page -> pages.add(new Page(page.values(), group.getNum_rows())));
-        }
-        return pages;
+    private static Optional<Page> dictionaryPage(InputParquetFile file, Sample sample, PageReader reader) {
+        reader.open(file, sample.source().element(), chunkOf(sample.group(), sample.source()));
+        return reader.dictionaryPage(MAX_PAGE_BYTES)
+                .map(page -> new Page(page.values(), sample.group().getNum_rows()));
     }
 
     /** No file has a dictionary of whole lists, so some rows are read. */
-    private static List<Page> firstLists(
-            InputParquetFile file, Footer footer, Footer.Source source, ScanColumn column, Decompressor decompressor) {
-        Optional<RowGroup> sampled = groupForLists(footer, source);
-        if (sampled.isEmpty()) {
-            return List.of();
-        }
+    private static Optional<Page> firstLists(
+            InputParquetFile file, Sample sample, ScanColumn column, Decompressor decompressor) {
         ColumnReader reader = new ColumnReader(column, LISTS_PER_FILE, 1, decompressor, new Presence(LISTS_PER_FILE));
         try {
-            reader.open(file, source, sampled.get());
+            reader.open(file, sample.source(), sample.group());
             int rows = reader.nextWindowRows(LISTS_PER_FILE);
             reader.decode(rows, null, rows);
             return reader.valueBytes(0, rows) > MAX_PAGE_BYTES
-                    ? List.of()
-                    : List.of(new Page(new Batch(rows, List.of(reader.take(0, rows))), rows));
+                    ? Optional.empty()
+                    : Optional.of(new Page(new Batch(rows, List.of(reader.take(0, rows))), rows));
         } finally {
             reader.close();
         }

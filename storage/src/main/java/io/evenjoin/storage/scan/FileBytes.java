@@ -21,6 +21,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FutureDataInputStreamBuilder;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.util.functional.CallableRaisingIOE;
 import org.apache.hadoop.util.functional.FutureIO;
 
 /**
@@ -28,14 +29,23 @@ import org.apache.hadoop.util.functional.FutureIO;
  *
  * @param pinned the status of the only version that the stream will read, if the store's client sees to that
  * @param hdfs null on any other file system
+ * @param ownStreams opens the file again for a single request; null if the one stream serves several at once
  */
-record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus> pinned, HdfsReader hdfs)
+record FileBytes(
+        FSDataInputStream stream,
+        boolean isObject,
+        Optional<FileStatus> pinned,
+        HdfsReader hdfs,
+        CallableRaisingIOE<FSDataInputStream> ownStreams)
         implements Closeable {
     /** Fewer than the 50 connections that AWS's client has by default. */
     private static final Executor REQUESTS = Executors.newFixedThreadPool(48, DaemonThreads.named("evenjoin-fetch"));
 
+    /** It serves one positioned read at a time, and in Hadoop 3.5 the ranges of a vectored read wait for one another too. */
+    private static final String CLASSIC_S3A_STREAM = "org.apache.hadoop.fs.s3a.S3AInputStream";
+
     FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus> pinned) {
-        this(stream, isObject, pinned, stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null);
+        this(stream, isObject, pinned, stream instanceof HdfsDataInputStream ? new HdfsReader(stream) : null, null);
     }
 
     /** @param known what an earlier stream of the file was pinned to */
@@ -49,17 +59,24 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus
                     : files;
             return new FileBytes(usable.open(path), false, Optional.empty());
         }
-        // The second is the policy's name before Hadoop 3.3.5.
-        FutureDataInputStreamBuilder opening = files.openFile(path)
-                .opt("fs.option.openfile.read.policy", "random")
-                .opt("fs.s3a.experimental.input.fadvise", "random");
         if (!ObjectStores.isS3A(files)) {
-            return new FileBytes(FutureIO.awaitFuture(opening.build()), true, Optional.empty());
+            return new FileBytes(FutureIO.awaitFuture(forRanges(files, path).build()), true, Optional.empty());
         }
         // S3A then asks for no status of its own, and sends this one's etag with each request.
         FileStatus status = known.isPresent() ? known.get() : files.getFileStatus(path);
         Optional<FileStatus> pinned = Optional.of(status).filter(any -> refusesOtherVersions(files, status));
-        return new FileBytes(FutureIO.awaitFuture(opening.withFileStatus(status).build()), true, pinned);
+        CallableRaisingIOE<FSDataInputStream> streams = () -> FutureIO.awaitFuture(
+                forRanges(files, path).withFileStatus(status).build());
+        FSDataInputStream stream = streams.apply();
+        boolean isClassic = stream.getWrappedStream().getClass().getName().equals(CLASSIC_S3A_STREAM);
+        return new FileBytes(stream, true, pinned, null, isClassic ? streams : null);
+    }
+
+    private static FutureDataInputStreamBuilder forRanges(FileSystem files, Path path) throws IOException {
+        // The second is the policy's name before Hadoop 3.3.5.
+        return files.openFile(path)
+                .opt("fs.option.openfile.read.policy", "random")
+                .opt("fs.s3a.experimental.input.fadvise", "random");
     }
 
     /** A site may turn S3A's check off, and a store may have no etags. */
@@ -84,7 +101,7 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus
 
     /** Starts to read spans that ascend and do not overlap. An object store gets several requests at once. */
     List<CompletableFuture<ByteBuffer>> fetch(List<ByteSpan> spans) throws IOException {
-        if (isObject && VectoredRanges.areReadBy(stream)) {
+        if (isObject && ownStreams == null && VectoredRanges.areReadBy(stream)) {
             return VectoredRanges.read(stream, spans, ByteSpan::start, ByteSpan::length);
         }
         Executor executor = isObject ? REQUESTS : Runnable::run;
@@ -96,7 +113,13 @@ record FileBytes(FSDataInputStream stream, boolean isObject, Optional<FileStatus
     private ByteBuffer readWhole(ByteSpan span) {
         byte[] bytes = new byte[Math.toIntExact(span.length())];
         try {
-            read(span.start(), bytes, 0, bytes.length);
+            if (ownStreams == null) {
+                read(span.start(), bytes, 0, bytes.length);
+            } else {
+                try (FSDataInputStream own = ownStreams.apply()) {
+                    own.readFully(span.start(), bytes);
+                }
+            }
         } catch (IOException failure) {
             throw new CompletionException(failure);
         }

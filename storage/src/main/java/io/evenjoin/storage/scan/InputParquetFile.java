@@ -49,6 +49,7 @@ public final class InputParquetFile implements AutoCloseable {
     private final Path path;
     private final Configuration hadoop;
     private final FileBytes bytes;
+    private final boolean prefetches;
     private final ChunkPrefetcher prefetcher;
     private final Optional<Opened> earlier;
 
@@ -56,13 +57,15 @@ public final class InputParquetFile implements AutoCloseable {
         this.file = file;
         this.hadoop = hadoop;
         path = new Path(file.path());
-        earlier = ChunkPrefetcher.isUsedFor(file, hadoop) ? OpenedObjects.find(file, hadoop) : Optional.empty();
+        prefetches = ChunkPrefetcher.isUsedFor(file, hadoop);
+        earlier = prefetches ? OpenedObjects.find(file, hadoop) : Optional.empty();
         try {
             bytes = FileBytes.open(path, earlier.flatMap(Opened::status), hadoop);
         } catch (IOException failure) {
             throw explainOpening(failure);
         }
-        prefetcher = new ChunkPrefetcher(bytes);
+        prefetcher =
+                new ChunkPrefetcher(bytes, prefetches ? OpenedObjects.expectsAllSets(hadoop) : new AtomicBoolean());
     }
 
     /** Opens a file and applies a function to its footer. Empty if the footer is encrypted. */
@@ -126,7 +129,7 @@ public final class InputParquetFile implements AutoCloseable {
         }
         byte[] stored = Arrays.copyOfRange(end, end.length - TAIL_BYTES - length, end.length - TAIL_BYTES);
         Footer footer = new Footer(file.renames().applyTo(stored));
-        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
+        if (prefetches) {
             OpenedObjects.keep(file, hadoop, new Opened(bytes.pinned(), footer.stored(), new AtomicBoolean()));
         }
         return Optional.of(footer);
@@ -157,28 +160,25 @@ public final class InputParquetFile implements AutoCloseable {
      * @param groups gives the spans of each set of columns, for each row group in the order of reading
      */
     void announce(Supplier<List<List<List<ByteSpan>>>> groups, long budgetBytes) {
-        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
-            prefetcher.announce(ifInside(groups.get()), budgetBytes);
+        if (prefetches) {
+            List<List<List<ByteSpan>>> spans = groups.get();
+            boolean inside = spans.stream().flatMap(List::stream).allMatch(this::areInside);
+            prefetcher.announce(inside ? spans : List.of(), budgetBytes);
         }
     }
 
-    /** The same for spans that are read one after another, by a reader whose memory nobody is charged for. */
-    void announce(Stream<ByteSpan> spans) {
-        if (ChunkPrefetcher.isUsedFor(file, hadoop)) {
-            prefetcher.announce(
-                    ifInside(spans.map(span -> List.of(List.of(span))).toList()),
-                    ChunkPrefetcher.SMALL_BUDGET_BYTES,
-                    ChunkPrefetcher.BETWEEN_PAGES_BYTES);
+    /** The same for spans that are read in the file's order, by a reader whose memory nobody is charged for. */
+    void announceInOrder(Stream<ByteSpan> spans) {
+        if (prefetches) {
+            List<ByteSpan> all = spans.toList();
+            prefetcher.announceInOrder(areInside(all) ? all : List.of(), ChunkPrefetcher.SMALL_BUDGET_BYTES);
         }
     }
 
     /** A damaged footer is left to the reader's checks. */
-    private List<List<List<ByteSpan>>> ifInside(List<List<List<ByteSpan>>> spans) {
-        boolean inside = spans.stream()
-                .flatMap(List::stream)
-                .flatMap(List::stream)
+    private boolean areInside(List<ByteSpan> spans) {
+        return spans.stream()
                 .allMatch(span -> 0 <= span.start() && span.start() < span.end() && span.end() <= lengthBytes());
-        return inside ? spans : List.of();
     }
 
     /** The memory of what has been fetched ahead. */

@@ -21,7 +21,7 @@ final class OpenedObjects {
             Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
     private static final int BYTES_BESIDES_FOOTER = 1 << 10;
 
-    private static final Map<Configuration, Object> SCANS = new WeakHashMap<>();
+    private static final Map<Configuration, Scan> SCANS = new WeakHashMap<>();
     private static final Map<Key, Opened> RECENT = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     private static long heldBytes;
 
@@ -36,7 +36,10 @@ final class OpenedObjects {
         }
     }
 
-    private record Key(Object scan, InputFile file) {}
+    /** It equals only itself, as its component does. */
+    private record Scan(AtomicBoolean expectsAllSets) {}
+
+    private record Key(Scan scan, InputFile file) {}
 
     private OpenedObjects() {}
 
@@ -58,7 +61,16 @@ final class OpenedObjects {
         heldBytes -= removed == null ? 0 : removed.bytes();
     }
 
+    /** See {@link ChunkWindow}. */
+    static synchronized AtomicBoolean expectsAllSets(Configuration hadoop) {
+        return scanOf(hadoop).expectsAllSets();
+    }
+
     private static Key keyOf(InputFile file, Configuration hadoop) {
-        return new Key(SCANS.computeIfAbsent(hadoop, any -> new Object()), file);
+        return new Key(scanOf(hadoop), file);
+    }
+
+    private static Scan scanOf(Configuration hadoop) {
+        return SCANS.computeIfAbsent(hadoop, any -> new Scan(new AtomicBoolean()));
     }
 }

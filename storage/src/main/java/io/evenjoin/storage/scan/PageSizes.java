@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -95,35 +96,60 @@ public final class PageSizes {
     }
 
     private List<Measured> measure(RowRange range) {
-        List<Measured> measured = new ArrayList<>();
+        List<Integer> indexes = new ArrayList<>();
         long start = 0;
         for (int index = 0; index < footer.rowGroups().size(); index++) {
-            RowGroup group = footer.rowGroups().get(index);
-            if (start >= range.fromRow() && start < range.toRow() && group.getNum_rows() > 0) {
-                List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
-                long statedBytes =
-                        chunks.stream().mapToLong(PageSizes::estimate).sum();
-                List<Volume> parts = parts(group, chunks, statedBytes >= largeBytes);
-                if (parts.size() > 1 || Math.round(parts.get(0).bytes()) != statedBytes) {
-                    measured.add(new Measured(range.file(), index, statedBytes, parts));
-                }
+            long rows = footer.rowGroups().get(index).getNum_rows();
+            if (start >= range.fromRow() && start < range.toRow() && rows > 0) {
+                indexes.add(index);
             }
-            start += group.getNum_rows();
+            start += rows;
+        }
+        file.announceInOrder(indexes.stream().map(footer.rowGroups()::get).flatMap(this::spansToRead));
+        List<Measured> measured = new ArrayList<>();
+        for (int index : indexes) {
+            RowGroup group = footer.rowGroups().get(index);
+            List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+            long statedBytes = statedBytes(chunks);
+            List<Volume> parts = parts(group, chunks);
+            if (parts.size() > 1 || Math.round(parts.get(0).bytes()) != statedBytes) {
+                measured.add(new Measured(range.file(), index, statedBytes, parts));
+            }
         }
         return measured;
     }
 
-    /** Bytes that the pages do not account for are assumed to be spread evenly. */
-    private List<Volume> parts(RowGroup group, List<ColumnChunk> chunks, boolean isLarge) {
-        // Several columns may be wide in the same rows.
-        long largeChunk = largeBytes
-                / Math.max(1, chunks.stream().filter(PageSizes::isText).count());
-        Predicate<ColumnChunk> isWide = chunk -> isLarge && isText(chunk) && estimate(chunk) >= largeChunk;
-        file.announce(chunks.stream()
-                .filter(chunk -> isWide.test(chunk) || ColumnChunkSizes.mayBeFarLarger(chunk.getMeta_data()))
+    private Stream<ByteSpan> spansToRead(RowGroup group) {
+        List<ColumnChunk> chunks = Footer.chunks(group, fields).toList();
+        Predicate<ColumnChunk> isWide = wideAmong(chunks);
+        return chunks.stream()
+                .filter(chunk ->
+                        isWide.test(chunk) || (isFlat(chunk) && ColumnChunkSizes.mayBeFarLarger(chunk.getMeta_data())))
                 .map(chunk -> isWide.test(chunk)
                         ? ByteSpan.of(chunk.getMeta_data())
-                        : ByteSpan.ofDictionary(chunk.getMeta_data())));
+                        : ByteSpan.ofDictionary(chunk.getMeta_data()));
+    }
+
+    private Predicate<ColumnChunk> wideAmong(List<ColumnChunk> chunks) {
+        boolean isLarge = statedBytes(chunks) >= largeBytes;
+        long largeChunk = largeChunkAmong(chunks);
+        return chunk -> isLarge && isText(chunk) && estimate(chunk) >= largeChunk;
+    }
+
+    /** Several columns may be wide in the same rows. */
+    private long largeChunkAmong(List<ColumnChunk> chunks) {
+        return largeBytes
+                / Math.max(1, chunks.stream().filter(PageSizes::isText).count());
+    }
+
+    private static long statedBytes(List<ColumnChunk> chunks) {
+        return chunks.stream().mapToLong(PageSizes::estimate).sum();
+    }
+
+    /** Bytes that the pages do not account for are assumed to be spread evenly. */
+    private List<Volume> parts(RowGroup group, List<ColumnChunk> chunks) {
+        long largeChunk = largeChunkAmong(chunks);
+        Predicate<ColumnChunk> isWide = wideAmong(chunks);
         Widths widths = new Widths();
         double unexplained = 0;
         for (ColumnChunk chunk : chunks) {
@@ -157,6 +183,11 @@ public final class PageSizes {
 
     private static boolean isText(ColumnChunk chunk) {
         return chunk.getMeta_data().getType() == Type.BYTE_ARRAY && !chunk.isSetCrypto_metadata();
+    }
+
+    /** No other column has {@link RowWidths}. */
+    private static boolean isFlat(ColumnChunk chunk) {
+        return chunk.getMeta_data().getPath_in_schemaSize() == 1;
     }
 
     private static long estimate(ColumnChunk chunk) {

@@ -13,8 +13,12 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Type;
 
-/** Offers the writer the column chunks of one task's row ranges. A {@link SplitReader} must be able to read the columns. */
-public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Configuration hadoop)
+/**
+ * Offers the writer the column chunks of one task's row ranges. A {@link SplitReader} must be able to read the columns.
+ *
+ * @param prefetchBytes the budget of the {@link ChunkPrefetcher}
+ */
+public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, long prefetchBytes, Configuration hadoop)
         implements InputChunks {
     private static final String SPARK_VERSION = "org.apache.spark.version";
 
@@ -25,7 +29,7 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
 
     @Override
     public Stretch open(int stretch) {
-        return new OpenRange(ranges.get(stretch), columns, hadoop);
+        return new OpenRange(ranges.get(stretch), columns, prefetchBytes, hadoop);
     }
 
     record StoredChunk(
@@ -50,12 +54,14 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
     private static final class OpenRange implements Stretch {
         private final RowRange range;
         private final List<ScanColumn> columns;
+        private final long prefetchBytes;
         private final InputParquetFile file;
         private final StoredPages pages;
 
-        OpenRange(RowRange range, List<ScanColumn> columns, Configuration hadoop) {
+        OpenRange(RowRange range, List<ScanColumn> columns, long prefetchBytes, Configuration hadoop) {
             this.range = range;
             this.columns = columns;
+            this.prefetchBytes = ChunkPrefetcher.isUsedFor(range.file(), hadoop) ? prefetchBytes : 0;
             file = new InputParquetFile(range.file(), hadoop);
             pages = new StoredPages(file, new Decompressor(hadoop));
         }
@@ -76,13 +82,14 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, Conf
         }
 
         @Override
-        public void announce(List<Chunk> chunks, long memoryBytes) {
+        public long announce(List<Chunk> chunks) {
             // They are read one after another, as row groups usually are.
             file.announce(
                     () -> chunks.stream()
                             .map(chunk -> List.of(List.of(ByteSpan.of(chunk.metadata()))))
                             .toList(),
-                    memoryBytes * 2 / 3);
+                    prefetchBytes);
+            return Math.min(prefetchBytes * 3 / 2, file.lengthBytes());
         }
 
         @Override

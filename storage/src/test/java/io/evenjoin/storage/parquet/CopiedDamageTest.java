@@ -167,7 +167,9 @@ class CopiedDamageTest {
 
     private StoredPairs paddedRows(Path input) {
         StoredRows stored = new StoredRows(
-                new StoredRanges(ranges(input), COLUMNS, HADOOP), List.of(0, 1, 2, 3, 4), (wanted, allRows) -> {
+                new StoredRanges(ranges(input), COLUMNS, 1 << 20, HADOOP),
+                List.of(0, 1, 2, 3, 4),
+                (wanted, allRows) -> {
                     readers.add(
                             0, reader(input, wanted.stream().map(COLUMNS::get).toList()));
                     return readers.get(0);

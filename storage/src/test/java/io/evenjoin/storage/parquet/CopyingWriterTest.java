@@ -199,8 +199,8 @@ class CopyingWriterTest {
     private StoredPairs pairs(Path input, int first) throws Exception {
         List<RowRange> ranges =
                 List.of(new RowRange(new InputFile(input.toUri(), Files.size(input)), ROWS, first, ROWS));
-        StoredRows stored =
-                new StoredRows(new StoredRanges(ranges, COLUMNS, HADOOP), List.of(0, 1, 2, 3), (wanted, rows) -> {
+        StoredRows stored = new StoredRows(
+                new StoredRanges(ranges, COLUMNS, 1 << 20, HADOOP), List.of(0, 1, 2, 3), (wanted, rows) -> {
                     List<ScanColumn> columns = wanted.stream().map(COLUMNS::get).toList();
                     columns.forEach(column -> decoded.add(column.name()));
                     BatchSource source =
