@@ -1,6 +1,7 @@
 # Kernels that ran uncompiled
 
-**Decision.** A loop goes to the quick compiler after 1,000 turns, long before it can go to the optimising one. From eight cores on, a second thread warms up the streamed join.
+**Decision.** A loop goes to the quick compiler after 1,000 turns, long before it can go to the optimising one. From 16 cores on, a second thread warms up the streamed join.
+**The figures here are from seven cores.**
 This follows [the fixed cost of a cold join](fixed-cost.md).
 
 ## The problem
@@ -28,6 +29,28 @@ This is `analysts` 0.5 with 32 task threads on seven cores of a busy machine. Th
 
 The three options of the chosen row were measured together. With seven or eight threads, the threshold for loops alone and the one for the queue alone each gained no more than the noise.
 
+On three cores, in six pairs of processes that ran at the same time, the three changed the time by 2% at most, either way. So executors keep the defaults.
+
+## Warming up the streamed join
+
+`StreamedWarmUp` takes 1 s of a core, and the compilers 1 to 2 s more. These are single pairs with eight threads and the old thresholds. The build also had [the new gatherer](padded-keys.md#the-gatherer).
+
+| | `labels` 1.5 | `shoppers` 1 | `enrichment` 2 |
+| --- | --- | --- | --- |
+| cold seconds: before, after | 5.5, 2.8 | 7.3, 4.5 | 4.0, 2.5 |
+
+The next table has all the changes, with eight threads. The streamed logs had the options for many cores. The machine's load varied much between the rounds, so compare only within a pair.
+`bid-requests` and `time-sorted` had not been profiled before. One result of each workload was verified against DuckDB.
+
+| | seconds: before | after | cold: before | after |
+| --- | --- | --- | --- | --- |
+| `enrichment` 2 | 9.7, 10.6, 6.4 | 9.6, 9.6, 6.2 | 3.1, 3.9, 2.4 | 1.9, 1.9, 1.2 |
+| `labels` 1.5 | 9.7, 7.6, 5.8 | 9.0, 5.5, 5.6 | 4.1, 3.4, 3.5 | 1.9, 1.6, 1.5 |
+| `bid-requests` 1 | 7.7, 7.6, 6.2 | 7.0, 6.9, 7.3 | 3.4, 3.7, 2.8 | 1.9, 2.2, 2.3 |
+| `time-sorted` 1, which is shuffled | 7.3, 6.3, 7.1, 7.0, 6.4 | 7.9, 7.0, 6.8, 7.0, 6.9 | 2.0 to 2.4 | 2.0 to 2.3 |
+
+**A shuffled join pays about 3.5 CPU seconds and gains nothing,** which was 4% of its time where no core was idle. So the second thread needs 16 cores, and not eight as in these runs.
+
 ## What failed
 
 These ran with seven or eight threads, on two or three logs, twice each.
@@ -40,3 +63,9 @@ These ran with seven or eight threads, on two or three logs, twice each.
 | No profile of branches | Within the noise. |
 
 **Wrong guess.** We expected the writer to have a large cost left. Apart from zstd's search, no method of it has over 3% of the tasks' time on `look-back`, or over 4% on `enrichment`.
+We gave it loops without a list of indexes for consecutive rows, and let its buffers double, since it allocates about 4 of the 9 GB of `look-back` 1.5. That gained nothing, and is on the branch `wide-dense-loops`.
+
+| the writer's CPU seconds, in two pairs that ran at the same time | `look-back` | `shoppers` | `enrichment` |
+| --- | --- | --- | --- |
+| as it is | 19.0, 21.4 | 11.5, 10.5 | 7.9, 8.2 |
+| with those changes | 18.5, 21.6 | 11.1, 10.8 | 7.9, 7.8 |

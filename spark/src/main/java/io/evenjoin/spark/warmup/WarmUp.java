@@ -67,6 +67,9 @@ public final class WarmUp implements Stages {
     /** With fewer cores, the warm-up would slow Spark's own start. */
     private static final int MIN_CORES = 4;
 
+    /** With fewer, a join that is shuffled would lose about what a streamed one gains. See journal/cold-kernels.md. */
+    private static final int MIN_CORES_FOR_STREAMED = 16;
+
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
 
     private final Both<InputFile> tables;
@@ -93,9 +96,10 @@ public final class WarmUp implements Stages {
      * Starts the warm-up in the background, in a process that will run tasks itself. Only the first call does anything.
      */
     public static void begin() {
-        if (Runtime.getRuntime().availableProcessors() >= MIN_CORES && !BEGUN.getAndSet(true)) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        if (cores >= MIN_CORES && !BEGUN.getAndSet(true)) {
             start(() -> run(JOINS));
-            if (ClassLinker.hasIdleCores()) {
+            if (cores >= MIN_CORES_FOR_STREAMED) {
                 start(StreamedWarmUp::run);
             }
         }
