@@ -9,6 +9,7 @@ One machine has no network between its cores and no copies of its result, so it 
 3. On twelve machines of four cores, how do the logs of 0.3 compare with tuned Spark, and do the smallest encodings save time?
 4. What does recording finished ranges cost a calm job on HDFS? Eight machines of two cores run it with and without, in turn.
 5. Does the customer's job run? That is 40 billion x 12 billion rows on 400 machines, verified, in at most 120,000 core-seconds.
+6. That run showed workers that idle at their cap. Does a looser cap win the cost of recording back, on the same eight machines of two cores?
 
 The machines are virtual, with 4 GiB a core, HDFS and encryption on. Their network uses their cores, and their processors differ. The driver had a machine of its own. Each time is a whole cold process, and every run is shown.
 
@@ -45,3 +46,30 @@ This is 226799da, which has the defaults of 0.3, with three copies. Spark is tun
 | `conversions` 20 | 30.9, 28.2, 28.0 | | | 87.0, 82.5 | 3.0x | a tenth of one |
 
 The smallest encodings save 6 to 13% of the bytes, and cost no time. They save none that we could measure, either. `enrichment` shuffled 5.9 GB, and Spark 31.8.
+
+## The full size
+
+    harness/full-size generate join verify --scale 2000 --seed 30108 --cluster /data/node
+
+This is aa8b4486 at its defaults, on 400 machines of two cores with two copies. The driver shared a machine of eight cores with the master and the name node.
+40 billion clicks and 12 billion impressions take 1,129 GB in 20,800 files. **Their full join committed in 294 s, and `verify` found all its 3,382,848,569,246 rows to be DuckDB's.** It takes 1,027 GB in 11,577 files.
+The load ratio was 1.39 in rows and 1.37 in bytes. No executor was lost, and the driver's heap held at most 812 MB after a collection. Generating took 166 s, and verifying 680 s.
+
+That is **235,000 core-seconds, where the goal was 120,000**. [The run on 250 machines](../full-size.md) had projected 181,000 or somewhat more, and [the floor on machines of one core](logs-on-clusters.md#the-falling-rate-is-the-networks) points to 175,000. The floor was not run at this size.
+
+| seconds, with the same rows for each machine | 8 machines | 400 machines |
+| --- | --- | --- |
+| before `route 1` | 10 | 45 |
+| `route 1` | 24 | 43 |
+| `join 1` | 76 | 182 |
+| a second round, and the commit | | 14 |
+| a core's wait for the shuffle in `join 1` | 2.5 | 44 |
+| a core's CPU in the tasks of `join 1` | 22 | 34 |
+
+- **Before routing,** four stages of 325 tasks read the footers until second 16, `measure` took 12 s, `profile` 7, and merging the samples in twelve tasks 6. The median task of each of the larger stages took 2 s or less, so these wait for cold code and for their slowest machine.
+- **`route 1`** shuffled 1,205 GB. Its median task took 4 s and its slowest 25, and a fifth of the cores' time had no task that counted.
+- **`join 1`** fetched 28.8 million blocks of about 42 kB, which is 36,000 for a core. That is just above the size at which a second pass merges them by host. Whether that pass would pay here was not tried.
+- **59 of the 800 cores had no unit** from second 50 to second 130 of `join 1`, and some from second 16 on. [The next section](#recording-finished-ranges) has the cause.
+- Four tasks on two slow machines took about 140 s in place of 25. Progress stood at 91% for the stage's last 20 s or so.
+
+The run cost 382 core-hours. An earlier attempt with the same seed cost 282, and has no result: the machine from which we controlled it was shut down at 48% of the join, which ended the cluster. Its stages had taken as long until then, with 49 s before routing and 43 s for it.
