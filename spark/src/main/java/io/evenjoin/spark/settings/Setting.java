@@ -43,8 +43,8 @@ public enum Setting {
             "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
-    // Off until it has been tried under faults. It shortens a write's last stage by up to a third:
-    // journal/even-waves.md.
+    // Saves up to a sixth of a write's last stage. It is off because it is new. Turn it on if that stage has a few
+    // more tasks than cores. See journal/even-waves.md.
     EVEN_WAVES(
             "evenWaves",
             "false",

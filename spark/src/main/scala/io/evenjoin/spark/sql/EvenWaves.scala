@@ -3,9 +3,12 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.ShuffleStatistics
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{CoalesceExec, CoalescedPartitionSpec, SparkPlan}
+import org.apache.spark.sql.execution.{CoalescedPartitionSpec, FilterExec, GenerateExec, ProjectExec, SortExec, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{AQEShuffleReadExec, BroadcastQueryStageExec, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
 import org.apache.spark.sql.execution.exchange.{ENSURE_REQUIREMENTS, REPARTITION_BY_COL, ShuffleOrigin}
+import org.apache.spark.sql.execution.joins.BroadcastHashJoinExec
+import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
 import org.apache.spark.sql.internal.SQLConf
 import scala.collection.mutable
 
@@ -26,14 +29,21 @@ private[sql] object EvenWaves extends Rule[SparkPlan] {
   private val MaxTimeRatio = 0.95
 
   override def apply(plan: SparkPlan): SparkPlan =
-    if (!plan.isInstanceOf[RowsToWriteExec] || !isOn || !readsOneInput(plan)) plan
+    if (!plan.isInstanceOf[RowsToWriteExec] || !isOn || !readsOneShuffle(plan) || plan.exists(mayDependOnTasks)) plan
     else plan.transformUp { case read: AQEShuffleReadExec if read.isCoalescedRead => evened(read) }
 
   private def isOn: Boolean = Setting.EVEN_WAVES.choice(conf, "true", "false").toBoolean
 
-  /** Two inputs may have to be partitioned alike. Under `coalesce`, the read's partitions are not the stage's tasks. */
-  private def readsOneInput(stage: SparkPlan): Boolean =
-    stage.collectLeaves().count(!_.isInstanceOf[BroadcastQueryStageExec]) == 1 && !stage.exists(_.isInstanceOf[CoalesceExec])
+  /** Two shuffles may have to be partitioned alike. */
+  private def readsOneShuffle(stage: SparkPlan): Boolean = stage.collectLeaves().count(_.isInstanceOf[ShuffleQueryStageExec]) == 1
+
+  /** A seeded sample or a generated id follows a row's task and position, and must agree with other uses of its DataFrame. */
+  private def mayDependOnTasks(node: SparkPlan): Boolean = node match {
+    case _: ShuffleQueryStageExec | _: BroadcastQueryStageExec | _: AQEShuffleReadExec | _: RowsToWriteExec => false
+    case _: ProjectExec | _: FilterExec | _: GenerateExec | _: BroadcastHashJoinExec | _: SortExec | _: BaseAggregateExec |
+        _: WindowExec | _: WindowGroupLimitExec => !node.expressions.forall(_.deterministic)
+    case _ => true
+  }
 
   private def evened(read: AQEShuffleReadExec): SparkPlan = read.child match {
     // With REBALANCE, the user has asked for Spark's sizes.

@@ -65,6 +65,26 @@ class EvenWavesTest {
                 .isEqualTo(sessions.newSession().sql(query).collectAsList());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT *, monotonically_increasing_id() id FROM (%s)",
+                "SELECT * FROM (%s) TABLESAMPLE (50 PERCENT) REPEATABLE (3)"
+            })
+    void valuesThatFollowTheTasksAreThoseOfTheQuery(String form) {
+        String query = form.formatted("SELECT a, b, count(*) OVER (PARTITION BY a, b) n" + FROM);
+
+        List<List<Row>> files = written(query, /* evenWaves= */ true);
+
+        assertThat(files).hasSizeGreaterThan(CORES);
+        assertThat(files.stream()
+                        .flatMap(List::stream)
+                        .map(Row::toString)
+                        .sorted()
+                        .toList())
+                .isEqualTo(TestSessions.sorted(session(/* evenWaves= */ true).sql(query)));
+    }
+
     @Test
     void rebalanceKeepsSparksSizes() {
         assertThat(written("SELECT /*+ REBALANCE(a, b) */ a, b, text" + FROM, /* evenWaves= */ true))
@@ -89,13 +109,18 @@ class EvenWavesTest {
         }
     }
 
-    /** The rows of each file, in the order of their names. */
-    private static List<List<Row>> written(String query, boolean evenWaves) {
+    private static SparkSession session(boolean evenWaves) {
         SparkSession spark = sessions.newSession();
         spark.conf().set(Setting.EVEN_WAVES.key(), evenWaves);
         // Spark makes tasks of 4, 4, 4, 4 and 3 partitions.
         spark.conf().set("spark.sql.shuffle.partitions", 5 * CORES - 1);
         spark.conf().set("spark.sql.adaptive.coalescePartitions.minPartitionSize", 1);
+        return spark;
+    }
+
+    /** The rows of each file, in the order of their names. */
+    private static List<List<Row>> written(String query, boolean evenWaves) {
+        SparkSession spark = session(evenWaves);
         String table = tableFor(spark, query);
         spark.sql("INSERT INTO " + table + " " + query);
         return Stream.of(spark.table(table).inputFiles())
