@@ -26,3 +26,5 @@ requires that its lazy joins defer rows. `StragglersTest.aFastExecutorEmitsOnlyI
 
 **Cost.** Such a join under a condition fetches and groups most of its rows twice, and calls the condition on a few more pairs, as our write always has. We did not time it.
 `RunsOnceTest` bounds those calls: none if no unit is near its budget, a tenth of the pairs by default, and fewer than the pairs even with tasks of 16 rows.
+
+Most buckets of a lazy join [have since lost their dry run](runs/the-whole-night.md#three-small-gains).
