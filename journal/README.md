@@ -470,6 +470,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [No memory was left for Spark's shuffle writer](bug-new-no-memory-for-the-shuffle-writer.md)
 - [The fourth loss of an executor in one stage made a write start over](bug-new-fourth-loss-starts-over.md)
 - [A streamed join failed on a cluster that got the jar with `--jars`](bug-new-streamed-join-misses-its-own-jar.md)
+- [Spark could not read a result's list whose first value came late](bug-new-spark-cannot-read-a-late-list.md)
 
 ## The runs
 

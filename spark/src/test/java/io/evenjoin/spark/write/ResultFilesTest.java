@@ -123,6 +123,19 @@ class ResultFilesTest {
         assertThat(textFingerprint(writeOurs(joined, folder))).isEqualTo(textFingerprint(joined));
     }
 
+    /** One of Spark's batches then has pages without values, and after them dictionary ids. */
+    @Test
+    void listsWhoseFirstValueComesLate(@TempDir Path folder) throws IOException {
+        Dataset<Row> left = spark.range(0, 4000, 1, 1)
+                .selectExpr(
+                        "if(id = 0, 0, NULL) AS l_key",
+                        "repeat(md5(string(id)), 30) AS fills_buffers",
+                        "if(id < 3000, NULL, array(xxhash64(hash(id) % 7), xxhash64(hash(-id) % 7))) AS tags");
+        Dataset<Row> joined = join(left, spark.range(1).selectExpr("int(id) AS r_key"));
+
+        assertThat(fingerprint(writeOurs(joined, folder), "true")).isEqualTo(fingerprint(joined, "true"));
+    }
+
     /** Dates before 1582 are among the values. */
     @Test
     void theSessionsCalendarSettingChangesNothing(@TempDir Path folder) throws IOException {

@@ -21,7 +21,8 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * <p>The {@link EncodingChooser} gives a chunk its encoding when the first value arrives, and another if the dictionary
  * overflows or the rows begin to repeat more. A choice serves a few chunks of similar rows. A chunk may leave its
  * dictionary, but never begins one after a page of other values: Spark sets a dictionary for a whole batch, and might
- * misread those.
+ * misread those. In a list, even pages without values must then have the dictionary's encoding, because Spark makes
+ * room for a batch's ids only by those pages.
  */
 final class ChunkEncoder {
     /** Values that repeat more often than this are never expanded, not even for a trial. */
@@ -68,6 +69,9 @@ final class ChunkEncoder {
 
         /** Null unless the chunk began with a dictionary encoding. */
         ChunkDictionary dictionary;
+
+        /** Until a list's chunk has a value, its pages as they must be if it gets a dictionary. */
+        final List<PageEncoder.DataPage> beforeDictionary = new ArrayList<>();
 
         OpenChunk(PrimitiveType type) {
             statistics = new ColumnChunkStatistics(type);
@@ -163,6 +167,9 @@ final class ChunkEncoder {
         } else {
             pageEncoder.encodePages(leaf, rows, choice, pageBytes, memory, this::add);
         }
+        if (isNew() && leaf.isRepeated()) {
+            pageEncoder.encodeNullsForDictionary(leaf, rows, pageBytes, memory, chunk.beforeDictionary::add);
+        }
         leaf.clear();
         repeats = 0;
     }
@@ -196,6 +203,11 @@ final class ChunkEncoder {
     }
 
     private void begin(Choice choice, boolean last) {
+        if (isNew() && leaf.isRepeated() && choice.encoding().isDictionary()) {
+            List<PageEncoder.DataPage> withoutValues = chunk.beforeDictionary;
+            chunk = new OpenChunk(leaf.values().type());
+            withoutValues.forEach(this::add);
+        }
         chunk.choice = choice;
         if (choice.encoding().isDictionary()) {
             PrimitiveType type = leaf.values().type();

@@ -125,6 +125,14 @@ final class PageEncoder implements AutoCloseable {
         new PageCutter(leaf, choice, pageBytes, memory, pages).cut(rows);
     }
 
+    /** The same for rows that have no value, as pages of a chunk whose dictionary does not exist yet. */
+    void encodeNullsForDictionary(
+            LeafBuffer leaf, IndexList rows, int pageBytes, PageMemory memory, Consumer<DataPage> pages) {
+        idBits = 1;
+        var choice = new EncodingChooser.Choice(ValueEncoding.DICTIONARY, Effort.SEARCH_AND_HUFFMAN, 0);
+        encodePages(leaf, rows, choice, pageBytes, memory, pages);
+    }
+
     /** About the bytes that the rows at {@code rows[from .. to)} take once in a page. */
     long bytesOf(LeafBuffer leaf, ValueEncoding encoding, int[] rows, int from, int to) {
         Values values = leaf.values();
