@@ -27,6 +27,9 @@ public record StreamPlan(
     /** Larger tasks would save little more of their fixed costs, and would end less evenly. */
     private static final int MAX_SCANNED_PER_ROUTED = 4;
 
+    /** The rows with a partner may lie together. With fewer tasks than this, theirs would end long after the others. */
+    private static final int MIN_TASKS_PER_CORE = 6;
+
     public Side streamed() {
         return built.other();
     }
@@ -46,8 +49,13 @@ public record StreamPlan(
         return !type.keepsUnmatched(streamed()) && matchedShare <= MAX_SELECTED_SHARE;
     }
 
-    /** See {@link io.evenjoin.core.spec.Tuning#scannedPerRouted}. */
-    public int scannedPerRouted(JoinType type) {
-        return selects(type) && matchedShare * MAX_SCANNED_PER_ROUTED <= 1 ? MAX_SCANNED_PER_ROUTED : 1;
+    /**
+     * See {@link io.evenjoin.core.spec.Tuning#scannedPerRouted}.
+     *
+     * @param tasksPerCore of a scan that routes all the streamed side's rows
+     */
+    public int scannedPerRouted(JoinType type, int tasksPerCore) {
+        int most = selects(type) && matchedShare * MAX_SCANNED_PER_ROUTED <= 1 ? MAX_SCANNED_PER_ROUTED : 1;
+        return Math.max(1, Math.min(most, tasksPerCore / MIN_TASKS_PER_CORE));
     }
 }

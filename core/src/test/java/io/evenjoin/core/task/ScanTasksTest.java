@@ -30,12 +30,21 @@ class ScanTasksTest {
         assertThat(streamedTasks(JoinType.LEFT, 0.01)).isEqualTo(192);
     }
 
+    @Test
+    void aStreamedSideWithFewTasksKeepsThem() {
+        assertThat(plan(0.01).scannedPerRouted(JoinType.INNER, 3)).isEqualTo(1);
+    }
+
+    private static StreamPlan plan(double matchedShare) {
+        return new StreamPlan(Side.RIGHT, 1, 0, Volume.NONE, new long[0], matchedShare);
+    }
+
     private static int sampleTasksBeside(Volume other) {
         return ScanTasks.count(WIDE_LOG, 2, ScanTasks.forSample(WIDE_LOG, other, TUNING));
     }
 
     private static int streamedTasks(JoinType type, double matchedShare) {
-        StreamPlan plan = new StreamPlan(Side.RIGHT, 1, 0, Volume.NONE, new long[0], matchedShare);
-        return ScanTasks.count(WIDE_LOG, 2, TUNING.withScannedPerRouted(plan.scannedPerRouted(type)));
+        int ratio = plan(matchedShare).scannedPerRouted(type, 192 / TUNING.cores());
+        return ScanTasks.count(WIDE_LOG, 2, TUNING.withScannedPerRouted(ratio));
     }
 }

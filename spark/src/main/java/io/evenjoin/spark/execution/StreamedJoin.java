@@ -137,9 +137,14 @@ final class StreamedJoin implements AutoCloseable {
         boolean mayPay =
                 ofSinks.mode() == CopyPolicy.Mode.ALWAYS || choice.plan().keepsEveryRow(spec.type());
         copying = mayPay && !inputs.on(streamed).isFiltered() ? ofSinks : CopyPolicy.NEVER;
+        int tasks = inputs.on(streamed)
+                .sizesByPartition(spec.tuning())
+                .map(List::size)
+                .orElse(0);
         Tuning ofScan = spec.tuning()
                 .withCores(Math.max(fewestSplits, spec.tuning().cores()))
-                .withScannedPerRouted(choice.plan().scannedPerRouted(spec.type()));
+                .withScannedPerRouted(choice.plan()
+                        .scannedPerRouted(spec.type(), tasks / spec.tuning().cores()));
         scanSpec = spec.with(copying.allows(streamed) ? ofScan.withWholeRowGroups() : ofScan);
         Side built = streamed.other();
         builtSide = InputScan.of(built, inputs.on(built), operands.layouts().on(built), spec);
