@@ -300,11 +300,21 @@ public final class StageClaims extends CappedStage {
                                 worker,
                                 loads.taken(worker),
                                 costs.get(unit),
-                                () -> pool.idleShare(claimants.joining())))
+                                () -> followsProducts(unit, load) ? 1 : pool.idleShare(claimants.joining())))
                 .findFirst()
                 .or(() -> asLastResort(worker, candidates));
         chosen.ifPresent(unclaimed::remove);
         return chosen.map(unit -> give(claimant, unit, now));
+    }
+
+    /**
+     * Where the products go first, a worker may reach its first cap with them within seconds. It then takes other units
+     * up to the last cap, or it would idle for most of the stage.
+     */
+    private boolean followsProducts(int unit, ClaimedLoads.Load load) {
+        return units.steps().get(unit) > 0
+                && !costs.get(unit).isProduct()
+                && load.taken().isProduct();
     }
 
     /** Each worker of last resort may take one unit, up to the size for which it was found. */

@@ -44,6 +44,7 @@ final class ClaimingCluster {
     int mostFailuresOfTask;
     int mostTasks = Integer.MAX_VALUE;
     double unitSize;
+    boolean productsFirst;
     long claimCount;
 
     /** How often the rule has read the scheduler's record of an attempt while it answered claims. */
@@ -111,7 +112,10 @@ final class ClaimingCluster {
         pool.update(cores().count());
         List<Task> units = costs.stream().map(cost -> new Task(List.of(), cost)).toList();
         claims = new StageClaims(
-                new ClaimableUnits(units, Collections.nCopies(units.size(), unitSize), mostTasks),
+                new ClaimableUnits(units, Collections.nCopies(units.size(), unitSize), mostTasks)
+                        .inSteps(costs.stream()
+                                .map(cost -> productsFirst && !cost.isProduct() ? 1 : 0)
+                                .toList()),
                 pool,
                 cores(),
                 this::nanos);

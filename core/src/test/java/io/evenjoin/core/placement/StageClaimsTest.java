@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stages of claims on a simulated cluster, where a bucket takes about a second. */
 class StageClaimsTest {
@@ -46,6 +48,21 @@ class StageClaimsTest {
     }
 
     @Test
+    void workersThatTookMostOfTheProductsFirstStillJoinBuckets() {
+        for (int seed = 0; seed < 5; seed++) {
+            Random random = new Random(seed);
+            List<TaskCost> units = buckets(80 * 20);
+            IntStream.range(0, 130)
+                    .forEach(any -> units.add(new TaskCost(10_000, 1e8 * (1 + random.nextDouble()), List.of())));
+            ClaimingCluster cluster = new ClaimingCluster(40, 2, units, seed);
+            cluster.productsFirst = true;
+
+            assertThat(cluster.run().idleShare()).as("seed " + seed).isLessThan(0.05);
+            assertThat(cluster.loadRatio()).as("seed " + seed).isLessThan(1.5);
+        }
+    }
+
+    @Test
     void bucketsGoInTheOrderOfTheirHashes() {
         assertThat(new ClaimingCluster(1, 4, buckets(64), 1).run().unitsInOrderGiven)
                 .isSorted();
@@ -63,12 +80,14 @@ class StageClaimsTest {
                 .isZero();
     }
 
-    @Test
-    void noWorkerExceedsTheBoundHoweverFastItIs() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noWorkerExceedsTheBoundHoweverFastItIs(boolean productsFirst) {
         for (int seed = 0; seed < 100; seed++) {
             Random random = new Random(seed);
             int workers = 3 + random.nextInt(8);
             ClaimingCluster cluster = new ClaimingCluster(workers, 2, mixed(16 * workers, random), seed);
+            cluster.productsFirst = productsFirst;
             cluster.executors.forEach(each -> each.speed = Math.pow(30, random.nextDouble()));
             for (int lost = random.nextInt((workers + 1) / 2) - 1; lost >= 0; lost--) {
                 ClaimingCluster.Executor executor = cluster.executors.get(lost);
