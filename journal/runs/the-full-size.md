@@ -72,4 +72,4 @@ That is **235,000 core-seconds, where the goal was 120,000**. [The run on 250 ma
 - **59 of the 800 cores had no unit** from second 50 to second 130 of `join 1`, and some from second 16 on. [The next section](#recording-finished-ranges) has the cause.
 - Four tasks on two slow machines took about 140 s in place of 25. Progress stood at 91% for the stage's last 20 s or so.
 
-The run cost 382 core-hours. An earlier attempt with the same seed cost 282, and has no result: the machine from which we controlled it was shut down at 48% of the join, which ended the cluster. Its stages had taken as long until then, with 49 s before routing and 43 s for it.
+The run cost 385 core-hours. An earlier attempt with the same seed cost 282, and has no result: the machine from which we controlled it was shut down at 48% of the join, which ended the cluster. Its stages had taken as long until then, with 49 s before routing and 43 s for it.
