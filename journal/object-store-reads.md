@@ -68,6 +68,60 @@ All of that was on busy cores; on busier ones, later runs took 20 to 24 s. The c
 | Fetch 256 KiB beyond each dictionary page | It saved 38 of 349 GETs on `bid-requests` and one on `labels`, for more bytes. We had wrongly taken the sampling of dictionaries there for `PageSizes`. |
 | Send a slow request a second time | A store that throttles has asked for fewer. |
 
+## Requests that waited for one another
+
+This section replaces the sizes and the vectored reads [above](#reads). The store was MinIO, behind a proxy that waits 30 ms and refuses a tenth of the requests.
+Spark 4.3 with S3A's classic stream, the proxy and MinIO shared three cores of a busy machine. The logs had scale 1 and seed 5207, and the result went to a local disk.
+
+| answered requests before the changes | `enrichment` | `bid-requests` |
+| --- | --- | --- |
+| Spark's listing and schema (HEAD, LIST, GET) | 18 | 18 |
+| versions, statuses and footers (HEAD, LIST, GET) | 20 | 20 |
+| page sizes, sampled dictionaries and the profile's keys (GET) | 154 | 193 |
+| `build` (GET) | 10 | 11 |
+| `route 1` (GET) | 52 | 105 |
+
+**Our wrong guess was that a vectored read sends its ranges at once.** By the proxy's log, Hadoop 3.5's classic stream mostly sent one after another, so each refusal held up all that followed. We did not find out why.
+
+| change | gain |
+| --- | --- |
+| Each request has a stream of its own, opened with the pinned status, which takes no request. It needs no vectored reads. | Run by itself, once: the profile fell from 6.7 to 3.3 s on `enrichment`, and from 4.7 to 2.1 s on `bid-requests`. |
+| A window has half of the budget, and the next is fetched while it is read. | Not measured by itself. |
+| Early and late columns share requests, if the scan's previous window needed both. | By the log, about 20 requests on `enrichment`. |
+| Dictionaries are sampled in the file's order, and not column by column. `PageSizes` no longer fetches nested columns, which it cannot measure. | By the log, about 85 requests on `bid-requests`. |
+| `PageSizes` runs on several stretches of a file at once, and the copy announces all its row groups. | Not measured by themselves. |
+| Gaps of up to 8 MiB are bridged, in place of 4. With its share of refusals, a request costs about 80 ms, in which we assume that a connection carries 7 MB. | Run by itself, once: 252 requests became 201 on `enrichment`, for 16% more bytes; 159 became 150 on `labels`; no change on `bid-requests`. We chose it after seeing gaps of under 5 MB in `enrichment`. |
+
+The old and the new jar ran in turn, three times, and Spark once. The new jar's rows had Spark's count and checksum in the run that compared them. Requests include the refused ones.
+
+| | `labels` | `enrichment` | `bid-requests` |
+| --- | --- | --- | --- |
+| Spark's requests | 116 | 104 | 97 |
+| ours before | 183, 187, 176 | 285, 277, 289 | 408, 393, 391 |
+| ours now | 148, 145, 145 | 182, 175, 173 | 240, 236, 239 |
+| MB: Spark; before; now | 629; 1,265; 1,310 | 715; 1,395; 1,692 | 638; 1,831; 1,592 |
+| seconds before | 14.5, 14.2, 11.2 | 17.8, 14.1, 17.3 | 22.9, 22.4, 18.7 |
+| seconds now | 12.4, 12.5, 12.8 | 12.7, 12.0, 10.6 | 12.1, 12.7, 16.7 |
+| ours on a local disk: a first run; the old jar's second | 9.1 to 13.5, in a cold JVM; 4.1 | 6.2 to 7.6; 4.1 | 7.5 to 8.9; 5.1 |
+| Spark's seconds: local; store | 66; 57 | 32; 27 | 72; 82 |
+
+**We now send 1.3, 1.7 and 2.5 times Spark's requests, so `bid-requests` still misses that goal. All three miss the goal for the time:** taking Spark's two times as equal, we keep a third to three fifths of the lead.
+Spark's own listing takes 1 to 3 s of ours, and each stage ends with its unluckiest request. On `bid-requests`, the copy and the reader of the decoded columns each fetch most of every row group.
+
+With S3A's analytics stream, the default of Hadoop 3.5, we keep the vectored reads. There `enrichment` took 292 and 228 requests, and Spark 159.
+
+With the result on the store too, through Hadoop's own committer, `enrichment` took 491 requests and 28 s, and Spark 1,221 and 90 s. Each ran once, with a cold client.
+Our commit on `labels` was a chain of about 50 requests and 5 s, in large part S3A's checks around its renames and deletes. We left it: its order is what fences other jobs.
+
+On two executors, the proxy also cut 95 answers short, and an executor was killed in each of two joins. Both had Spark's count and checksum. A file that was replaced during a third gave `INPUT_CHANGED`, and no result.
+
+| option | why not |
+| --- | --- |
+| Always fetch early and late columns together | A join whose partners lie in a few windows would fetch the whole table. |
+| Keep fetched chunks in the JVM for later stages | It helps only while they fit in memory, and the same executor gets the split again. |
+| Let the copy and the reader share what they fetch | Not built. It is the next thing to try for `bid-requests`. |
+| Measure the pages and read the profile's keys in one pass | Not built. It would save up to one request for each row group. |
+
 ## What Spark's scans lose without vectored reads
 
 The jar [turns them off](bug-new-sparks-reader-and-sliced-pages.md). These are Spark's scans of the log's left side, on the same store.
