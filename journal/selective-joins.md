@@ -25,6 +25,7 @@ DuckDB takes 40 to 43 in all. The start, the driver and the compiler add about 2
 | `decoy` | 11.2, 11.5, 11.4 | 12.8, 12.6, 12.5 | 16.1, 15.6, 15.5 |
 
 These runs came before the limit of six tasks a core, which is described below. `verify` confirmed a result of each workload on this page, also before that limit.
+With it, under a higher load, `conversions` took 13.1, 12.3 and 14.4 s before and 12.4, 9.3 and 11.0 after, and was verified again.
 
 ## Each change by itself
 
