@@ -85,6 +85,10 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [What the stages before the routing cost](before-the-first-row.md): ranges instead of seeks on HDFS, measuring pages, and checked arithmetic.
 - [The ten logs through Spark SQL](logs-through-sql.md): the gap is mostly Spark's start and the compiler.
 - [Matching the high bytes of wide integers](high-bytes.md): times and large ids take about 5 bytes in place of 6.4.
+- [Joins in which most rows have no partner](selective-joins.md): a thinner profile, and scattered rows read by column.
+- [Kernels that ran uncompiled](cold-kernels.md): the quick compiler first, and a warm-up for the streamed join.
+- [Narrow rows that were streamed for nothing](padded-keys.md): the cost of repeated keys, and gathering from the table.
+- [Even waves](even-waves.md): a write's last stage reads Spark's shuffle in equal tasks.
 
 ## The commit
 
