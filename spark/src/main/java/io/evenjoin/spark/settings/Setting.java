@@ -43,11 +43,9 @@ public enum Setting {
             "true",
             "Whether a written explode runs on the rows of one side, count(DISTINCT) drops duplicates before the pairs are made,"
                     + " and a written ORDER BY takes its ranges from a sample of the join."),
-    // Saves up to a sixth of a write's last stage. It is off because it is new. Turn it on if that stage has a few
-    // more tasks than cores. See journal/even-waves.md.
     EVEN_WAVES(
             "evenWaves",
-            "false",
+            "true",
             "Whether a write that reads a shuffle of Spark's, as after a sort or a window, coalesces its partitions into"
                     + " equal tasks whose number is a multiple of the cores."),
     MERGE_STATEMENTS(
