@@ -55,7 +55,7 @@ Each is one run of a full join of 6 and 1.8 million rows, on six executors of on
 | Likewise at 87%, after 64 s. | The same command wrote 18%, in 41 s. It still read all the input. |
 | Each disk had room for six tenths of its part of the shuffle. | The statement committed in waves, after 106 s, and read 32 million rows in place of 16 million. |
 
-What the record and the smaller files cost a long job without faults was not measured.
+[A later run](runs/the-full-size.md#recording-finished-ranges) has what recording costs a long job without faults.
 
 ## A window did not resume
 

@@ -73,3 +73,22 @@ That is **235,000 core-seconds, where the goal was 120,000**. [The run on 250 ma
 - Four tasks on two slow machines took about 140 s in place of 25. Progress stood at 91% for the stage's last 20 s or so.
 
 The run cost 385 core-hours. An earlier attempt with the same seed cost 282, and has no result: the machine from which we controlled it was shut down at 48% of the join, which ended the cluster. Its stages had taken as long until then, with 49 s before routing and 43 s for it.
+
+## Recording finished ranges
+
+`nightly` 40 has 23 GB. It ran in turn on two clusters of eight machines of two cores, with two copies. The second cluster's machines were slower. One whole result was verified on each.
+
+| | seconds | `join 1` | load ratio in rows |
+| --- | --- | --- | --- |
+| first cluster, aa8b4486 with `spark.evenjoin.resume=off` | 104, 110, 106 | 69, 73, 70 | 1.21, 1.23, 1.10 |
+| the same at its defaults | 112, 121, 110 | 76, 81, 73 | 1.32, 1.35, 1.32 |
+| second cluster, with the old cap | 154, 144, 145, 143 | 99, 95, 98, 97 | 1.37, 1.35, 1.35, 1.39 |
+| the same with the looser cap | 148, 146, 135, 139 | 93, 93, 87, 90 | 1.44, 1.35, 1.42, 1.37 |
+
+The first cluster's first job, at the defaults, took 118 s. Threads were sampled during its second pair of runs.
+
+So recording cost a job without faults 6%, where 2% are allowed. Our first guesses were the smaller files and waits for HDFS, but tasks waited for only a tenth of their time.
+The cause is the order of the units. A job that records takes its hot keys first. Their pairs are most of the load and little of the time, so a worker that got one tile more than the others was at its first cap within seconds, and then refused every bucket.
+
+Such a worker now takes buckets up to the last cap of 1.7. In `StageClaimsTest`, that cuts the idle time from 10% to 3%, and raises the load ratio from 1.28 to 1.38. On the cluster, `join 1` takes 7% less time and the job 3% less, by the means.
+The job was not compared with `resume=off` again. Giving each worker exactly its share of the tiles was not tried, since a worker gets only a few of them.
