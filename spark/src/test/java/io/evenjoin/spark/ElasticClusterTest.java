@@ -8,6 +8,7 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.File;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -160,11 +161,15 @@ class ElasticClusterTest {
     /** Starts Spark's own service on each worker's address. Only the driver is told of it, or each worker would start one on all. */
     private Map<String, Object> startShuffleServices() throws IOException {
         TransportConf conf = new TransportConf("shuffle", MapConfigProvider.EMPTY);
-        int port = 0;
+        int port;
+        // A port that is free on one address may be taken on the next, so ask for one that is free on all.
+        try (Socket unconnected = new Socket()) {
+            unconnected.bind(null);
+            port = unconnected.getLocalPort();
+        }
         for (int worker = 1; worker <= WORKERS; worker++) {
             TransportContext context = new TransportContext(conf, new ExternalBlockHandler(conf, null));
             shuffleServices.add(context.createServer("127.0.0." + (worker + 1), port, List.of()));
-            port = shuffleServices.get(0).getPort();
         }
         return Map.of("spark.shuffle.service.enabled", true, "spark.shuffle.service.port", port);
     }
