@@ -490,6 +490,7 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [What the changes since `4dc6c761` cost](runs/cost-since-4dc6c761.md): the main job, INT96 and CSV.
 - [The seeds that had failed, and random batches with a metastore](runs/replays.md).
 - [The main job on other writers' tables](runs/other-writers.md): pyarrow, Polars and PyIceberg.
+- [The check of the last changes of 0.3](runs/checks-0.3.md): random files, programs under a run id, and failing executors.
 - [Every promise, checked from outside](runs/promise-check.md): the fixed list, and the verdicts under faults.
 - [Claims and the other new paths under faults](runs/new-paths-under-faults.md)
 - [Keys first and wide rows, timed against 4dc6c761 and the peers](runs/keys-first-and-wide-rows.md)

@@ -59,4 +59,5 @@ The write inside a `saveAsTable` is never refused, since the old table is gone b
 
 An overwrite that Spark or a table format commits runs again in a retry, and so does one on an object store. It still applies its change twice if the program has collected the table's rows itself,
 or before Spark 4.1 if a `saveAsTable` of files reads them through a checkpoint.
+When it runs again, it also removes what later statements of the first run wrote to its partitions. Those then fail with `AMBIGUOUS_RERUN`, and the rows are missing until they are written again.
 A later overwrite of the folder removes the id with the rows, even under the same id if another application runs it.
