@@ -84,7 +84,8 @@ private[spark] class RunStatement(
 private object RunStatement {
   private val Prefix = "run"
   private val HexDigits = 32
-  private val UsualRemedy = "If it is a retry, the rows are there. If it is another load, give it a run id of its own."
+  private val UsualRemedy = "If it is a retry, the rows are there, unless an earlier statement of this retry has overwritten them. " +
+    "If it is another load, give it a run id of its own."
   private val ThisDriver = UUID.randomUUID
 
   private val Succeeded = new WeakHashMap[SparkContext, ConcurrentHashMap[(String, String), String]]
