@@ -406,3 +406,55 @@ The harness's rule for resumed rows (`a278e0d8`) only adds conditions, and so is
 
 **The limits of this check.** The machine had up to five runnable threads for each core, and its clock jumped several times, so the runs say little about time.
 No run had three coordinators, a lost majority, a full or damaged disk, a table format or an object store.
+
+## The repeated check of 0.3
+
+On 8 January 2027, with the new defaults. Every node had its own process and network namespace, DuckDB supplied the true results, and each seed ran once.
+The seeds 2242047 and 2235247 were picked beforehand for their schedules. The runs on a stock Spark 4.3 used a separate recorder, which wrote to a local disk, polled each output folder, and compared a hash of all columns.
+They had no plugin from SQL, and their load ratios are those of the manifests, in rows. The table names the settings of evenjoin that were given; some of the harness's queries have their own.
+
+| commit | run | seed | requests (struck) | faults | highest load ratio |
+| --- | --- | --- | --- | --- | --- |
+| `9c368491` | `faults sql`, no control, sides that Spark computes | 221001 | 8 (8) | one, two or all three workers killed | 1.03 |
+| | SQL over a randomly salted side: plain, grouped, cached, checkpointed, as an RDD | 221002 | 18 (12) | killed executors, emptied disks | 1.54 |
+| | SQL: six logs, a partitioned write, writes over Spark's operators | 221003 | 26 (15) | killed, frozen, cut and slow workers; a killed master | 1.58 |
+| `51fa5bbf` | `faults run`, five workers, nested tables | 2242047 | 22 (15) | a lost majority, a frozen coordinator, a cut driver, cuts, power losses | 1.58 |
+| | `faults run`, three workers, scale 10 | 2235247 | 13 (4) | drivers killed, frozen and cut off as they began to commit | 1.14 |
+| | `faults run`, five workers, `resume=always` | 225301 | 16 (14) | slow workers, cuts and power losses, also between rounds | 1.68 |
+| | SQL, five executors: streamed, keys first, shuffled, nested | 223501 | 39 (28) | up to two killed, frozen, cut or slow workers; a killed master | 1.91 |
+| | the command line on a stock Spark: keys first, nested, streamed with copied chunks | 224901 | 30 (19) | the same kinds on one worker of three; killed and paused drivers | 1.68 |
+| `fceebe7f` | SQL, five executors, streamed | 233401 | 9 (7) | freezes aimed at the wait below; a slow worker | 1.50 |
+| | SQL: writes over a window, a sort and an aggregate, now with even waves | 233402 | 12 (8) | killed and slow workers; a killed master | none reported |
+| | SQL, `waves=3` | 233403 | 12 (6) | killed, frozen, cut and slow workers | 1.59 |
+
+`fceebe7f` is `3f5d6261` with the change to `SilentWorkers` that is described below. No result that was compared had a wrong or lost row, and each run of the harness kept all 17 checks.
+In 2242047 and 225301, 21 of the 29 struck jobs were starting or waiting for their turn. On a stock Spark, the faults that are counted struck after the statement's first stage had begun.
+
+| promise | verdict |
+| --- | --- |
+| 1. Exact; 2. All or nothing | held |
+| 3. Faults cost only time | held. Without a majority, two jobs ended with exit code 4 after 76 and 88 s. |
+| 4. Durable | held, through one power loss of every machine with one disk emptied |
+| 5. Even | held |
+| P47, a minority costs at most the calm time again plus 60 s | held on the command line. Five SQL statements without the plugin were later: three by the wait below, and two in Spark's own stages (125 and 131 s), which the manual excepts. |
+| P118, resuming | held on HDFS: one job took over 5,096,276 rows of 37,797,883, and another all of its 36,311,731 |
+| P119, a replaced driver adds nothing | held for one driver that was cut off. The paused drivers that woke had not had their work taken over. |
+| P121, waves; P122, streamed joins; P125, the smallest encodings | held |
+| P124, a join goes on without a silent executor | **broken**, and still open |
+
+### A join can wait for a silent executor
+
+Five streamed joins from SQL, on five executors, took 75 to 127 s. Without faults they took 8 to 25 s. Each had lost two executors, of which at least one was frozen or cut off near the end of routing.
+The join noticed the silence after about 10 s, and ran those map tasks again. The other executors then declined the last of them, until Spark's master dropped the silent worker or a new executor came. The rows were exact.
+
+On `51fa5bbf`, Spark had given one of those tasks to the silent executor. That kept the stall timer from running, and the declined attempts kept `SilentWorkers` from submitting the stage again.
+`fceebe7f` leaves young attempts out of that test, and the stage is now submitted again within 2 s. The guess that `StallPolicy` would then end the wait was wrong.
+In three of the seven struck jobs of 233401, the new submission declined its four tasks for 59 to 102 s. The cause was not found. Telling `WorkerPool` which executors are silent has not been tried.
+
+### The limits of this check
+
+- In 233403, two kills of a driver came after its commit. The recorder flagged a partial read, because it knew only the rerun's files. The record shows nothing, then one list of the first run's files, then the rerun's. The first runs' rows were not compared.
+- One more run, 221004, ended at its first request through a bug in the recorder.
+- Copied chunks were confirmed only on the command line, for flat columns, by the result's codecs. The streamed joins from SQL had smaller executors, and wrote only zstd.
+- On `fceebe7f` neither the harness nor the command line ran.
+- No run had three coordinators, a full or damaged disk, dynamic allocation, Spark 3.5, a table format or an object store. P123 and run ids were not tried. The machine was very busy, so the runs say little about time.
