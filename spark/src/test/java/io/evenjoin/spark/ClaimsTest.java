@@ -10,19 +10,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.RunningAttempts;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.TaskKilledException;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction;
 import org.apache.spark.sql.Dataset;
@@ -197,6 +201,31 @@ class ClaimsTest {
             spark.conf().unset(Setting.SILENCE_SECONDS.key());
             spark.conf().unset(Setting.SPECULATION.key());
         }
+    }
+
+    @Test
+    void declinedAttemptsDoNotHideThatOneExecutorHasTheLastTask() throws InterruptedException {
+        String victim = someExecutorAndItsProcess()._1();
+        JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
+        context.setLocalProperty("watched", "true");
+        Future<Void> job = context.parallelize(List.of(1, 2, 3), WORKERS).foreachAsync(any -> {
+            do {
+                Thread.sleep(200);
+            } while (SparkEnv.get().executorId().equals(victim)
+                    && !TaskContext.get().isInterrupted());
+            throw new TaskKilledException("declined");
+        });
+        context.setLocalProperty("watched", null);
+
+        int looksInARow = 0;
+        for (int look = 0; look < 300 && looksInARow < 10; look++) {
+            Thread.sleep(50);
+            boolean isAlone = RunningAttempts.areAllOn(context.sc(), "watched", Set.of(victim), true);
+            looksInARow = isAlone ? looksInARow + 1 : 0;
+        }
+        job.cancel(true);
+
+        assertThat(looksInARow).isEqualTo(10);
     }
 
     /** It might come out differently, and each pause would then make the join start over. */

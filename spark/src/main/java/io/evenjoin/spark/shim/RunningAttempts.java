@@ -101,12 +101,20 @@ public final class RunningAttempts {
         }
     }
 
-    /** Whether the jobs that have this local property are running on some of these executors, and on no others. */
-    public static boolean areAllOn(SparkContext spark, String property, Set<String> executorIds) {
+    /**
+     * Whether the jobs that have this local property are running on some of these executors, and on no others.
+     *
+     * @param declines whether tasks are being declined. One is then running at all times, so young attempts do not count.
+     */
+    public static boolean areAllOn(SparkContext spark, String property, Set<String> executorIds, boolean declines) {
+        long now = System.currentTimeMillis();
         synchronized (spark.taskScheduler()) {
             List<Attempt> running = new RunningAttempts(spark, property).attempts;
-            return !running.isEmpty()
-                    && running.stream().allMatch(attempt -> executorIds.contains(attempt.info.executorId()));
+            List<String> used = running.stream()
+                    .filter(attempt -> !declines || now - attempt.info.launchTime() > DECLINED_MILLIS)
+                    .map(attempt -> attempt.info.executorId())
+                    .toList();
+            return !used.isEmpty() && executorIds.containsAll(used);
         }
     }
 

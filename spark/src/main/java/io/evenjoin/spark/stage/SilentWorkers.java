@@ -83,6 +83,7 @@ final class SilentWorkers {
             return true;
         }
         // A stage of claims runs the units of such attempts again by itself.
-        return placement.isRemakingOutput() && RunningAttempts.areAllOn(spark, placement.jobProperty(), silent);
+        return placement.isRemakingOutput()
+                && RunningAttempts.areAllOn(spark, placement.jobProperty(), silent, placement.hasDeclinedTasks());
     }
 }
