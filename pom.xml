@@ -4,7 +4,7 @@
 
   <groupId>io.evenjoin</groupId>
   <artifactId>evenjoin</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A distributed equi-join engine that skew cannot hurt.</description>
 

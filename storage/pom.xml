@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.evenjoin</groupId>
     <artifactId>evenjoin</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>evenjoin-storage</artifactId>

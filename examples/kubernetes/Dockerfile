@@ -5,7 +5,7 @@
 # The command line needs executors of its own Spark version.
 FROM apache/spark:4.3.0
 
-ARG VERSION=0.3.0
+ARG VERSION=0.4.0
 
 USER root
 ADD evenjoin-${VERSION}.tar.gz /opt/

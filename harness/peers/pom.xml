@@ -4,7 +4,7 @@
 
   <groupId>io.evenjoin</groupId>
   <artifactId>evenjoin-peers</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <description>Stock Spark and Comet for the benchmark, which builds this on demand. No part of the ordinary build.</description>
 
   <properties>

@@ -32,7 +32,7 @@ public final class ResultLayout implements Serializable {
     private static final int FORMAT_VERSION = 1;
 
     /** The writer's name in the footer. Readers ignore a file's statistics unless its writer is named in this form. */
-    private static final String CREATED_BY = "evenjoin version 0.3.0";
+    private static final String CREATED_BY = "evenjoin version 0.4.0";
 
     /** The schema is kept as the footer of an empty file, because a {@link MessageType} is not serialisable. */
     private final FileMetaData emptyFooter;
