@@ -167,10 +167,6 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   }
 
   private def addSetting(text: String): Option[Statement] = {
-    // Spark takes all the text after SET for a setting, so it would swallow the lines after a missing semicolon.
-    if (text.replaceFirst("(?s)^\\s*/\\*.*?\\*/", "").trim.matches("(?is)(re)?set\\b[^\n]*\n.*")) {
-      throw Script.mistake("A SET must end on its own line, with a semicolon.")
-    }
     spark.sql(text)
     settings += definitions.size
     definitions += text
