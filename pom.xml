@@ -43,6 +43,7 @@
     <kerby.version>2.0.3</kerby.version>
     <parquet.version>1.17.0</parquet.version>
     <jackson.version>2.21.2</jackson.version>
+    <commons-compress.version>1.28.0</commons-compress.version>
     <commons-lang3.version>3.20.0</commons-lang3.version>
     <commons-text.version>1.15.0</commons-text.version>
     <roaringbitmap.version>1.6.10</roaringbitmap.version>
