@@ -3,6 +3,7 @@ package io.evenjoin.cli.orc;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import java.io.Serializable;
+import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
@@ -29,20 +30,24 @@ import scala.collection.immutable.Seq;
 
 /**
  * Spark's ORC format, except that {@link OrcRows} reads the dates and timestamps of other writers. Spark would take
- * their old dates for Julian ones, move their timestamps by the machine's time zone, and drop nanoseconds.
+ * their old dates for Julian ones, move their timestamps by the machine's time zone, and drop nanoseconds. {@link OrcRows}
+ * also reads by name the columns {@code _col0}, {@code _col1} and so on, which Spark would match by position.
+ *
+ * <p>ORC's reader gets no filter, since it would skip rows that pass. It compares the bounds of text in another order than
+ * they were found in, and some writers' Bloom filters lack values.
  */
 @SuppressWarnings("serial") // Only its readers are sent to tasks.
 public final class OrcFormat extends OrcFileFormat {
-    private final Set<Path> withTimes;
+    private final Set<Path> misread;
 
-    /** @param withTimes the files of other writers that have dates or timestamps */
-    public OrcFormat(Set<Path> withTimes) {
-        this.withTimes = Set.copyOf(withTimes);
+    /** @param misread the files that Spark would misread in one of these ways */
+    public OrcFormat(Set<Path> misread) {
+        this.misread = Set.copyOf(misread);
     }
 
     @Override
     public boolean supportBatch(SparkSession spark, StructType schema) {
-        return withTimes.isEmpty() && super.supportBatch(spark, schema);
+        return misread.isEmpty() && super.supportBatch(spark, schema);
     }
 
     @Override
@@ -55,22 +60,28 @@ public final class OrcFormat extends OrcFileFormat {
             Map<String, String> options,
             Configuration hadoop) {
         Function1<PartitionedFile, Iterator<InternalRow>> plain = super.buildReaderWithPartitionValues(
-                spark, columns, partitions, required, filters, options, new Configuration(hadoop));
+                spark,
+                columns,
+                partitions,
+                required,
+                asScala(List.<Filter>of()).toSeq(),
+                options,
+                new Configuration(hadoop));
         JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         return new FileReader(
-                plain, withTimes, required, partitions, context.broadcast(new SerializableConfiguration(hadoop)));
+                plain, misread, required, partitions, context.broadcast(new SerializableConfiguration(hadoop)));
     }
 
     private record FileReader(
             Function1<PartitionedFile, Iterator<InternalRow>> plain,
-            Set<Path> withTimes,
+            Set<Path> misread,
             StructType required,
             StructType partitions,
             Broadcast<SerializableConfiguration> hadoop)
             implements Function1<PartitionedFile, Iterator<InternalRow>>, Serializable {
         @Override
         public Iterator<InternalRow> apply(PartitionedFile file) {
-            if (!withTimes.contains(file.toPath())) {
+            if (!misread.contains(file.toPath())) {
                 return plain.apply(file);
             }
             OrcRows rows =

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
+import org.apache.orc.OrcConf;
 import org.apache.orc.OrcFile;
 import org.apache.orc.Reader;
 import org.apache.orc.TypeDescription;
@@ -52,11 +53,29 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
     @Override
     public Dataset<Row> read(SparkSession spark) {
         TableSchema schema = schema();
+        StructType columns = schema.merged();
         OrcFormat format = new OrcFormat(footers.stream()
-                .filter(footer -> !footer.isOfSpark() && hasTimes(footer.schema()))
+                .filter(footer -> isMisreadBySpark(footer, columns))
                 .map(Footer::file)
                 .collect(Collectors.toSet()));
-        return scan(spark, schema.merged(), VersionedFormat.of(format, versions, schema.byFile()), Map.of());
+        return scan(
+                spark,
+                columns,
+                VersionedFormat.of(format, versions, schema.byFile()),
+                Map.of(OrcConf.FORCE_POSITIONAL_EVOLUTION.getAttribute(), "false"));
+    }
+
+    private static boolean isMisreadBySpark(Footer footer, StructType table) {
+        boolean isShifted = footer.schema().getFieldNames().stream().allMatch(name -> name.startsWith("_col"))
+                && !columnsOf(footer).equals(table);
+        if (isShifted && footer.isOfSpark() && hasTimes(footer.schema())) {
+            throw new EvenJoinException(
+                    ErrorCode.UNSUPPORTED_FORMAT,
+                    footer.file()
+                            + " has only columns such as _col0, which Spark matches by position, and the table's other files differ from it.",
+                    "Write it again with the table's columns, or move it out of the folder.");
+        }
+        return isShifted || (!footer.isOfSpark() && hasTimes(footer.schema()));
     }
 
     private TableSchema schema() {

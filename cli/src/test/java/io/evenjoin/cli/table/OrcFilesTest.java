@@ -1,0 +1,64 @@
+package io.evenjoin.cli.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.io.IntWritable;
+import org.apache.orc.OrcFile;
+import org.apache.orc.TypeDescription;
+import org.apache.orc.mapred.OrcMapredRecordWriter;
+import org.apache.orc.mapred.OrcStruct;
+import org.junit.jupiter.api.Test;
+
+class OrcFilesTest extends InputTest {
+    /** An emoji comes after this letter in UTF-8, and before it in UTF-16. */
+    @Test
+    void aFilterDoesNotTrustTheBoundsOfText() throws IOException {
+        Path table = folder.resolve("t");
+        spark.sql("SELECT explode(array('a', '\uFF7E', '\uD83D\uDD25')) v")
+                .write()
+                .orc(table.toString());
+
+        assertThat(rows(read(table).where("v = '\uFF7E'"))).isEqualTo("[\uFF7E]");
+    }
+
+    /** pyarrow wrote the file, with 40 rows for each hour. Its Bloom filter lacks the first hours. */
+    @Test
+    void aFilterDoesNotTrustABloomFilter() throws Exception {
+        Path file =
+                Path.of(OrcFilesTest.class.getResource("bloom-of-pyarrow.orc").toURI());
+
+        assertThat(read(file).where("hour = 1").count()).isEqualTo(40);
+    }
+
+    @Test
+    void theColumnsOfOldHiveKeepTheirNamesBesideNewerFiles() throws IOException {
+        write("0.orc", "id:int,tax:int,cost:int", 2, 38, 200);
+        write("1.orc", "_col0:int,_col1:int", 1, 100);
+
+        assertThat(rows(read(folder).select("id", "tax", "_col1"))).isEqualTo("[2,38,null][null,null,100]");
+    }
+
+    @Test
+    void theColumnsOfOldHiveDoNotSwap() throws IOException {
+        write("0.orc", "_col0:int,_col2:int", 2, 200);
+        write("1.orc", "_col0:int,_col1:int,_col2:int", 1, 19, 100);
+
+        assertThat(rows(read(folder).select("_col0", "_col1", "_col2"))).isEqualTo("[1,19,100][2,null,200]");
+    }
+
+    private void write(String name, String columns, int... values) throws IOException {
+        TypeDescription schema = TypeDescription.fromString("struct<" + columns + ">");
+        OrcStruct row = new OrcStruct(schema);
+        for (int i = 0; i < values.length; i++) {
+            row.setFieldValue(i, new IntWritable(values[i]));
+        }
+        OrcMapredRecordWriter<OrcStruct> writer = new OrcMapredRecordWriter<>(OrcFile.createWriter(
+                new org.apache.hadoop.fs.Path(place(name).toUri()),
+                OrcFile.writerOptions(new Configuration()).setSchema(schema)));
+        writer.write(null, row);
+        writer.close(null);
+    }
+}
