@@ -5,6 +5,7 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.cli.table.PartitionTypes;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -182,7 +183,10 @@ public final class JobOptions {
                 spark,
                 InputFiles.of(joined),
                 inputs.left().bytes() + inputs.right().bytes(),
-                () -> PlannedJoin.of(joined),
+                () -> {
+                    requireTypesOfTable(joined, session.hadoop());
+                    return PlannedJoin.of(joined);
+                },
                 () -> output(joined, request),
                 progress -> declared.uniqueSides().forEach(side -> {
                     progress.update("validate", 0);
@@ -191,6 +195,7 @@ public final class JobOptions {
                 () -> {
                     // Another job may have committed the other spelling since.
                     Uncheck.run(() -> requireOneSpelling(session.hadoop()));
+                    requireTypesOfTable(joined, session.hadoop());
                     precondition.run();
                 });
         if (baseline == null) {
@@ -300,6 +305,16 @@ public final class JobOptions {
                     table,
                     List.copyOf(partition.keySet()),
                     partitionFolder().substring(1));
+        }
+    }
+
+    private void requireTypesOfTable(Dataset<Row> joined, Configuration hadoop) {
+        if (out.isPresent() && !partition.isEmpty()) {
+            Uncheck.run(() -> PartitionTypes.requireAsInTable(
+                    joined.sparkSession(),
+                    joined.schema(),
+                    TableFiles.qualified(hadoop, out.get()),
+                    TableFiles.qualified(hadoop, out.get() + partitionFolder())));
         }
     }
 
