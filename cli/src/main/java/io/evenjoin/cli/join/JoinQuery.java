@@ -49,11 +49,11 @@ final class JoinQuery {
         Column onKeys = keyCondition();
         Dataset<Row> join =
                 join(definition.asOf().map(asOf -> comparison(asOf).and(onKeys)).orElse(onKeys));
-        fixed = new FixedQuery(
+        Dataset<Row> query =
                 join.select(Stream.concat(selection.stream().map(column -> selected(column, join)), constants.stream())
-                        .toArray(Column[]::new)),
-                definition.asOf().isPresent());
-        UnreadableColumns.requireNoneIn(joined().queryExecution().analyzed());
+                        .toArray(Column[]::new));
+        UnreadableColumns.requireNoneIn(query.queryExecution().analyzed());
+        fixed = new FixedQuery(query, definition.asOf().isPresent());
     }
 
     Dataset<Row> joined() {

@@ -9,13 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.ArrayMax;
 import org.apache.spark.sql.catalyst.expressions.ArrayMin;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.Between;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.CommonExpressionDef;
+import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
+import org.apache.spark.sql.catalyst.expressions.CommonExpressionRef;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetArrayStructFields;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Greatest;
@@ -33,6 +39,7 @@ import org.apache.spark.sql.catalyst.expressions.SortOrder;
 import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
 import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinBy;
+import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinByK;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Min;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
@@ -41,21 +48,23 @@ import org.apache.spark.sql.catalyst.plans.logical.Generate;
 import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /**
- * A column that was inferred as text, though a person would take it for numbers or dates. A query may copy it and test
- * it for equality, but not order it: as text, 10 is less than 9.
+ * A column that was inferred as text, though a person would take it for numbers or dates. A query may copy it, test
+ * it for equality and cast it. It may not order it, since as text 10 is less than 9, or leave its conversion to Spark.
  */
 public final class NumbersAsText {
-    private static final String MARK = "evenjoin.numbersAsText";
+    private static final String MARK = "evenjoin.inferredText";
 
     private static final Set<Class<?>> ORDERING = Set.of(
             LessThan.class,
@@ -71,17 +80,58 @@ public final class NumbersAsText {
             SortArray.class,
             SortOrder.class);
 
-    /** The name of the input's column, for each column that a query has computed from it as text. */
-    private final Map<ExprId, String> sources = new HashMap<>();
+    private static final String WRONG_ORDER = "as text 10 is less than 9";
+    private static final String LIKELY_TYPE = "type";
+    private static final String FIELDS = "fields";
+
+    /** An input's column, with its mark. */
+    private record Source(String column, Metadata mark) {
+        boolean isDeclarable() {
+            return mark.contains(LIKELY_TYPE);
+        }
+
+        /** Whether this is the name of one of its nested fields that has no such text. */
+        boolean isSound(String field) {
+            return mark.contains(FIELDS) && List.of(mark.getStringArray(FIELDS)).contains(field);
+        }
+
+        String remedy() {
+            return isDeclarable()
+                    ? ("Give its type, as in --left-option 'schema=%s %s', or STRING if it is text."
+                                    + " A placeholder needs nullValue=NA, and other times than ISO's need dateFormat or timestampFormat.")
+                            .formatted(QuotingUtils.quoteIfNeeded(column), mark.getString(LIKELY_TYPE))
+                    : "Give the value its type with CAST, which may be to STRING if it is text.";
+        }
+    }
+
+    /** For each column that a query has computed as text from such a one. */
+    private final Map<ExprId, Source> sources = new HashMap<>();
+
+    /** The operands that an expression such as BETWEEN uses twice. */
+    private final Map<CommonExpressionId, Expression> shared = new HashMap<>();
 
     private NumbersAsText() {}
 
-    public static StructField field(String name) {
+    /** @param likely the type that the error suggests for the option {@code schema} */
+    public static StructField field(String name, DataType likely) {
+        return marked(name, DataTypes.StringType, new MetadataBuilder().putString(LIKELY_TYPE, likely.sql()));
+    }
+
+    /**
+     * A column to which the option {@code schema} cannot give a type: a nested one, or one of partition folders.
+     *
+     * @param soundFields the names under which it has no such text, at any depth
+     */
+    public static StructField undeclarable(String name, DataType type, List<String> soundFields) {
+        return marked(name, type, new MetadataBuilder().putStringArray(FIELDS, soundFields.toArray(String[]::new)));
+    }
+
+    private static StructField marked(String name, DataType type, MetadataBuilder mark) {
         return new StructField(
                 name,
-                DataTypes.StringType,
+                type,
                 true,
-                new MetadataBuilder().putBoolean(MARK, true).build());
+                new MetadataBuilder().putMetadata(MARK, mark.build()).build());
     }
 
     /** A result must not store this mark, since Parquet declares its types. */
@@ -97,7 +147,7 @@ public final class NumbersAsText {
             known = columns.sources.size();
             operators.forEach(operator -> columns.follow(operator, operators));
         } while (columns.sources.size() > known);
-        operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireUnorderedIn));
+        operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireOnlyTextIn));
     }
 
     private void follow(LogicalPlan operator, List<LogicalPlan> all) {
@@ -118,6 +168,8 @@ public final class NumbersAsText {
     private void followAliases(Expression expression) {
         if (expression instanceof Alias alias) {
             note(alias, alias.child());
+        } else if (expression instanceof CommonExpressionDef operand) {
+            shared.put(operand.id(), operand.child());
         } else if (expression instanceof HigherOrderFunction call) {
             asJava(call.functions()).stream()
                     .flatMap(function -> asJava(((LambdaFunction) function).arguments()).stream())
@@ -139,30 +191,47 @@ public final class NumbersAsText {
     }
 
     /** Text that is computed from such a column, as by {@code trim}, has the same order. */
-    private Optional<String> sourceOf(Expression value) {
-        Optional<String> source;
+    private Optional<Source> sourceOf(Expression value) {
+        Optional<Source> source;
         if (value instanceof Attribute column) {
             source = column.metadata().contains(MARK)
-                    ? Optional.of(column.name())
+                    ? Optional.of(new Source(column.name(), column.metadata().getMetadata(MARK)))
                     : Optional.ofNullable(sources.get(column.exprId()));
         } else if (value instanceof NamedLambdaVariable parameter) {
             source = Optional.ofNullable(sources.get(parameter.exprId()));
         } else {
             source = partsOf(value).stream()
                     .flatMap(part -> sourceOf(part).stream())
+                    .filter(found -> !settles(value, found))
                     .findFirst();
         }
         return source.filter(any -> mayHoldText(value.dataType()));
     }
 
-    private static boolean mayHoldText(DataType type) {
-        return type instanceof StringType
-                || type instanceof ArrayType
-                || type instanceof MapType
-                || type instanceof StructType;
+    private static boolean settles(Expression value, Source source) {
+        if (value instanceof GetStructField field) {
+            return source.isSound(field.childSchema().names()[field.ordinal()]);
+        }
+        if (value instanceof GetArrayStructFields fields) {
+            return source.isSound(fields.field().name());
+        }
+        return value instanceof Cast cast && !source.isDeclarable() && !ImplicitCasts.isOne(cast);
     }
 
-    private static List<? extends Expression> partsOf(Expression value) {
+    private static boolean mayHoldText(DataType type) {
+        if (type instanceof ArrayType array) {
+            return mayHoldText(array.elementType());
+        }
+        if (type instanceof StructType struct) {
+            return Stream.of(struct.fields()).anyMatch(field -> mayHoldText(field.dataType()));
+        }
+        return type instanceof StringType || type instanceof MapType;
+    }
+
+    private List<? extends Expression> partsOf(Expression value) {
+        if (value instanceof CommonExpressionRef operand) {
+            return Stream.ofNullable(shared.get(operand.id())).toList();
+        }
         if (value instanceof ScalarSubquery subquery) {
             return asJava(subquery.plan().output());
         }
@@ -172,26 +241,29 @@ public final class NumbersAsText {
         return value instanceof OuterReference outer ? List.of(outer.toAttribute()) : asJava(value.children());
     }
 
-    private void requireUnorderedIn(Expression expression) {
+    private void requireOnlyTextIn(Expression expression) {
         List<Expression> operands = asJava(expression.children());
-        if (expression instanceof Between between && between.lower().dataType().equals(DataTypes.StringType)) {
-            requireUnmarked(between.input());
-        } else if (expression instanceof MaxMinBy extreme) {
-            requireUnmarked(extreme.orderingExpr());
+        operands.forEach(this::requireOnlyTextIn);
+        if (expression instanceof Cast cast
+                && !mayHoldText(cast.dataType())
+                && sourceOf(cast.child()).isPresent()
+                && ImplicitCasts.isOne(cast)) {
+            requireUnmarked(cast.child(), "as " + cast.dataType().sql() + " different ones may become equal");
+        } else if (expression instanceof MaxMinBy || expression instanceof MaxMinByK) {
+            requireUnmarked(operands.get(1), WRONG_ORDER);
         } else if (ORDERING.contains(expression.getClass())) {
-            operands.forEach(this::requireUnmarked);
+            operands.forEach(operand -> requireUnmarked(operand, WRONG_ORDER));
         }
-        operands.forEach(this::requireUnorderedIn);
+        ImplicitCasts.requireNoRoundingIn(expression);
     }
 
-    private void requireUnmarked(Expression operand) {
-        sourceOf(operand).ifPresent(column -> {
+    private void requireUnmarked(Expression operand, String danger) {
+        sourceOf(operand).ifPresent(source -> {
             throw new EvenJoinException(
                     ErrorCode.UNREADABLE_COLUMN,
-                    "The column '" + column
-                            + "' looks like numbers or dates, but only text keeps all its values, and as text 10 is less than 9.",
-                    "Give its type, as in --left-option 'schema=" + column
-                            + " DECIMAL(18, 2)', or STRING to order it as text. A placeholder needs nullValue=NA.");
+                    "The column '%s' looks like numbers or dates, but was read as text, and %s."
+                            .formatted(source.column(), danger),
+                    source.remedy());
         });
     }
 }

@@ -2,15 +2,19 @@ package io.evenjoin.cli.table;
 
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import io.evenjoin.cli.schema.NumbersAsText;
+import io.evenjoin.cli.schema.TextValues;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.table.PartitionColumn;
+import io.evenjoin.storage.table.PartitionType;
 import io.evenjoin.storage.table.TableFiles;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -24,12 +28,22 @@ import org.apache.spark.sql.types.StructType;
 
 /** Builds Spark's partition spec from a table's folder names, so that Spark does not infer types of its own. */
 final class PartitionSpecs {
+    /**
+     * The shapes of names that are padded to be ordered as text, with 0 for each digit: one number, as in {@code
+     * bucket=007}, or a time from its year down, as in {@code hour=2027-01-05-09}.
+     */
+    private static final Pattern SORTABLE =
+            Pattern.compile("\\p{L}[\\p{L}_-]*0+|0+|0000(0000)?([-_T :][QW]?0+)+(\\.0+)?Z?");
+
     private PartitionSpecs() {}
 
     /** @param stored the files' own columns. If they repeat a partition column, as Polars's do, that gives its type. */
     static PartitionSpec of(TableFiles table, StructType stored) {
-        StructField[] columns = table.partitionColumns().stream()
-                .map(column -> field(column, stored))
+        List<PartitionColumn> found = table.partitionColumns();
+        StructField[] columns = IntStream.range(0, found.size())
+                .mapToObj(level -> ColumnNames.find(found.get(level).name(), List.of(stored.names()))
+                        .map(stored::apply)
+                        .orElseGet(() -> inferred(found.get(level), level, table)))
                 .toArray(StructField[]::new);
         if (columns.length == 0) {
             return PartitionSpec.emptySpec();
@@ -44,11 +58,25 @@ final class PartitionSpecs {
                 asScala(new ArrayList<>(partitions.values())).toSeq());
     }
 
-    private static StructField field(PartitionColumn column, StructType stored) {
-        return ColumnNames.find(column.name(), List.of(stored.names()))
-                .map(stored::apply)
-                .orElseGet(() -> DataTypes.createStructField(
-                        column.name(), DataType.fromDDL(column.type().name()), true));
+    private static StructField inferred(PartitionColumn column, int level, TableFiles table) {
+        DataType type = DataType.fromDDL(column.type().name());
+        return column.type() == PartitionType.STRING && mayBeMisordered(level, table)
+                ? NumbersAsText.undeclarable(column.name(), type, List.of())
+                : DataTypes.createStructField(column.name(), type, true);
+    }
+
+    private static boolean mayBeMisordered(int level, TableFiles table) {
+        List<String> values = table.firstInEachFolder().stream()
+                .flatMap(file -> PartitionColumn.valueIn(table.foldersOf(file).get(level)).stream())
+                .toList();
+        TextValues texts = new TextValues();
+        values.forEach(texts::add);
+        List<String> shapes = values.stream()
+                .map(value -> value.replaceAll("\\d", "0"))
+                .distinct()
+                .toList();
+        return texts.mayBeNumbers()
+                && !(shapes.size() == 1 && SORTABLE.matcher(shapes.get(0)).matches());
     }
 
     private static PartitionPath partition(Path folder, List<String> names, StructField[] columns) {

@@ -1,6 +1,7 @@
 package io.evenjoin.cli.text;
 
 import io.evenjoin.cli.schema.NumbersAsText;
+import io.evenjoin.cli.schema.TextValues;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Optional;
@@ -22,20 +23,14 @@ final class CsvColumn {
             "(?<day>(?!0000)\\d{4}-\\d\\d-\\d\\d)"
                     + "(?<time>[T ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,6}0{0,3})?(?<zone>Z|[-+](0\\d|1[0-4])(:[0-5]\\d)?)?)?");
 
-    private static final Pattern LIKE_A_NUMBER =
-            Pattern.compile(" *[-+]?\\p{Sc}?\\.?\\d[\\d.,/]*([eE][-+]?\\d+)? *[%\\p{Sc}]?");
-
-    private static final Pattern PLACEHOLDER =
-            Pattern.compile("(?i) *(#[A-Z/0]+[!?]?|N/?A|NULL|None|NaN|-?Inf(inity)?|\\\\N|[-.?])?");
+    private static final DataType USUAL_NUMBER = DataTypes.createDecimalType(18, 2);
 
     private final Matcher number = NUMBER.matcher("");
     private final NumberRange numbers = new NumberRange();
+    private final TextValues texts = new TextValues();
 
     /** DOUBLE stands for any number. */
     private DataType kind = DataTypes.NullType;
-
-    private boolean hasFigures;
-    private boolean hasWords;
 
     /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
     static DataType timeType(String value) {
@@ -50,33 +45,37 @@ final class CsvColumn {
     }
 
     void add(String value) {
-        if (kind instanceof StringType && hasWords) {
+        texts.add(value);
+        if (kind instanceof StringType) {
             return;
         }
         if (isWholeNumber(value) || number.reset(value).matches()) {
             numbers.add(value);
-            hasFigures = true;
             include(DataTypes.DoubleType);
         } else {
             include(timeType(value));
-            if (!hasWords && !PLACEHOLDER.matcher(value).matches()) {
-                hasWords = !LIKE_A_NUMBER.matcher(value).matches();
-                hasFigures |= !hasWords;
-            }
         }
     }
 
     void add(CsvColumn other) {
         numbers.add(other.numbers);
         include(other.kind);
-        hasFigures |= other.hasFigures;
-        hasWords |= other.hasWords;
+        texts.add(other.texts);
     }
 
     StructField field(String name) {
-        return type() instanceof StringType && hasFigures && !hasWords
-                ? NumbersAsText.field(name)
-                : DataTypes.createStructField(name, type(), true);
+        return type() instanceof StringType ? fieldOfText(name) : DataTypes.createStructField(name, type(), true);
+    }
+
+    /** The column as text, whatever type would keep its values. */
+    StructField fieldOfText(String name) {
+        return mayBeNumbers()
+                ? NumbersAsText.field(name, type() instanceof StringType ? USUAL_NUMBER : type())
+                : DataTypes.createStructField(name, DataTypes.StringType, true);
+    }
+
+    boolean mayBeNumbers() {
+        return texts.mayBeNumbers();
     }
 
     private DataType type() {

@@ -4,43 +4,95 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.table.InputText;
+import io.evenjoin.storage.table.TableFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
-/** Completes a CSV's options by its first line. Where that allows two readings, the user must choose. */
+/** Completes a CSV's options by the first line of each file. Where that allows two readings, the user must choose. */
 final class CsvDialect {
     private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
-    private static final String EXCELS_HINT = "sep=";
+    static final String EXCELS_HINT = "sep=";
 
     private static final int MOST_TITLE_LINES = 100;
 
+    private record OfFile(Path file, ReadOptions options) {
+        void requireSameIn(OfFile other) {
+            if (options.skippedLines() < other.options.skippedLines()) {
+                other.requireSameIn(this);
+            } else if (options.skippedLines() > other.options.skippedLines()) {
+                throw new EvenJoinException(
+                        ErrorCode.MALFORMED_INPUT,
+                        file + " begins with a line such as sep=; and " + other.file + " does not.",
+                        "Give that line to all the table's files, or to none.");
+            } else if (!options.equals(other.options)) {
+                throw ambiguous(
+                        other.file,
+                        "has another separator than that of " + file + ".",
+                        "Give all the table's files the same header and separator.");
+            }
+        }
+    }
+
     private CsvDialect() {}
 
-    /** The options, with {@code sep}, {@code quote} and {@code escape} among them. */
-    static ReadOptions complete(ReadOptions given, Path file, Configuration hadoop) throws IOException {
-        String quote = character(given, "quote", "\"");
-        ReadOptions options = given.with(Map.of("quote", quote, "escape", character(given, "escape", quote)));
-        List<String> lines;
+    /**
+     * The options, with {@code sep}, {@code quote} and {@code escape} among them. Each file must give the same. The last two
+     * are empty if no field is quoted.
+     */
+    static ReadOptions complete(ReadOptions given, TableFiles table, Configuration hadoop) throws IOException {
+        boolean isUnquoted = given.find("quote").filter(String::isEmpty).isPresent();
+        String quote = isUnquoted ? "" : character(given, "quote", "\"");
+        if (isUnquoted && given.find("escape").isPresent()) {
+            throw given.invalid("escape", "it only together with a quote");
+        }
+        ReadOptions options =
+                given.with(Map.of("quote", quote, "escape", isUnquoted ? "" : character(given, "escape", quote)));
+        List<OfFile> dialects = TextErrors.readAll(table, given.encoding(), file -> {
+                    List<String> lines = firstLines(file, options, hadoop);
+                    return lines.isEmpty()
+                            ? Optional.<OfFile>empty()
+                            : Optional.of(new OfFile(file, complete(options, lines, file)));
+                })
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (dialects.isEmpty()) {
+            return complete(options, List.of(""), table.root());
+        }
+        dialects.forEach(dialects.get(0)::requireSameIn);
+        return dialects.get(0).options();
+    }
+
+    /** Quoted fields are blotted out, since they may hold any separator. */
+    private static List<String> firstLines(Path file, ReadOptions options, Configuration hadoop) throws IOException {
+        String quote = options.find("quote").orElseThrow();
+        Pattern quoted = Pattern.compile(Pattern.quote(quote) + ".*?" + Pattern.quote(quote));
         try (BufferedReader text = InputText.open(file, options, hadoop)) {
-            lines = text.lines()
+            return text.lines()
                     .filter(each -> !each.isBlank())
                     .limit(MOST_TITLE_LINES)
-                    .map(each -> each.replaceAll(Pattern.quote(quote) + ".*?" + Pattern.quote(quote), "_"))
+                    .map(each -> quote.isEmpty() ? each : quoted.matcher(each).replaceAll("_"))
                     .toList();
         }
-        String line = lines.isEmpty() ? "" : lines.get(0);
-        if (line.matches(EXCELS_HINT + ".")) {
-            options = options.with(Map.of("skipRows", String.valueOf(options.skippedLines() + 1)));
-        }
+    }
+
+    private static ReadOptions complete(ReadOptions given, List<String> lines, Path file) {
+        String line = lines.get(0);
+        boolean isHint = line.matches(EXCELS_HINT + ".");
+        ReadOptions options = isHint ? given.with(Map.of("skipRows", String.valueOf(given.skippedLines() + 1))) : given;
         String separator = given.find("sep")
                 .map(text -> text.replace("\\t", "\t"))
-                .orElseGet(() -> separatorIn(line, lines, file));
-        if (!separator.matches("[^\\\\\r\n]+") || separator.contains(quote)) {
+                .orElseGet(() -> isHint ? line.substring(EXCELS_HINT.length()) : separatorIn(line, lines, file));
+        if (!separator.matches("[^\\\\\r\n]+")
+                || StringUtils.containsAny(
+                        separator, given.find("quote").orElseThrow().toCharArray())) {
             throw given.invalid("sep", "one such as ';' or '\\t'");
         }
         List<String> fields = List.of(line.split(Pattern.quote(separator), -1));

@@ -68,7 +68,9 @@ final class CsvFormat extends CSVFileFormat {
         boolean isBlank = true;
         for (String field : record) {
             if (field != null
-                    && (field.isEmpty() || field.contains(quote) || StringUtils.containsAny(field, LOST_BY_SPARK))) {
+                    && (field.isEmpty()
+                            || (!quote.isEmpty() && field.contains(quote))
+                            || StringUtils.containsAny(field, LOST_BY_SPARK))) {
                 return false;
             }
             isBlank = isBlank && StringUtils.trimToNull(field) == null;

@@ -11,6 +11,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.csv.QuoteMode;
+import org.apache.commons.lang3.CharUtils;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -23,6 +24,7 @@ final class CsvRecords implements Closeable {
     private final boolean trims;
     private int width;
     private long line;
+    private boolean hasSkippedBlanks;
 
     CsvRecords(Path file, ReadOptions options, Configuration hadoop) throws IOException {
         this(InputText.open(file, options, hadoop), options, 0);
@@ -30,20 +32,21 @@ final class CsvRecords implements Closeable {
 
     /** @param width how many fields the record before this text has, or 0 at the start of a file */
     CsvRecords(BufferedReader text, ReadOptions options, int width) throws IOException {
-        this.width = width;
+        this.width = width == 0 && !options.flag("header", true) ? 1 : width;
         String separator = options.find("sep").orElseThrow();
-        char quote = options.find("quote").orElseThrow().charAt(0);
-        char escape = options.find("escape").orElseThrow().charAt(0);
+        String quote = options.find("quote").orElseThrow();
+        String escape = options.find("escape").orElseThrow();
         skippedLines = options.skippedLines();
         trims = options.flag("trim", false);
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setDelimiter(separator)
-                .setQuote(quote)
+                .setQuote(CharUtils.toCharacterObject(quote))
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .setIgnoreSurroundingSpaces(trims)
                 .get();
-        parser = format.parse(escape == quote ? text : new DoubledQuotes(text, separator, quote, escape));
+        parser = format.parse(
+                escape.equals(quote) ? text : new DoubledQuotes(text, separator, quote.charAt(0), escape.charAt(0)));
         records = parser.iterator();
     }
 
@@ -51,14 +54,17 @@ final class CsvRecords implements Closeable {
     String[] next() {
         for (line = nextLine(); records.hasNext(); line = nextLine()) {
             String[] fields = records.next().values();
+            // Blanks alone are a value only in a table of one column.
+            boolean isOfBlanks = width != 1 && StringUtils.isNotEmpty(fields[0]) && fields[0].isBlank();
+            if (fields.length == 1 && (fields[0] == null || isOfBlanks)) {
+                hasSkippedBlanks |= isOfBlanks;
+                continue;
+            }
             if (trims) {
                 Arrays.setAll(fields, i -> StringUtils.defaultIfEmpty(StringUtils.strip(fields[i], " \t"), null));
             }
-            // Blanks alone are a value only in a table of one column.
-            if (fields.length > 1 || (width == 1 ? fields[0] != null : StringUtils.isNotBlank(fields[0]))) {
-                width = fields.length;
-                return fields;
-            }
+            width = fields.length;
+            return fields;
         }
         return null;
     }
@@ -66,6 +72,11 @@ final class CsvRecords implements Closeable {
     /** The line on which the latest record starts. */
     long line() {
         return line;
+    }
+
+    /** Whether it has skipped a line that is not quite empty, which Spark might take for a row. */
+    boolean hasSkippedBlanks() {
+        return hasSkippedBlanks;
     }
 
     @Override

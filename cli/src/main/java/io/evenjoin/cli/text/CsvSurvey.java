@@ -14,7 +14,6 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +42,7 @@ public final class CsvSurvey {
 
     private final Path file;
     private final ReadOptions options;
+    private final CsvRowCheck rows;
     private final DeclaredTypes declared;
     private final List<String> names = new ArrayList<>();
     private final List<CsvColumn> columns = new ArrayList<>();
@@ -51,9 +51,10 @@ public final class CsvSurvey {
     private final String quote;
     private boolean isPlain;
 
-    private CsvSurvey(Path file, ReadOptions options, DeclaredTypes declared) {
+    private CsvSurvey(Path file, ReadOptions options, CsvRowCheck rows, DeclaredTypes declared) {
         this.file = file;
         this.options = options;
+        this.rows = rows;
         this.declared = declared;
         nullValue = options.find("nullValue").orElse("");
         quote = options.find("quote").orElseThrow();
@@ -61,14 +62,14 @@ public final class CsvSurvey {
     }
 
     public static TextLayout of(TableFiles table, ReadOptions given, Configuration hadoop) throws IOException {
-        ReadOptions options = TextErrors.read(
-                table.files().get(0).getPath(), given.encoding(), file -> CsvDialect.complete(given, file, hadoop));
+        ReadOptions options = CsvDialect.complete(given, table, hadoop);
+        CsvRowCheck rows = new CsvRowCheck(given, options);
         DeclaredTypes declared = new DeclaredTypes(options);
         Map<Path, CsvSurvey> large = new HashMap<>();
         long shareOfACore = table.files().stream().mapToLong(FileStatus::getLen).sum() / CORES;
         for (FileStatus file : table.files()) {
             if (file.getLen() > Math.max(RANGE_BYTES, shareOfACore) && isCutAtLines(file.getPath(), options, hadoop)) {
-                inRanges(file, options, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
+                inRanges(file, options, rows, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
             }
         }
         List<CsvSurvey> files = TextErrors.readAll(
@@ -76,7 +77,7 @@ public final class CsvSurvey {
                 options.encoding(),
                 file -> large.containsKey(file)
                         ? large.get(file)
-                        : new CsvSurvey(file, options, declared).read(hadoop));
+                        : new CsvSurvey(file, options, rows, declared).read(hadoop));
         CsvSurvey all = files.stream()
                 .filter(each -> !each.names.isEmpty())
                 .reduce(CsvSurvey::add)
@@ -110,7 +111,7 @@ public final class CsvSurvey {
      *     or else on which line the error is.
      */
     private static Optional<CsvSurvey> inRanges(
-            FileStatus file, ReadOptions options, DeclaredTypes declared, Configuration hadoop)
+            FileStatus file, ReadOptions options, CsvRowCheck rows, DeclaredTypes declared, Configuration hadoop)
             throws InterruptedIOException {
         try (CsvRecords start = new CsvRecords(file.getPath(), options, hadoop)) {
             String[] first = start.next();
@@ -120,7 +121,7 @@ public final class CsvSurvey {
             return Concurrently.map(
                             LineRange.of(file, RANGE_BYTES, hadoop),
                             CORES,
-                            range -> new CsvSurvey(range.file(), options, declared).read(range, first, hadoop))
+                            range -> new CsvSurvey(range.file(), options, rows, declared).read(range, first, hadoop))
                     .stream()
                     .reduce((earlier, later) -> {
                         earlier.isPlain &= later.isPlain;
@@ -158,6 +159,7 @@ public final class CsvSurvey {
         if (first == null) {
             return this;
         }
+        rows.requireOneRow(first, file, firstLine);
         nameColumns(first, hasHeader, firstLine);
         if (!hasHeader) {
             addRecord(first, firstLine);
@@ -166,24 +168,11 @@ public final class CsvSurvey {
     }
 
     private CsvSurvey readRest(CsvRecords records, String[] first, long firstLine) {
-        boolean hasHeader = options.flag("header", true);
         for (String[] fields = records.next(); fields != null; fields = records.next()) {
-            if (fields.length != first.length) {
-                throw TextErrors.atLine(
-                        file,
-                        records.line(),
-                        "has %d fields, but line %d has %d.".formatted(fields.length, firstLine, first.length),
-                        "Give each row all its fields, and quote those that hold the separator. " + IF_TITLED);
-            }
-            if (hasHeader && first.length > 1 && Arrays.equals(fields, first)) {
-                throw TextErrors.atLine(
-                        file,
-                        records.line(),
-                        "repeats the header.",
-                        "Delete it. To read several files as one table, give their folder.");
-            }
+            rows.requireLaterRow(fields, file, records.line(), first, firstLine);
             addRecord(fields, records.line());
         }
+        isPlain &= !records.hasSkippedBlanks();
         return this;
     }
 

@@ -2,17 +2,21 @@ package io.evenjoin.cli.text;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.evenjoin.cli.schema.NumbersAsText;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
 
 /** What one place in JSON records holds, over all of them. */
 final class JsonShape {
@@ -26,6 +30,7 @@ final class JsonShape {
 
     private final Map<Kind, String> firstSeen = new EnumMap<>(Kind.class);
     private final NumberRange numbers = new NumberRange();
+    private final CsvColumn strings = new CsvColumn();
 
     /** An object's fields, or under the empty name an array's elements. */
     private final Map<String, JsonShape> children = new LinkedHashMap<>();
@@ -61,6 +66,7 @@ final class JsonShape {
         } else if (token != JsonToken.VALUE_NULL) {
             note(token.isBoolean() ? Kind.BOOLEAN : Kind.TEXT, json, file);
             requireWholeCharacters(json, file);
+            strings.add(json.getText());
         }
     }
 
@@ -80,6 +86,7 @@ final class JsonShape {
     void add(JsonShape other) {
         other.firstSeen.forEach(firstSeen::putIfAbsent);
         numbers.add(other.numbers);
+        strings.add(other.strings);
         other.children.forEach((name, shape) -> child(name).add(shape));
     }
 
@@ -106,8 +113,36 @@ final class JsonShape {
                 .map(name -> "the field '" + name + "' in two spellings, which SQL cannot tell apart");
     }
 
-    /** The type, if there is no conflict. Parquet has no struct without fields, so that is the text {@code {}}. */
-    DataType type() {
+    /** The column, if there is no conflict. */
+    StructField field(String name) {
+        if (firstSeen.containsKey(Kind.TEXT)) {
+            return strings.fieldOfText(name);
+        }
+        return hasNumbersAsText()
+                ? NumbersAsText.undeclarable(name, type(), soundFields())
+                : DataTypes.createStructField(name, type(), true);
+    }
+
+    private boolean hasNumbersAsText() {
+        return strings.mayBeNumbers() || children.values().stream().anyMatch(JsonShape::hasNumbersAsText);
+    }
+
+    private List<String> soundFields() {
+        Map<String, Boolean> isSound = new LinkedHashMap<>();
+        descendants()
+                .forEach(field ->
+                        isSound.merge(field.getKey(), !field.getValue().hasNumbersAsText(), Boolean::logicalAnd));
+        return isSound.keySet().stream().filter(isSound::get).toList();
+    }
+
+    private Stream<Map.Entry<String, JsonShape>> descendants() {
+        return children.entrySet().stream()
+                .flatMap(child ->
+                        Stream.concat(Stream.of(child), child.getValue().descendants()));
+    }
+
+    /** Parquet has no struct without fields, so that is the text {@code {}}. */
+    private DataType type() {
         return switch (firstSeen.keySet().stream().findFirst().orElse(Kind.TEXT)) {
             case TEXT -> DataTypes.StringType;
             case NUMBER -> numbers.type().orElseThrow();

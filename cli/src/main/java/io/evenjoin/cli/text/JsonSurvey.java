@@ -114,8 +114,8 @@ public final class JsonSurvey {
                         "The column '" + name + "' has " + conflict + ".",
                         "Leave it out, as with --select. To read whole numbers beside text, give --option 'schema="
                                 + name + " STRING'."))
-                .orElseGet(() ->
-                        DataTypes.createStructField(name, declared.of(name).orElseGet(shape::type), true));
+                .or(() -> declared.of(name).map(type -> DataTypes.createStructField(name, type, true)))
+                .orElseGet(() -> shape.field(name));
     }
 
     private JsonSurvey read(JsonParser json) throws IOException {

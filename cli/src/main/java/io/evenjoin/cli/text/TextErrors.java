@@ -16,6 +16,9 @@ import org.apache.hadoop.fs.Path;
 
 /** The errors of files that are intact, but do not hold a table in the expected form. */
 final class TextErrors {
+    static final String IF_UNQUOTED =
+            "If quotes are ordinary characters in this file, give --option quote= without a value.";
+
     private TextErrors() {}
 
     static EvenJoinException atLine(Path file, long line, String problem, String remedy) {
@@ -56,7 +59,8 @@ final class TextErrors {
             return new EvenJoinException(
                     ErrorCode.MALFORMED_INPUT,
                     file + " has a quote that is not closed where its field ends: " + failure.getMessage(),
-                    "Double each quote inside a quoted field. If a backslash escapes them, as in Spark's files, give --option 'escape=\\'.",
+                    "Double each quote inside a quoted field. If a backslash escapes them, as in Spark's files, give --option 'escape=\\'. "
+                            + IF_UNQUOTED,
                     failure);
         }
         if (failure instanceof JsonProcessingException json) {

@@ -1,0 +1,80 @@
+package io.evenjoin.cli.schema;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction;
+import org.apache.spark.sql.catalyst.expressions.Alias;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.ListQuery;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.Predicate;
+import org.apache.spark.sql.catalyst.parser.CatalystSqlParser;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.StringType;
+
+/** The casts that Spark adds to a query, where its operands have different types. */
+final class ImplicitCasts {
+    private static final int DIGITS_OF_A_DOUBLE = 15;
+
+    private ImplicitCasts() {}
+
+    static boolean isOne(Cast cast) {
+        return cast.getTagValue(Cast.USER_SPECIFIED_CAST()).isEmpty() && !isCall(cast);
+    }
+
+    /** Only the query's text tells a call such as {@code int(x)} from a cast that Spark has added. */
+    private static boolean isCall(Cast cast) {
+        try {
+            return new CatalystSqlParser()
+                                    .parseExpression(cast.origin().context().fragment())
+                            instanceof UnresolvedFunction call
+                    && call.nameParts()
+                            .last()
+                            .equalsIgnoreCase(cast.dataType().sql().replaceFirst("\\(.*", ""));
+        } catch (Exception noExpression) { // Scala throws checked exceptions without declaring them.
+            return false;
+        }
+    }
+
+    /** Spark compares a decimal with text as doubles, in which different ids of 20 digits are equal. */
+    static void requireNoRoundingIn(Expression expression) {
+        if (!(expression instanceof Predicate)) {
+            return;
+        }
+        List<Expression> rounded = asJava(expression.children()).stream()
+                .flatMap(ImplicitCasts::valuesOf)
+                .filter(value -> value instanceof Cast cast && cast.dataType() instanceof DoubleType && isOne(cast))
+                .map(cast -> ((Cast) cast).child())
+                .toList();
+        if (rounded.stream().anyMatch(ImplicitCasts::isLongDecimal)
+                && rounded.stream().anyMatch(ImplicitCasts::mayBeLongText)) {
+            throw new EvenJoinException(
+                    ErrorCode.INCOMPARABLE_KEYS,
+                    expression.sql() + " would compare a decimal and text as doubles, which keep only 15 digits.",
+                    "Cast one to the other's type. For a CSV or JSON, give the type, as in --option 'schema=id STRING'.");
+        }
+    }
+
+    private static Stream<Expression> valuesOf(Expression operand) {
+        return operand instanceof ListQuery subquery
+                ? asJava(subquery.plan().expressions()).stream()
+                        .map(column -> column instanceof Alias alias ? alias.child() : column)
+                : Stream.of(operand);
+    }
+
+    private static boolean isLongDecimal(Expression value) {
+        return value.dataType() instanceof DecimalType decimal && decimal.precision() > DIGITS_OF_A_DOUBLE;
+    }
+
+    private static boolean mayBeLongText(Expression value) {
+        return value.dataType() instanceof StringType
+                && !(value instanceof Literal text
+                        && String.valueOf(text.value()).length() <= DIGITS_OF_A_DOUBLE);
+    }
+}

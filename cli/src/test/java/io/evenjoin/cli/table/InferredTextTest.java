@@ -1,0 +1,134 @@
+package io.evenjoin.cli.table;
+
+import static io.evenjoin.core.error.ErrorCode.INCOMPARABLE_KEYS;
+import static io.evenjoin.core.error.ErrorCode.UNREADABLE_COLUMN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Text that may be numbers or times is neither ordered nor converted until the user says what it is. */
+class InferredTextTest extends InputTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "1/5/2027 9:05\n1/5/2027 10:15",
+                "2027-01-05 9:05:00\n2027-01-05 10:15:00",
+                "9:05\n10:15",
+                "9:05 AM\npending",
+                "2027-01-05 10:15:00\nNULL",
+                "5 September 2027\nN/A",
+                "1 234\n(12.50)",
+                "9 kg\n10 kg",
+                "unknown\n9\n10"
+            })
+    void isNotOrdered(String values) throws IOException {
+        for (Path file :
+                List.of(save("t.csv", "v\n" + values), save("t.json", values.replaceAll(".+", "{\"v\": \"$0\"}")))) {
+            assertRefused(() -> rows(read(file).sort("v")), UNREADABLE_COLUMN, "'v' looks like numbers.*'schema=v ");
+            assertThat(rows(read(file, "schema=v STRING").sort("v"))).isEqualTo(rows(read(file)));
+        }
+    }
+
+    @Test
+    void namesAreOrdered() throws IOException {
+        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\n7-Eleven\n")).selectExpr("max(v)")))
+                .isEqualTo("[Acme]");
+    }
+
+    @Test
+    void theErrorShowsTheTypeOfIsoTimes() throws IOException {
+        Path file = save("t.json", "{\"shown at\": \"2027-01-05T09:05:00Z\"}");
+
+        assertRefused(() -> rows(read(file).sort("shown at")), UNREADABLE_COLUMN, "'schema=`shown at` TIMESTAMP'");
+        assertThat(rows(read(file, "schema=`shown at` TIMESTAMP").sort("shown at")))
+                .isEqualTo("[2027-01-05T09:05:00Z]");
+    }
+
+    @Test
+    void aNestedStringNeedsACast() throws IOException {
+        Dataset<Row> table = read(save("t.json", """
+                {"item": {"name": "a", "price": "9.50", "sizes": [{"cm": "9"}]}}
+                {"item": {"name": "b", "price": "10.50"}}"""));
+
+        for (String value : List.of("item.price", "item.sizes[0].cm", "item.sizes.cm[0]", "item")) {
+            assertRefused(() -> rows(table.selectExpr("max(" + value + ")")), UNREADABLE_COLUMN, "'item.*CAST");
+        }
+        assertThat(rows(table.selectExpr(
+                        "max(item.name)", "max(CAST(item.price AS DOUBLE))", "max(CAST(item.price AS STRING))")))
+                .isEqualTo("[b,10.5,9.50]");
+    }
+
+    @Test
+    void foldersAreOrderedOnlyIfTheirDatesArePadded() throws IOException {
+        save("month=2027-01/d=2027-1-9/t.csv", "k\n1\n");
+        save("month=2027-01/d=2027-1-10/t.csv", "k\n2\n");
+        Dataset<Row> table = read(folder);
+
+        assertRefused(() -> rows(table.where("d > '2027-1-9'")), UNREADABLE_COLUMN, "'d' looks like.*CAST");
+        assertThat(rows(table.where("month >= '2027-01' AND date(d) > '2027-1-9'")
+                        .select("k")))
+                .isEqualTo("[2]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT 1 FROM texts JOIN numbers USING (id)",
+                "SELECT 1 FROM texts t, numbers n WHERE t.id BETWEEN n.id AND n.id",
+                "SELECT 1 FROM range(9) WHERE id IN (SELECT id FROM texts)",
+                "SELECT id FROM texts UNION SELECT id FROM numbers",
+                "SELECT sum(id) FROM texts",
+                "SELECT max_by(1, id, 1) FROM texts"
+            })
+    void isNotConvertedUnasked(String query) throws IOException {
+        makeTablesOfLongIds("");
+
+        assertRefused(() -> rows(spark.sql(query)), UNREADABLE_COLUMN, "'id' looks like numbers.*schema=id");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "JOIN texts USING (id)",
+                "WHERE id = '89014103211118510701'",
+                "WHERE id BETWEEN '89014103211118510701' AND '89014103211118510701'",
+                "WHERE id IN ('89014103211118510701', '1')",
+                "WHERE id IN (SELECT id FROM texts)"
+            })
+    void longNumbersAreNotRoundedToMeetAnyText(String clause) throws IOException {
+        makeTablesOfLongIds("schema=id STRING");
+
+        assertRefused(() -> rows(spark.sql("SELECT 1 FROM numbers " + clause)), INCOMPARABLE_KEYS, "as doubles");
+    }
+
+    @Test
+    void isConvertedWhenAsked() throws IOException {
+        makeTablesOfLongIds("");
+
+        assertThat(rows(spark.sql(
+                        "SELECT count(*) FROM texts t JOIN numbers n ON t.id::DECIMAL(20) = n.id AND n.id > '5'")))
+                .isEqualTo("[2]");
+        assertThat(rows(read(save("t.csv", "n,d,t\n007,2027-1-5,1/5/2027 9:05\n"))
+                        .selectExpr(
+                                "int(n)",
+                                "try_cast(n AS INT)",
+                                "to_number(n, '000')",
+                                "to_date(d)",
+                                "try_to_timestamp(d)",
+                                "to_timestamp_ntz(t, 'M/d/yyyy H:mm')")))
+                .isEqualTo("[7,7,7,2027-01-05,2027-01-05T00:00:00Z,2027-01-05T09:05]");
+    }
+
+    private void makeTablesOfLongIds(String optionOfTexts) throws IOException {
+        String ids = "id\n89014103211118510701\n89014103211118510702\n";
+        read(save("numbers.csv", ids)).createOrReplaceTempView("numbers");
+        read(save("texts.csv", ids + "007\n"), optionOfTexts).createOrReplaceTempView("texts");
+    }
+}

@@ -1,0 +1,23 @@
+# When text may be numbers or times
+
+**The problem.** A column of a CSV is text unless another type keeps every value. A job that orders such text, or lets Spark convert it, pairs the wrong rows without an error, and `verify` shares the types.
+An independent test showed it for [times and JSON strings](bug-03-f02-times-ordered-as-text.md) and for [long ids](bug-03-f04-long-ids-as-doubles.md).
+
+| which text needs a declared type | what it misses | what it refuses needlessly |
+| --- | --- | --- |
+| known spellings of numbers, as in 0.3.0 | `9:05`, `1 234`, `(12.50)`, and any column with one word | little |
+| all inferred text | nothing | `ORDER BY country` |
+| any value has a digit | nothing | `ORDER BY company`, for one `3M` |
+| all values but the placeholders have a digit | `9` and `10` beside `unknown` | codes such as `A1` |
+| **that, or one value has more digits than letters** | `9 kg` beside `unknown` | also titles, for one `1984` |
+
+The options were judged by these examples, and not on a corpus. The last needs no list of spellings, and its list of placeholders matters only for values that are mostly letters.
+
+**JSON's ISO times** order rightly as text only if both sides have one offset and one spelling. A column cannot know the other side, so they need `schema` too, and the error shows the type.
+
+**Nested strings and partition folders** cannot be given a type by `schema`, so an explicit `CAST` settles them, also one to `STRING`. Folders that are padded to one width were named to be ordered, and `month >= '2027-01'` is their ordinary use, so they are exempt.
+
+**Wrong guesses.**
+
+- Refusing implicit casts of marked text seemed enough for long ids. But the error advises `STRING`, and with it Spark again compares as doubles. The comparison itself is now refused.
+- The check of `join` ran on a plan whose functions had been replaced. There `to_date(text)` is a cast that looks implicit, so the check now runs before that.
