@@ -7,7 +7,7 @@ import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.guard.GuardRules
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, RestateUuidFilters, StagedTableStrategy}
 import io.evenjoin.spark.operator.OperatorRules
-import io.evenjoin.spark.plan.{AddInFixedPoint, PlanRules, UnlessOff}
+import io.evenjoin.spark.plan.{AddInFixedPoint, CheckStoredSums, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.RerunRules
 import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
@@ -26,6 +26,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   analyzer     ResolveHints                            Spark drops unknown hints afterwards.
  *      |         RestorePaths, RelistFolders             A DataFrame keeps the listing that its analysis has made,
  *      |         ReadWholeCommits.checkNewListings       so that is repaired first, and then checked.
+ *      |         KeepReadResults, CheckStoredSums        Nothing has been deleted yet, and no stream has started.
  *      v
  *   normalizer   KeepJoinUnderWrite.Before,              The optimizer would move a semi join away from its write,
  *      |         SparksAsOfJoin                          and turn an as-of join into a subquery.
@@ -92,6 +93,7 @@ private object EvenJoinRules {
     AsOfRules.plan(extensions)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
+    extensions.injectColumnar(_ => CheckStoredSums)
     extensions.injectColumnar(_ => AddInFixedPoint)
     RerunRules.checkRows(extensions)
     RerunRules.fillCaches(extensions)

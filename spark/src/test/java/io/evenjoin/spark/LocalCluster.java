@@ -20,36 +20,25 @@ import scala.Option;
  */
 public final class LocalCluster implements AutoCloseable {
     private final List<RpcEnv> daemons = new ArrayList<>();
+    private final SparkConf conf = new SparkConf().set("spark.master.rest.enabled", "false");
+    private final String work;
     private final SparkSession spark;
 
     /** Returns once the executors are up, unless they are dynamic. Spark's own settings are its defaults, but for the given ones. */
     public LocalCluster(int workers, Map<String, Object> settings) throws IOException, InterruptedException {
         Path home = Path.of(System.getenv("SPARK_HOME"));
         Files.createDirectories(home.resolve("jars"));
-        SparkConf conf = new SparkConf().set("spark.master.rest.enabled", "false");
         settings.forEach((key, value) -> conf.set(key, value.toString()));
         conf.remove("spark.shuffle.service.enabled");
         daemons.add(
                 Master$.MODULE$.startRpcEnvAndEndpoint("127.0.0.1", 0, 0, conf)._1());
-        String[] master = {daemons.get(0).address().toSparkURL()};
-        String work = Files.createTempDirectory(home, "work").toString();
+        String master = daemons.get(0).address().toSparkURL();
+        work = Files.createTempDirectory(home, "work").toString();
         for (int worker = 1; worker <= workers; worker++) {
-            daemons.add(
-                    0,
-                    Worker$.MODULE$.startRpcEnvAndEndpoint(
-                            "127.0.0." + (worker + 1),
-                            0,
-                            0,
-                            1,
-                            1024,
-                            master,
-                            work,
-                            Option.apply(worker),
-                            conf,
-                            Option.empty()));
+            addWorker();
         }
         spark = SparkSession.builder()
-                .master(master[0])
+                .master(master)
                 .config("spark.log.level", "ERROR")
                 .config("spark.executor.extraClassPath", System.getProperty("java.class.path"))
                 .config("spark.executor.extraJavaOptions", "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC")
@@ -64,6 +53,24 @@ public final class LocalCluster implements AutoCloseable {
 
     public SparkSession spark() {
         return spark;
+    }
+
+    public void addWorker() {
+        int worker = daemons.size();
+        String[] master = {daemons.get(worker - 1).address().toSparkURL()};
+        daemons.add(
+                0,
+                Worker$.MODULE$.startRpcEnvAndEndpoint(
+                        "127.0.0." + (worker + 1),
+                        0,
+                        0,
+                        1,
+                        1024,
+                        master,
+                        work,
+                        Option.apply(worker),
+                        conf,
+                        Option.empty()));
     }
 
     public void awaitExecutors(int count) throws InterruptedException {

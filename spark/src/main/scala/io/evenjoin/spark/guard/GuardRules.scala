@@ -1,5 +1,6 @@
 package io.evenjoin.spark.guard
 
+import io.evenjoin.spark.packed.KeepReadResults
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The rules that guard readers. `EvenJoinRules` says when they run. */
@@ -9,6 +10,7 @@ private[spark] object GuardRules {
     extensions.injectPostHocResolutionRule(new RestorePaths(_))
     extensions.injectPostHocResolutionRule(new RelistFolders(_))
     extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)
+    extensions.injectCheckRule(new KeepReadResults(_))
     extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
     extensions.injectPreCBORule(new RestoreTables(_))
     extensions.injectPreCBORule(new ReadWholeCommits(_))

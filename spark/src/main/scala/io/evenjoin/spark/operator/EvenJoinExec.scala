@@ -216,11 +216,16 @@ object EvenJoinExec {
     })
     val shared = TagSharedSides.keysOf(join)
     if (TagSharedSides.hasSharedSide(join)) JoinPolicy.keep(join, reason)
-    val operator = EvenJoinExec(
-      JoinTypes.of(join.joinType).get, join.condition.get, planned(join.left, shared.left), planned(join.right, shared.right))
+    val operator = over(join, join.condition.get, planned(join.left, shared.left), planned(join.right, shared.right))
     operator.setLogicalLink(join)
     operator.setTagValue(Reason, reason)
     JoinPolicy.everyPairNotice(join).foreach(operator.setTagValue(EveryPair, _))
+    operator
+  }
+
+  /** The operator for a join whose sides are planned. Each evaluation of that join is planned for the same cluster. */
+  private[operator] def over(join: Join, condition: Expression, left: SparkPlan, right: SparkPlan): EvenJoinExec = {
+    val operator = EvenJoinExec(JoinTypes.of(join.joinType).get, condition, left, right)
     operator.setTagValue(Fingerprint, JoinPolicy.fingerprint(join))
     operator
   }

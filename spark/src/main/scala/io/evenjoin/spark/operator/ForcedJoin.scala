@@ -31,8 +31,7 @@ object ForcedJoin extends AliasHelper {
   private def plan(spark: ClassicSession, join: Join, projections: LogicalPlan): ProjectedJoin = {
     val needed = join.references ++ projections.outputSet ++ AttributeSet(projections.flatMap(_.references.toSeq))
     def planned(side: LogicalPlan) = plannedAlone(spark, Project(side.output.filter(needed.contains), side))
-    def operator =
-      EvenJoinExec(JoinTypes.of(join.joinType).get, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
+    def operator = EvenJoinExec.over(join, optimizedAlone(spark, join.condition.get), planned(join.left), planned(join.right))
     def physical(plan: LogicalPlan): SparkPlan = plan match {
       case Project(list, child) => ProjectExec(list, physical(child))
       case Filter(condition, child) => FilterExec(condition, physical(child))

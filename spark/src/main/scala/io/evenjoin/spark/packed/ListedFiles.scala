@@ -5,7 +5,7 @@ import java.util.Optional
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.storage.parquet.DataFile
+import io.evenjoin.storage.commit.FileKind
 import io.evenjoin.storage.scan.{Footer, InputFile, InputParquetFile}
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
@@ -20,11 +20,11 @@ import org.apache.spark.sql.types.StructType
  * A file index of exactly the Parquet files that a manifest lists. Spark's own listing would skip
  * their names.
  */
-private final case class ListedFiles(files: Seq[FileStatus], rows: Seq[Long]) extends FileIndex {
-  def relation(spark: SparkSession, hadoop: Configuration): HadoopFsRelation = {
+private final case class ListedFiles(result: ResultFolder, files: Seq[FileStatus], rows: Seq[Long]) extends FileIndex {
+  def relation(spark: SparkSession): HadoopFsRelation = {
     val format = new ParquetFileFormat
     val schema = format.inferSchema(spark, Map.empty, files.take(1)).get
-    files.zip(rows).asJava.parallelStream.forEach(file => ListedFiles.requireAsListed(hadoop, file._1, file._2, schema))
+    files.zip(rows).asJava.parallelStream.forEach(file => ListedFiles.requireAsListed(result.hadoop, file._1, file._2, schema))
     // A file that cannot be read must fail the query, whatever the session says: without it, the rows are not the join.
     val strict = Map(
       "ignoreMissingFiles" -> "false",
@@ -33,28 +33,24 @@ private final case class ListedFiles(files: Seq[FileStatus], rows: Seq[Long]) ex
     HadoopFsRelation(this, partitionSchema, schema, None, format, strict)(spark)
   }
 
-  override def listFiles(partitionFilters: Seq[Expression], dataFilters: Seq[Expression]): Seq[PartitionDirectory] =
-    Seq(PartitionDirectory(InternalRow.empty, files.toArray))
+  /** Each scan checks the folder again, so there is nothing to refresh. */
+  override def listFiles(partitionFilters: Seq[Expression], dataFilters: Seq[Expression]): Seq[PartitionDirectory] = {
+    val present = result.list()
+    Seq(PartitionDirectory(InternalRow.empty, files.map(file => present(file.getPath.getName)).toArray))
+  }
 
-  override def rootPaths: Seq[Path] = files.map(_.getPath)
-  override def inputFiles: Array[String] = rootPaths.map(_.toUri.toString).toArray
+  /** Spark looks here for the folders that a query reads. It inserts into no relation that has several paths. */
+  override def rootPaths: Seq[Path] = result.path +: files.map(_.getPath)
+  override def inputFiles: Array[String] = files.map(_.getPath.toUri.toString).toArray
   override def sizeInBytes: Long = files.map(_.getLen).sum
   override def partitionSchema: StructType = new StructType
   override def refresh(): Unit = ()
 }
 
 private object ListedFiles {
-  def apply(hadoop: Configuration, folder: Path, listed: java.util.List[DataFile]): ListedFiles = {
-    val present = folder.getFileSystem(hadoop).listStatus(folder).map(file => file.getPath.getName -> file).toMap
-    val files = listed.asScala.toSeq.map { file =>
-      present.get(file.name).filter(_.getLen == file.bytes).getOrElse {
-        throw new EvenJoinException(
-          ErrorCode.MISSING_INPUT,
-          s"$folder lacks the file ${file.name} of ${file.bytes} bytes that its manifest lists.",
-          "Restore the file. If the result was just overwritten, load it again.")
-      }
-    }
-    ListedFiles(files, listed.asScala.toSeq.map(_.rows))
+  def of(result: ResultFolder, kind: FileKind): ListedFiles = {
+    val (present, listed) = (result.list(), result.manifest.files(kind).asScala.toSeq)
+    ListedFiles(result, listed.map(file => present(file.name)), listed.map(_.rows))
   }
 
   /**

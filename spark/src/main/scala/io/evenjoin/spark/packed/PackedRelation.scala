@@ -3,17 +3,23 @@ package io.evenjoin.spark.packed
 import java.math.BigInteger
 
 import io.evenjoin.core.batch.{Both, Side}
+import io.evenjoin.spark.execution.ClusterSize
 import io.evenjoin.spark.operator.ForcedJoin
 import io.evenjoin.spark.plan.EvenJoinHint
 import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.shim.Sessions
+import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.packed.PackedLayout
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.{Row, SQLContext}
+import org.apache.spark.sql.{Row, SparkSession, SQLContext}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, JoinHint, LogicalPlan, Project}
+import org.apache.spark.sql.execution.ProjectExec
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.sources.{BaseRelation, CatalystScan}
 import org.apache.spark.sql.types.StructType
 
@@ -59,15 +65,30 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     Side.values.forall(side => filters.filter(reads(side)).forall(ofChunks(side, filters).contains))
 
   override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {
-    val state = flat.sparkSession.sessionState
+    // A session without the extension has not checked yet.
+    RunningStatement.analyzed(flat.sparkSession).foreach(new KeepReadResults(flat.sparkSession))
     // Spark applies all filters again. One that it alone can evaluate may guard those after it.
     val (first, later) = filters.span(PackedRelation.canPush)
     val pushed = first ++ later.filter(Infallible(_))
-    def execution(plan: LogicalPlan) = state.executePlan(Project(columns, plan))
-    val rows = new LazyRdd[InternalRow](
-      sqlContext.sparkContext,
-      () => execution(flatRows(columns, pushed)).toRdd ++ ForcedJoin.of(execution(products(columns, pushed))).plan.execute())
-    rows.asInstanceOf[RDD[Row]]
+    new LazyRdd[InternalRow](sqlContext.sparkContext, () => withFixedSplits.expanded(flat.sparkSession, columns, pushed)).asInstanceOf[RDD[Row]]
+  }
+
+  /**
+   * A source cannot see whether a sample or an id above it depends on its rows' positions, so every scan gives a row the same one.
+   * Tiles depend on the width of the rows, and so the join has all the chunks' columns.
+   */
+  private def expanded(spark: SparkSession, columns: Seq[Attribute], filters: Seq[Expression]): RDD[InternalRow] = spark.withActive {
+    val state = spark.sessionState
+    val pairs = ProjectExec(columns, ForcedJoin.of(state.executePlan(products(columns, filters))).plan)
+    state.executePlan(Project(columns, flatRows(columns, filters))).toRdd ++ pairs.execute()
+  }
+
+  /** Spark would divide the files among the cores of the moment. */
+  private def withFixedSplits: PackedRelation = {
+    val splits = flat.sparkSession.sessionState.conf.filesMinPartitionNum
+      .getOrElse(ClusterSize.firstSeen(sqlContext.sparkContext, flat.location.rootPaths).cores)
+    val spark = Sessions.withSetting(flat.sparkSession, SQLConf.FILES_MIN_PARTITION_NUM.key, splits.max(1).toString)
+    PackedRelation(flat.copy()(spark), chunks.map[HadoopFsRelation](_.copy()(spark)))(rows)
   }
 
   /** The filters to apply to a side's chunks. One that may fail must not see rows that an earlier filter would have removed. */

@@ -29,6 +29,8 @@ final case class ExactAggregate(
   /** x, and then y if there is one. */
   @transient private[plan] lazy val variables: Seq[Expression] = if (ExactAggregate.isRegression(function)) children.reverse else children
 
+  private[plan] def sparks: AggregateFunction = function.withNewChildren(children).asInstanceOf[AggregateFunction]
+
   override def dataType: DataType = DoubleType
 
   override def nullable: Boolean = true

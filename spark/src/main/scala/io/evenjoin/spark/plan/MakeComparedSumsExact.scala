@@ -1,58 +1,101 @@
 package io.evenjoin.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, UNION, WINDOW}
+import scala.annotation.tailrec
 
 /**
  * Finds a sum of doubles that a query with a join compares with another use of itself, and makes each use an
  * [[ExactAggregate]]. No order of fetches would be enough: uses that read other columns or groups have shuffles of their
  * own, and Spark may divide their rows among tasks in other ways.
+ *
+ * An exact sum has other last digits than Spark's. So of the sums that are compared with each other, all become exact, or none.
+ *
+ * {{{
+ *   a sum must stay Spark's if it is      because
+ *   a stream's                            its state is stored, and each micro-batch is optimized anew
+ *   beside first, max_by and the like     an exact sum changes the order in which its operator merges a group's rows
+ *   equated with a column                 that may hold a sum that Spark has computed, and has cached or written
+ * }}}
  */
 object MakeComparedSumsExact extends Rule[LogicalPlan] {
 
   /** What the uses of one sum have in common, whatever the optimizer has pruned or pushed into each. The names are of tables' columns. */
   private final case class Kind(function: Class[_], arguments: Set[String], groups: Set[String])
 
-  override def apply(plan: LogicalPlan): LogicalPlan = {
-    val compared = if (LateJoins.mayJoin(plan) && plan.containsAnyPattern(AGGREGATE, WINDOW)) new Query(plan).comparedSums else Set.empty[ExprId]
-    if (compared.isEmpty) plan else plan.transformUpWithSubqueries { case node =>
-      node.transformExpressions {
-        case sum: AggregateExpression if compared(sum.resultId) =>
-          ExactAggregate.of(sum.aggregateFunction).fold(sum)(exact => sum.copy(aggregateFunction = exact))
-      }
-    }
-  }
+  /** @param place the number of its operator */
+  private final case class Use(id: ExprId, kind: Kind, operator: LogicalPlan, place: Int)
+
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (LateJoins.mayJoin(plan) && plan.containsAnyPattern(AGGREGATE, WINDOW)) new Query(plan).rewritten else plan
 
   private final class Query(plan: LogicalPlan) {
     private val lineage = new ColumnLineage(plan)
     import lineage._
 
-    /** Those that are compared, and the sums that they are computed from. */
-    def comparedSums: Set[ExprId] = {
-      // A common table that was not inlined has several uses.
-      val uses = for {
-        node <- nodes ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })
-        sum <- node.expressions.flatMap(_.collect { case each: AggregateExpression => each })
-        exact <- ExactAggregate.of(sum.aggregateFunction)
-      } yield (Kind(exact.function.getClass, columnsBehind(exact.children), columnsBehind(groupsOf(node))), sum)
-      val compared = uses.groupBy(_._1).values.map(_.map(_._2)).filter(sums => sums.size > 1 && areCompared(sums.map(_.resultId).toSet))
-      sumsBehind(compared.flatten.toSeq)
+    /** A common table that was not inlined has several uses. */
+    private val uses: Seq[Use] = for {
+      (node, place) <- (nodes ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })).zipWithIndex
+      sum <- node.expressions.flatMap(_.collect { case each: AggregateExpression => each })
+      exact <- ExactAggregate.of(sum.aggregateFunction)
+    } yield Use(sum.resultId, Kind(exact.function.getClass, columnsBehind(exact.children), columnsBehind(groupsOf(node))), node, place)
+
+    def rewritten: LogicalPlan = {
+      for (use <- uses if use.operator.isStreaming && compared.exists(_(use.id))) CheckStoredSums.tag(use.operator)
+      val (kept, changed) = comparedWithThemselves.map(withPartners).partition(_.exists(mustStay))
+      val (sparks, exact) = (kept.flatten.toSet, changed.flatten.toSet)
+      // A subquery has been optimized alone, without the comparisons that keep its sums Spark's.
+      def functionOf(sum: AggregateExpression): AggregateFunction = sum.aggregateFunction match {
+        case function: ExactAggregate if sparks(sum.resultId) => function.sparks
+        case function if exact(sum.resultId) => ExactAggregate.of(function).getOrElse(function)
+        case function => function
+      }
+      if (sparks.isEmpty && exact.isEmpty) plan else plan.transformUpWithSubqueries { case node =>
+        node.transformExpressions { case sum: AggregateExpression => sum.copy(aggregateFunction = functionOf(sum)) }
+      }
+    }
+
+    /** For each such sum, its uses. Those of one operator get their rows in one order. */
+    private lazy val comparedWithThemselves: Seq[Set[ExprId]] =
+      uses.groupBy(_.kind).values.toSeq.filter(_.map(_.place).distinct.size > 1).map(_.map(_.id).toSet).filter(areCompared)
+
+    @tailrec
+    private def withPartners(sums: Set[ExprId]): Set[ExprId] = {
+      val more = sums ++ (compared ++ comparedWithThemselves).filter(_.exists(sums)).flatten
+      if (more == sums) sums else withPartners(more)
+    }
+
+    private lazy val mustStay: Set[ExprId] =
+      uses.filter(use => use.operator.isStreaming || (use.operator.isInstanceOf[Aggregate] && TagPickedRows.picks(use.operator))).map(_.id).toSet ++
+        tests.flatMap(equated).map(_.filterNot(_.foldable).map(value => sumsBehind(Seq(value)))).filter(_.exists(_.isEmpty)).flatten.flatten
+
+    private def equated(test: Expression): Seq[Seq[Expression]] = test match {
+      case _: EqualTo | _: EqualNullSafe | _: In | _: ArrayContains => Seq(test.children)
+      case among: InSubquery => among.values.zip(among.query.plan.output).map { case (value, column) => Seq(value, column) }
+      case _ => Nil
     }
 
     private def areCompared(sums: Set[ExprId]): Boolean =
-      comparisons.exists(_.count(_.exists(sums)) > 1) || groupsOverUnions.exists(sums)
+      comparisons.exists(_.count(_.exists(sums)) > 1) || groupsOverUnions.exists(_.exists(sums))
+
+    /** The sets of sums that meet in one comparison or grouping column. */
+    private lazy val compared: Seq[Set[ExprId]] = comparisons.map(_.flatten.toSet) ++ groupsOverUnions
+
+    private lazy val tests: Seq[Expression] =
+      nodes.flatMap(_.expressions).flatMap(_.collect { case test @ (_: BinaryComparison | _: In | _: InSubquery | _: ArrayContains) => test })
 
     /** For each comparison, the sums behind each of its columns and subqueries. */
     private lazy val comparisons: Seq[Seq[Set[ExprId]]] =
-      nodes.flatMap(_.expressions).flatMap(_.collect { case test @ (_: BinaryComparison | _: In | _: InSubquery | _: ArrayContains) => test })
-        .map(_.collect { case operand @ (_: Attribute | _: SubqueryExpression) => operand }.distinct)
+      tests.map(_.collect { case operand @ (_: Attribute | _: SubqueryExpression) => operand }.distinct)
         .filter(_.size > 1).map(_.map(operand => sumsBehind(Seq(operand))))
 
-    private lazy val groupsOverUnions = sumsBehind(nodes.filter(_.containsPattern(UNION)).flatMap(groupsOf))
+    private lazy val groupsOverUnions: Seq[Set[ExprId]] =
+      nodes.filter(_.containsPattern(UNION)).flatMap(groupsOf).map(group => sumsBehind(Seq(group)))
 
-    private def sumsBehind(values: Seq[Expression]): Set[ExprId] = behind(values).collect { case sum: AggregateExpression => sum.resultId }.toSet
+    private def sumsBehind(values: Seq[Expression]): Set[ExprId] =
+      behind(values).collect { case sum: AggregateExpression if ExactAggregate.of(sum.aggregateFunction).nonEmpty => sum.resultId }.toSet
   }
 }

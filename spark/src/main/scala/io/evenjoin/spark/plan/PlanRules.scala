@@ -6,6 +6,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 private[spark] object PlanRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     extensions.injectResolutionRule(_ => ResolveHints)
+    extensions.injectCheckRule(spark => CheckStoredSums.checkSchema(spark))
     extensions.injectPreCBORule(_ => CopySubquery)
     extensions.injectPreCBORule(_ => UnlessOff(MakeComparedSumsExact))
     extensions.injectPreCBORule(_ => UnlessOff(TagDemands))

@@ -66,7 +66,7 @@ object TagPickedRows extends Rule[LogicalPlan] with PredicateHelper {
     case _ => Nil
   }
 
-  private def picks(node: LogicalPlan): Boolean = node match {
+  private[plan] def picks(node: LogicalPlan): Boolean = node match {
     case _: Aggregate | _: Window => node.expressions.exists(_.exists(picks))
     case _ => node.isInstanceOf[GlobalLimit] || node.isInstanceOf[AsOfJoin]
   }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.scan
 
+import io.evenjoin.spark.packed.PackedRelation
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.storage.scan.FooterCache
 import io.evenjoin.storage.version.FileVersions
@@ -103,8 +104,10 @@ object ScannedFiles extends PredicateHelper {
 
   /** The listing of each table of files in a plan and its subqueries. */
   def indexes(plan: LogicalPlan): Seq[FileIndex] =
-    withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }
-      .collect { case files: HadoopFsRelation => files.location }
+    withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }.collect {
+      case files: HadoopFsRelation => files.location
+      case packed: PackedRelation => packed.flat.location
+    }
 
   /** The plan as it was before adaptive execution ran parts of it. */
   def withoutStages(plan: LogicalPlan): LogicalPlan =

@@ -8,7 +8,7 @@ import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartitio
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
-import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, FileIndex, HadoopFsRelation, InMemoryFileIndex, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, FileIndex, InMemoryFileIndex, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
 import scala.util.Try
 
@@ -24,7 +24,7 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
       // A checkpoint has forgotten where its rows came from.
       case _: LogicalRDD | _: ExternalRDD[_] => true
       case cached: InMemoryRelation => mayRead(CachedPlans.of(cached))
-      case scan: LogicalRelation => Some(scan.relation).collect { case files: HadoopFsRelation => files.location }.exists(overlaps)
+      case scan: LogicalRelation => ScannedFiles.indexes(scan).exists(overlaps)
       case scan: DataSourceV2ScanRelation => mayRead(scan.relation)
       case scan: DataSourceV2Relation => Some(scan.table).collect { case files: FileTable => files.fileIndex }.exists(overlaps)
       case table: HiveTableRelation => overlaps(table.tableMeta, table.prunedPartitions)

@@ -7,7 +7,7 @@ import scala.collection.mutable
 import scala.util.Try
 
 /** Tells where paths lie, behind the mount table of a viewfs and behind local links. */
-private final class RealPaths(hadoop: => Configuration) {
+private[spark] final class RealPaths(hadoop: => Configuration) {
   private val mounted = mutable.Map.empty[Path, Path]
 
   def ofFolder(folder: Path): Path = RealPaths.withoutLinks(withoutMounts(folder))

@@ -82,6 +82,30 @@ class ResultSourceTest {
         assertThat(giant.limit(3).collectAsList()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRowHasOnePositionWhicheverColumnsAreRead(boolean packed) {
+        Path out = folder.resolve("wide-" + packed);
+        Dataset<Row> join = spark.sql("""
+                SELECT a, b, text FROM (SELECT id a, id DIV 9999 k FROM range(1500)) l
+                JOIN (SELECT id b, id DIV 9999 k, repeat(string(id), 20) text FROM range(700)) r ON l.k = r.k""");
+        Map<String, String> options = packed ? Map.of(WriteRequest.PACKED, "true") : Map.of();
+        CommittedJoin.run(join, new WriteRequest(out.toString(), false, "l", "r", options), JoinProgress.NONE);
+        Dataset<Row> sample = read(out).sample(0.001, 7);
+        Dataset<Row> numbered =
+                read(out).selectExpr("*", "monotonically_increasing_id() id").where("id % 1000 = 1");
+
+        for (Dataset<Row> rows : List.of(sample, numbered)) {
+            List<Long> whole =
+                    rows.collectAsList().stream().map(row -> row.getLong(0)).toList();
+            assertThat(rows.select("a").collectAsList())
+                    .map(row -> row.getLong(0))
+                    .isNotEmpty()
+                    .isEqualTo(whole);
+            assertThat(rows.count()).isEqualTo(whole.size());
+        }
+    }
+
     @Test
     void spreadsAProductOverItsTasks() {
         List<Row> tasks = spark.sql("SELECT count(*) FROM packed GROUP BY spark_partition_id()")

@@ -155,9 +155,45 @@ class ComparedSumsTest {
                         "0.30000000000000004 0.1");
     }
 
+    /** The first has a value in another unit, and the second more groups than an object aggregate holds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0 k, if(id = 1, 1e-9, 5D) x", "id % 300 k, double(id % 7) x"})
+    void functionsBesideASumGetTheirRowsInSparksOrder(String columns) {
+        String query = """
+                WITH c AS (SELECT k, sum(x) s, first(nullif(id, 0), true) f, last(if(id < 3, id, NULL), true) l, max_by(id, k) m
+                           FROM (SELECT id, %s FROM range(0, 3000, 1, 1)) GROUP BY k)
+                SELECT c.k, c.f, c.l, c.m FROM c JOIN c d ON c.k = d.k AND c.s >= d.s""".formatted(columns);
+
+        assertThat(TestSessions.sorted(spark.sql(query))).isNotEmpty().isEqualTo(sessions.sparksRows(query));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT k FROM a JOIN b USING (k, s) WHERE s <= (SELECT max(s) FROM a)",
+                "SELECT k FROM a JOIN stored USING (k, s) WHERE s <= (SELECT max(s) FROM a)",
+                "SELECT k FROM b WHERE s IN (SELECT s FROM a JOIN a again USING (k, s))",
+                "SELECT k FROM stored WHERE s IN (SELECT s FROM a JOIN a again USING (k, s))",
+                "SELECT k, s FROM a JOIN a again USING (k, s) UNION SELECT k, s FROM b"
+            })
+    void aSumStillEqualsAnotherOfTheSameValues(String query) {
+        String totals = "SELECT k, sum(%s) s FROM %s GROUP BY k";
+        for (String name : List.of("a", "b")) {
+            spark.range(0, 300, 1, 1)
+                    .selectExpr("id % 7 k", "id % 13 / 10D " + name)
+                    .localCheckpoint()
+                    .createOrReplaceTempView("of_" + name);
+            spark.sql(totals.formatted(name, "of_" + name)).createOrReplaceTempView(name);
+        }
+        spark.table("b").localCheckpoint().createOrReplaceTempView("stored");
+
+        assertThat(spark.sql(query).collectAsList()).hasSize(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k FROM t JOIN range(9) ON k = id GROUP BY k HAVING sum(x) > sum(least(x, 8))",
                 "SELECT a.s, b.s FROM sums a JOIN sums b USING (k) WHERE a.s > 0",
                 "SELECT k FROM sums a JOIN sums b USING (k) WHERE a.s > b.other",
                 "SELECT k FROM sums JOIN t USING (k) WHERE s > (SELECT sum(x) FROM t)"

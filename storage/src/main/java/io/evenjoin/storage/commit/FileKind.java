@@ -36,7 +36,7 @@ public enum FileKind {
         return name("*");
     }
 
-    static boolean isPacked(String name) {
+    public static boolean isPacked(String name) {
         return FLAT.matches(name) || LEFT_CHUNKS.matches(name) || RIGHT_CHUNKS.matches(name);
     }
 
