@@ -31,7 +31,8 @@ public final class ClusterCommand {
             @Mixin FolderOption folder,
             @Option(names = "--json", description = "Prints only the JSON line.") boolean json)
             throws IOException {
-        ClusterStatus status = ClusterStatus.of(ClusterFolder.open(folder.path()));
+        ClusterStatus status =
+                ClusterStatus.of(ClusterFolder.open(folder.path())).withCopiesCounted();
         Console console = Console.of(command);
         if (!json) {
             console.tell(status.toText());

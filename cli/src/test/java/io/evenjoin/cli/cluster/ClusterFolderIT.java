@@ -103,6 +103,29 @@ class ClusterFolderIT {
         assertThat(status.get("blocks_lacking_copies")).hasToString("0");
     }
 
+    /** HDFS credits a data node with its copies for 30 s after its end, or until its successor has listed its own. */
+    @Test
+    void statusCountsNoCopyOnADiskThatIsGoneOrOld() throws Exception {
+        up(2);
+        cluster.save("/old");
+        backUp(WORKER, "backup");
+        cluster.save("/new");
+        eventually("all copies", this::statusHasAllCopies);
+
+        cluster.kill(WORKER);
+        restore(WORKER, "backup");
+        assertThat(statusHasAllCopies()).isFalse();
+        Started restart = cluster.startOnCluster("cluster", "up");
+        eventually("all copies", this::statusHasAllCopies);
+
+        assertThat(workersHolding("/new")).isEqualTo(2);
+        restart.finish().succeeded();
+    }
+
+    private boolean statusHasAllCopies() {
+        return cluster.status().get("blocks_lacking_copies").asText().equals("0");
+    }
+
     @Test
     void aCopyOfTheFolderDoesNotReachTheOriginal() throws Exception {
         up(1);

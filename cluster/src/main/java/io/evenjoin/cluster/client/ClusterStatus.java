@@ -2,6 +2,7 @@ package io.evenjoin.cluster.client;
 
 import io.evenjoin.cluster.layout.Cluster;
 import io.evenjoin.cluster.layout.DaemonKind;
+import io.evenjoin.cluster.layout.Leaders;
 import io.evenjoin.cluster.layout.Leaders.Master;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.Node;
@@ -15,9 +16,17 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The state of a cluster at one moment, as seen from this machine. */
+/**
+ * The state of a cluster at one moment, as seen from this machine.
+ *
+ * @param blocksLackingCopies unknown unless {@link #withCopiesCounted} could find it out
+ */
 public record ClusterStatus(
-        Cluster cluster, Optional<Master> master, Optional<NameNode> nameNode, List<NodeStatus> nodes) {
+        Cluster cluster,
+        Optional<Master> master,
+        Optional<NameNode> nameNode,
+        List<NodeStatus> nodes,
+        Optional<Long> blocksLackingCopies) {
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
     public record NodeStatus(String name, Node node, boolean up, List<ProcessHandle> processes) {}
@@ -44,7 +53,7 @@ public record ClusterStatus(
                 .parallelStream()
                 .map(node -> new NodeStatus(node.host(), node, listens(node), List.of()))
                 .toList());
-        return new ClusterStatus(cluster, master, folder.leaders().nameNode(), nodes);
+        return new ClusterStatus(cluster, master, folder.leaders().nameNode(), nodes, Optional.empty());
     }
 
     public boolean isReady() {
@@ -59,17 +68,20 @@ public record ClusterStatus(
         return nameNode.map(NameNode::dataNodes).orElse(0);
     }
 
-    /** Unknown without a name node, and in safe mode, which may begin before the name node has counted. */
-    public Optional<Long> blocksLackingCopies() {
-        return nameNode.filter(NameNode::takesWrites).map(NameNode::blocksLackingCopies);
+    /** Takes about a second: see {@link MissingCopies#count}. */
+    public ClusterStatus withCopiesCounted() {
+        return new ClusterStatus(
+                cluster, master, nameNode, nodes, nameNode.flatMap(new MissingCopies(new Leaders(cluster))::count));
     }
 
     public String toText() {
         String headline = "%s: %d workers and %d data nodes serve.%n"
                 .formatted(isReady() ? "Ready" : "Not ready", workers(), dataNodes());
-        long lacking = blocksLackingCopies().orElse(0L);
-        if (lacking > 0) {
-            headline += "%d blocks lack a copy. Take no disk away until they have it.%n".formatted(lacking);
+        if (blocksLackingCopies.isEmpty()) {
+            headline += "Whether every block has its copies is not known now. Take no disk away.%n".formatted();
+        } else if (blocksLackingCopies.get() > 0) {
+            headline += "%d blocks lack a copy. Take no disk away until they have it.%n"
+                    .formatted(blocksLackingCopies.get());
         }
         return nodes.stream().map(this::line).collect(Collectors.joining(System.lineSeparator(), headline, ""));
     }

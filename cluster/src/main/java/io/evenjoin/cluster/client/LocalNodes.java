@@ -40,7 +40,6 @@ public record LocalNodes(ClusterFolder folder) {
             stop();
         }
         Secret.createIfMissing(secret);
-        long startNanos = System.nanoTime();
         Map<LocalNode, Process> started = new LinkedHashMap<>();
         for (LocalNode node : folder.localNodes()) {
             if (!node.folder().isClaimed()) {
@@ -49,8 +48,8 @@ public record LocalNodes(ClusterFolder folder) {
         }
         tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
         awaitAllUp(started, tell);
-        new MissingCopies(folder.leaders(), tell).await(startNanos);
-        return awaitAllUp(started, tell);
+        new MissingCopies(folder.leaders()).await(tell);
+        return awaitAllUp(started, tell).withCopiesCounted();
     }
 
     private ClusterStatus awaitAllUp(Map<LocalNode, Process> started, Consumer<String> tell) throws IOException {

@@ -31,6 +31,7 @@ final class RaisedCopies {
     private final NameNode nameNode;
     private final ClientProtocol hdfs;
     private final short copies;
+    private volatile boolean isDone;
 
     private RaisedCopies(NameNode nameNode) {
         this.nameNode = nameNode;
@@ -40,10 +41,15 @@ final class RaisedCopies {
     }
 
     /** Acts whenever this name node takes writes, until the process ends. */
-    static void watch(NameNode nameNode) {
-        DaemonThreads.named("raise-copies")
-                .newThread(new RaisedCopies(nameNode)::run)
-                .start();
+    static RaisedCopies watch(NameNode nameNode) {
+        RaisedCopies raised = new RaisedCopies(nameNode);
+        DaemonThreads.named("raise-copies").newThread(raised::run).start();
+        return raised;
+    }
+
+    /** Whether every old file has been given the cluster's number. */
+    boolean isDone() {
+        return isDone;
     }
 
     private void run() {
@@ -51,6 +57,7 @@ final class RaisedCopies {
             try {
                 if (nameNode.isActiveState() && !nameNode.isInSafeMode()) {
                     raise();
+                    isDone = true;
                 }
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             } catch (IOException | RuntimeException failure) {

@@ -50,7 +50,7 @@ public final class SoleNameNode extends NameNode {
     public static void main(String[] args) throws IOException {
         DefaultMetricsSystem.initialize("NameNode");
         NameNode nameNode = new SoleNameNode(new HdfsConfiguration());
-        RaisedCopies.watch(nameNode);
+        CopyCount.publish(nameNode, RaisedCopies.watch(nameNode));
         nameNode.join();
     }
 

@@ -32,7 +32,7 @@ public final class StandbyNameNode extends NameNode {
     public static void main(String[] args) throws IOException {
         DefaultMetricsSystem.initialize("NameNode");
         NameNode nameNode = new StandbyNameNode(new HdfsConfiguration());
-        RaisedCopies.watch(nameNode);
+        CopyCount.publish(nameNode, RaisedCopies.watch(nameNode));
         nameNode.join();
     }
 

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
-import org.apache.commons.lang3.function.Failable;
 
 /** Finds the active master and name node, and what they know of the workers. */
 public record Leaders(Cluster cluster) {
@@ -57,13 +56,7 @@ public record Leaders(Cluster cluster) {
      * @param silentDataNodes the others that it has heard from since it started
      * @param isOutdated the data nodes have blocks that are newer than all it knows, as after a restore from a backup
      */
-    public record NameNode(
-            String host,
-            int dataNodes,
-            int silentDataNodes,
-            long blocksLackingCopies,
-            boolean takesWrites,
-            boolean isOutdated) {}
+    public record NameNode(String host, int dataNodes, int silentDataNodes, boolean takesWrites, boolean isOutdated) {}
 
     public Optional<Master> master() {
         return firstOfCoordinators(host -> Optional.of(new Http(cluster).readJson(host, Port.MASTER_WEB, "/json/"))
@@ -80,26 +73,25 @@ public record Leaders(Cluster cluster) {
         });
     }
 
-    /** Whether the active name node has heard from each data node that it takes for alive, within that time. */
-    public boolean hasHeardAllWithin(Duration time) {
-        return nameNode()
-                .flatMap(active -> new Http(cluster)
-                        .json(
-                                active.host(),
-                                Port.NAME_NODE_WEB,
-                                "/jmx?get=Hadoop:service=NameNode,name=NameNodeInfo::LiveNodes"))
-                .map(Failable.asFunction(page ->
-                        AtomicFiles.JSON.readTree(page.at("/beans/0/LiveNodes").asText())))
-                .filter(live ->
-                        elements(live).allMatch(node -> node.path("lastContact").asLong() < time.toSeconds()))
-                .isPresent();
+    /** The longest silence of a data node whose copies that name node counts. Empty if it does not answer. */
+    public Optional<Duration> ageOfCopyCount(NameNode active) {
+        return copyCount(active, "AgeMillis").map(Duration::ofMillis);
+    }
+
+    /** It is only as true as {@link #ageOfCopyCount} says. */
+    public Optional<Long> blocksLackingCopies(NameNode active) {
+        return copyCount(active, "BlocksLackingCopies");
+    }
+
+    private Optional<Long> copyCount(NameNode active, String figure) {
+        return new Http(cluster)
+                .json(active.host(), Port.NAME_NODE_WEB, "/jmx?get=Hadoop:service=NameNode,name=CopyCount::" + figure)
+                .map(page -> page.at("/beans/0/" + figure))
+                .filter(JsonNode::isNumber)
+                .map(JsonNode::asLong);
     }
 
     private NameNode nameNode(String host, JsonNode status) throws IOException {
-        // The count in the other bean is up to a second old.
-        long waiting = bean(host, "ReplicatedBlocksState")
-                .path("LowRedundancyReplicatedBlocks")
-                .asLong();
         JsonNode state = bean(host, "FSNamesystemState");
         boolean takesWrites = state.path("FSState").asText().equals("Operational");
         int stale = state.path("NumStaleDataNodes").asInt();
@@ -107,7 +99,6 @@ public record Leaders(Cluster cluster) {
                 host,
                 state.path("NumLiveDataNodes").asInt() - stale,
                 state.path("NumDeadDataNodes").asInt() + stale,
-                waiting + state.path("PendingReconstructionBlocks").asLong(),
                 takesWrites,
                 !takesWrites && status.path("BytesWithFutureGenerationStamps").asLong() > 0);
     }

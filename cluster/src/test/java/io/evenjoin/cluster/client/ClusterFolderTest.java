@@ -45,6 +45,6 @@ class ClusterFolderTest {
     }
 
     private static NameNode hearing(int dataNodes, int silent) {
-        return new NameNode("a", dataNodes, silent, 0, true, false);
+        return new NameNode("a", dataNodes, silent, true, false);
     }
 }
