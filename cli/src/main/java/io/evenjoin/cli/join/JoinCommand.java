@@ -50,7 +50,7 @@ public final class JoinCommand implements Callable<Integer> {
             progress.update("start", 0);
             JoinJob prepared = session.prepare(() -> {
                 JoinJob found = job.prepare(session);
-                new OwnInput(job.definition(), found).requireNotAppliedYet(session.hadoop());
+                new OwnInput(job.definition(), found).requireNotAppliedYet();
                 return found.plannedAhead();
             });
             session.awaitWorkers(console::tell);

@@ -9,6 +9,7 @@ import io.evenjoin.iceberg.read.PinnedTable;
 import io.evenjoin.iceberg.write.SnapshotManifest;
 import io.evenjoin.iceberg.write.TableOutput;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.table.TableFiles;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -65,6 +67,11 @@ public final class IcebergCatalog {
                         .filter(Snapshot.class::isInstance)
                         .map(input -> ((Snapshot) input).table().table())
                         .toList());
+    }
+
+    /** See {@link TableOutput#committedAt}. */
+    public static Optional<String> committedAt(Output table, JobDescription job) {
+        return ((TableOutput) table).committedAt(job);
     }
 
     /** The values of the partition that a location names, as constant columns. Iceberg wants them in the files too. */

@@ -4,9 +4,12 @@ import static io.evenjoin.cli.batch.Night.all;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
+import io.evenjoin.iceberg.catalog.Tables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.Table;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,11 +57,58 @@ class OwnInputTest {
 
     @Test
     void aRunIdTellsARetryFromAJoinOfAnotherSnapshot() throws Exception {
-        for (String snapshot : List.of(snapshotAfter("k, v + w AS v"), snapshotAfter("k, v + 2 * w AS v"))) {
-            join(snapshot, "k, v + w AS v", "--run-id=monday").succeeded();
-        }
+        String first = snapshotAfter("k, v + w AS v");
+        String second = snapshotAfter("k, v + 2 * w AS v");
+        join(first, "k, v + w AS v", "--run-id=monday").succeeded();
 
+        join(second, "k, v + w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "a new --run-id");
+        assertThat(total()).isEqualTo("1800");
+        join(second, "k, v + w AS v", "--run-id=monday-2").succeeded();
         assertThat(total()).isEqualTo("3600");
+    }
+
+    @Test
+    void aRepeatIsRefusedAfterLaterSnapshotsAndTheirExpiry() {
+        join("iceberg:db.totals", "k, v + w AS v").succeeded();
+
+        table().rewriteManifests().clusterBy(file -> 0).commit();
+        join("iceberg:db.totals", "k, v + w AS v").failed(2, "AMBIGUOUS_RERUN", "twice");
+        table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        join("iceberg:db.totals", "k, v + w AS v").failed(2, "AMBIGUOUS_RERUN", "twice");
+
+        assertThat(total()).isEqualTo("900");
+    }
+
+    @Test
+    void aRetryKeepsWhatLaterRunsHaveCommitted() {
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=tuesday").succeeded();
+
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
+        assertThat(total()).isEqualTo("1800");
+        table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "monday");
+        assertThat(total()).isEqualTo("1800");
+    }
+
+    /** Version 0.3 set no property. */
+    @Test
+    void aCommitThatOnlyItsSnapshotRecordsStillCounts() {
+        join("iceberg:db.totals", "k, v + w AS v").succeeded();
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
+        table().properties().keySet().stream()
+                .filter(name -> name.startsWith("evenjoin."))
+                .forEach(name -> table().updateProperties().remove(name).commit());
+        table().rewriteManifests().clusterBy(file -> 0).commit();
+
+        join("iceberg:db.totals", "k, v + w AS v").failed(2, "AMBIGUOUS_RERUN", "twice");
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
+        assertThat(total()).isEqualTo("1800");
+    }
+
+    private Table table() {
+        return Tables.of(Path.of(catalog.replace("--catalog=", "")), new Configuration())
+                .require(Tables.identifier("db.totals"));
     }
 
     private String snapshotAfter(String columns) {

@@ -127,6 +127,10 @@ record PendingMetadata(BaseTransaction transaction, Optional<TableMetadata> base
         return transaction.currentMetadata().currentSnapshot();
     }
 
+    void setProperty(String name, String value) {
+        transaction.updateProperties().set(name, value).commit();
+    }
+
     /** Commits the metadata by one compare-and-set in the catalog. */
     void swap() {
         transaction.underlyingOps().commit(base.orElse(null), transaction.currentMetadata());

@@ -1,6 +1,7 @@
 package io.evenjoin.iceberg.write;
 
 import io.evenjoin.iceberg.catalog.TablePartition;
+import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.parquet.DataFile;
 import java.io.ByteArrayInputStream;
@@ -10,11 +11,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -53,6 +56,15 @@ public final class SnapshotManifest {
                 .map(written -> decode(table, written, partition));
     }
 
+    /** The manifest of the last such job, whatever was written since. It need not be an ancestor: a replacement has no parent. */
+    static Optional<Manifest> latest(Table table, TablePartition partition, Predicate<JobDescription> isWanted) {
+        return StreamSupport.stream(table.snapshots().spliterator(), false)
+                .filter(snapshot -> wrote(snapshot, partition)
+                        && isWanted.test(withoutFiles(snapshot).job()))
+                .max(Comparator.comparingLong(Snapshot::timestampMillis))
+                .map(written -> decode(table, written, partition));
+    }
+
     /** A partition's data files and delete files, which decide its rows. */
     static Set<String> locations(Table table, Snapshot snapshot, TablePartition partition) {
         return Stream.ofNullable(snapshot)
@@ -88,14 +100,18 @@ public final class SnapshotManifest {
     }
 
     private static Manifest decode(Table table, Snapshot snapshot, TablePartition partition) {
-        String encoded = snapshot.summary().get(MANIFEST);
         List<DataFile> files = partition.files(table, snapshot).stream()
                 .map(task -> new DataFile(
                         DataFile.baseName(task.file().location()), task.file().recordCount(), task.length()))
                 .toList();
+        return withoutFiles(snapshot).withFiles(files);
+    }
+
+    private static Manifest withoutFiles(Snapshot snapshot) {
+        String encoded = snapshot.summary().get(MANIFEST);
         try (InputStream json =
                 new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(encoded)))) {
-            return Manifest.fromJson(json.readAllBytes()).withFiles(files);
+            return Manifest.fromJson(json.readAllBytes());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -108,6 +108,7 @@ final class TableCommit implements PendingCommit {
             }
             rebase(found, attempt);
             Snapshot snapshot = pending.addSnapshot(replacement.partition(), listed, summary);
+            output.records().of(manifest).forEach(pending::setProperty);
             forceManifests();
             steps.accept(CommitStep.CHECKED);
             // Check once more before the swap: a job that has sent nothing can still delete its files.

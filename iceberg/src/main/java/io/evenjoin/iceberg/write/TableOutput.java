@@ -137,6 +137,15 @@ public final class TableOutput implements Output {
         return "the table " + name + replacement.partition().path();
     }
 
+    /** When a job that has a run id, or that reads this table, has committed here before. */
+    public Optional<String> committedAt(JobDescription job) {
+        return find().flatMap(table -> records().committedAt(table, job));
+    }
+
+    CommitRecords records() {
+        return new CommitRecords(name, replacement.partition());
+    }
+
     Optional<Table> find() {
         return tables.find(name);
     }
@@ -160,6 +169,10 @@ public final class TableOutput implements Output {
 
     /** Returns what the job would replace if it is the result of the same job, and otherwise throws. */
     Committed earlierResult(JobDescription job, Table table, String holds) {
+        return ofSameRun(job, table).orElseGet(() -> currentResult(job, table, holds));
+    }
+
+    private Committed currentResult(JobDescription job, Table table, String holds) {
         Manifest manifest = SnapshotManifest.current(table, replacement.partition())
                 .orElseThrow(() -> outputExists(holds + " something other than a join's result"));
         Optional<String> difference = job.differenceFromResult(manifest);
@@ -176,9 +189,24 @@ public final class TableOutput implements Output {
                     "The table " + name + " is encrypted, and the command line cannot encrypt.",
                     "Write the join in Spark SQL, where Iceberg's own writer does so.");
         }
-        return found.filter(
-                        table -> ifExists == IfExists.KEEP && !ReservedTable.is(table) && replacement.isTaken(table))
-                .map(table -> earlierResult(job, table, "already holds"));
+        return found.flatMap(table -> ofSameRun(job, table))
+                .or(() -> found.filter(table ->
+                                ifExists == IfExists.KEEP && !ReservedTable.is(table) && replacement.isTaken(table))
+                        .map(table -> currentResult(job, table, "already holds")));
+    }
+
+    /** Returns what the job's run has committed here. Throws if that cannot be shown to be this job's result. */
+    private Optional<Committed> ofSameRun(JobDescription job, Table table) {
+        Optional<String> committedAt = job.hasRunId() ? records().committedAt(table, job) : Optional.empty();
+        return committedAt.map(time -> records()
+                .manifest(table, job)
+                .filter(earlier -> job.differenceFrom(earlier.job()).isEmpty())
+                .map(earlier -> new Committed(earlier, true))
+                .orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.AMBIGUOUS_RERUN,
+                        "The run %s committed to %s at %s. That was another join, or its snapshot is no longer in the table's history."
+                                .formatted(job.options().get(JobDescription.RUN_ID), this, time),
+                        "Nothing was changed. If this job should replace what is there now, give it a new --run-id.")));
     }
 
     private EvenJoinException outputExists(String problem) {
