@@ -117,6 +117,22 @@ class VerifyCommandTest {
         assertMismatch("not the rows of DuckDB's join");
     }
 
+    /** DuckDB's own hash is the same for these two texts. */
+    @ParameterizedTest
+    @ValueSource(strings = {"VARCHAR", "BLOB"})
+    void catchesASimilarText(String type, @TempDir Path folder) throws Exception {
+        committed(new Workspace(folder).tables("SELECT 1 k, '0000000000000002'::" + type + " id", "SELECT 1 k"));
+        String file = work.out().toFile().list((any, name) -> name.endsWith(".parquet"))[0];
+        work.write("out/" + file, "SELECT 1 k, '0000000900000007'::" + type + " id, 1 k_right");
+        assertMismatch("not the rows of DuckDB's join");
+    }
+
+    private void committed(Workspace tables) {
+        work = tables;
+        work.join("--on=k", "--how=full").succeeded();
+        work.verify().succeeded();
+    }
+
     @Test
     void catchesPartnersSwappedBetweenRows() throws Exception {
         rewrite("SELECT * REPLACE (if(id IN (1, 2) AND id = partner, 3 - partner, partner) AS partner) FROM result");

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  */
 record RowHash(String seed, List<Value> values) {
     private static final Pattern HASHED_DIRECTLY = Pattern.compile(
-            "BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\((\\d|1[0-8]),\\d+\\)|VARCHAR|BLOB|DATE|TIMESTAMP[A-Z_ ]*");
+            "BOOLEAN|U?(TINYINT|SMALLINT|INTEGER|BIGINT)|DECIMAL\\((\\d|1[0-8]),\\d+\\)|DATE|TIMESTAMP[A-Z_ ]*");
 
     /**
      * A column of the result, and how the inputs give it.
@@ -75,13 +75,16 @@ record RowHash(String seed, List<Value> values) {
 
     /**
      * The arguments to hash for one value. DuckDB's hash confuses -0.0 with 0.0, an empty list with null, and a 128-bit
-     * -1 with 0, so such types add their sign or are hashed as text.
+     * -1 with 0, so such types add their sign or are hashed as text. Its hash of text confuses similar values as often
+     * as once in 256, so text goes through MD5.
      */
     private static String hashArguments(String value, String type) {
         String typed = "CAST(" + value + " AS " + type + ")";
         if (type.equals("DOUBLE") || type.equals("FLOAT")) {
             return typed + ", signbit(" + typed + ") AND NOT isnan(" + typed + ")";
         }
-        return HASHED_DIRECTLY.matcher(type).matches() ? typed : typed + "::VARCHAR";
+        return HASHED_DIRECTLY.matcher(type).matches()
+                ? typed
+                : "(md5_number(" + typed + (type.equals("BLOB") ? "" : "::VARCHAR") + ") >> 64)::UBIGINT";
     }
 }
