@@ -6,7 +6,6 @@ import io.evenjoin.core.batch.StoredRows;
 import io.evenjoin.core.error.CountCheck;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -17,20 +16,13 @@ import java.util.stream.IntStream;
  *
  * @param present the stored rows that occur
  * @param partnerOf for each of those, an id among the {@code partners}, or {@link RowPairs#PADDING}
- * @param decodedColumns those of which the task has decoded every value, and so has found any damage in
  */
 public record StoredPairs(
-        Side side,
-        StoredRows stored,
-        BitSet present,
-        PartnerRows partners,
-        int[] partnerOf,
-        List<Integer> decodedColumns,
-        double bytes)
+        Side side, StoredRows stored, BitSet present, PartnerRows partners, int[] partnerOf, double bytes)
         implements OutputBatch {
 
     public StoredPairs with(StoredRows sameRows) {
-        return new StoredPairs(side, sameRows, present, partners, partnerOf, decodedColumns, bytes);
+        return new StoredPairs(side, sameRows, present, partners, partnerOf, bytes);
     }
 
     /** Decodes some of the rows after all, and lists their pairs. */

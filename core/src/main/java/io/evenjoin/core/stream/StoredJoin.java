@@ -126,7 +126,7 @@ public final class StoredJoin {
         CountCheck.require(partnerOf.length - readRows, "stored rows were not read");
         if (presentRows > 0) {
             double bytes = splitBytes * presentRows / readRows + (double) partnerBytes;
-            output.accept(new StoredPairs(side, stored, present, partners, partnerOf, tested, bytes));
+            output.accept(new StoredPairs(side, stored, present, partners, partnerOf, bytes));
         }
         further.emit();
         return true;

@@ -33,6 +33,8 @@ public final class DuckDb implements AutoCloseable {
         scratch = Files.createTempDirectory(Files.createDirectories(scratchParent), "_evenjoin-");
         execute("SET temp_directory = " + literal(scratch.resolve("spill").toString()));
         execute("SET preserve_insertion_order = false; SET TimeZone = 'UTC'");
+        // These answer from a file's statistics, which may be false.
+        execute("SET disabled_optimizers = 'statistics_propagation,join_filter_pushdown,row_group_pruner'");
     }
 
     /** A DuckDB for one Spark task: one thread, and little memory. */

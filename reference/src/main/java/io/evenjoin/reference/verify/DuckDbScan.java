@@ -25,9 +25,6 @@ import org.apache.hadoop.fs.FileStatus;
  * local folder.
  */
 record DuckDbScan(TableFiles table, List<Path> paths) {
-    /** By default DuckDB takes the bounds of floats for true, though they leave NaN out. */
-    private static final String OPTIONS = "union_by_name = true, can_have_nan = true";
-
     static DuckDbScan of(TableFiles table, List<FileStatus> files, Path scratch) throws IOException {
         if (table.isLocal()) {
             return new DuckDbScan(table, files.stream().map(DuckDbScan::local).toList());
@@ -47,8 +44,7 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
 
     /** A table expression of the columns that the files store. */
     String stored(DuckDb duckDb) throws SQLException {
-        return "(SELECT * %s FROM read_parquet(%s, %s, hive_partitioning = false))"
-                .formatted(instants(duckDb), pathList(), OPTIONS);
+        return "(SELECT * %s FROM %s)".formatted(instants(duckDb), allRows("hive_partitioning = false"));
     }
 
     /** A table expression of the stored columns and the partition columns, which are those of the whole table. */
@@ -63,8 +59,8 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
         String types = columns.stream()
                 .map(column -> literal(column.escapedName()) + ": " + literal(typeOf(column, storedTypes)))
                 .collect(Collectors.joining(", "));
-        return "(SELECT * %s FROM (SELECT * RENAME (%s) FROM read_parquet(%s, %s, hive_types = {%s})))"
-                .formatted(instants(duckDb), names, pathList(), OPTIONS, types);
+        return "(SELECT * %s FROM (SELECT * RENAME (%s) FROM %s))"
+                .formatted(instants(duckDb), names, allRows("hive_types = {" + types + "}"));
     }
 
     void deleteCopies() throws IOException {
@@ -73,6 +69,11 @@ record DuckDbScan(TableFiles table, List<Path> paths) {
                 Files.delete(copy);
             }
         }
+    }
+
+    /** No filter passes the OFFSET, so the reader skips nothing by a file's statistics. */
+    private String allRows(String option) {
+        return "(FROM read_parquet(%s, union_by_name = true, %s) OFFSET 0)".formatted(pathList(), option);
     }
 
     private String instants(DuckDb duckDb) throws SQLException {

@@ -49,9 +49,7 @@ private final class RowGroupFilter(@transient private val scan: FileSourceScanEx
   private val caseSensitive = conf.caseSensitiveAnalysis
 
   override def apply(footer: Footer): BitSet = {
-    // parquet-java's rewriter copies the statistics of the original writer, and records its name.
-    val coversNaN = footer.createdBy.matches(CoversNaN) && footer.property("original.created.by").isEmpty
-    val filters = if (coversNaN) ifNaNIsCovered else ofAnyWriter
+    val filters = if (footer.createdBy.matches(CoversNaN)) ifNaNIsCovered else ofAnyWriter
     val pruned = new BitSet
     for {
       file <- if (filters.isEmpty) None else footer.withStatistics.toScala

@@ -44,8 +44,9 @@ final class SnapshotParquet(
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     // Spark writes the columns into the configuration, so each reader needs its own.
-    def reader(schema: StructType, pushed: Seq[Filter]) =
-      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, schema, pushed, options, new Configuration(hadoop))
+    def reader(schema: StructType, offered: Seq[Filter]) = TrustedPushdown.reader(spark, offered, hadoop) {
+      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, schema, _, options, new Configuration(hadoop))
+    }
     val schemas = names.values.map(_.schema).toVector.distinct
     val readers = (reader(requiredSchema, filters) +: schemas.map(stored => reader(asStored(requiredSchema, columns, stored), Nil))).toArray
     if (names.isEmpty) readers(0)

@@ -29,9 +29,11 @@ final class VersionedParquet(@transient val versions: FileVersions, @transient v
       filters: Seq[Filter],
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
-    val open = schemas.reader(requiredSchema, partitionSchema, filters) {
-      // Spark writes the columns into the configuration, so each reader needs its own.
-      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, _, _, options, new Configuration(hadoop))
+    val open = schemas.reader(requiredSchema, partitionSchema, filters) { (columns, offered) =>
+      TrustedPushdown.reader(spark, offered, hadoop) {
+        // Spark writes the columns into the configuration, so each reader needs its own.
+        super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, columns, _, options, new Configuration(hadoop))
+      }
     }
     VersionCheck.around(open, versions, spark, options, hadoop)
   }

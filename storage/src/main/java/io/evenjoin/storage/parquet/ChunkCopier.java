@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
@@ -47,20 +48,11 @@ final class ChunkCopier {
         private boolean knowsRows = true;
     }
 
-    /**
-     * @param wasDecoded see {@link InputChunks.Chunk#forEachPage}
-     * @param charge is told the memory that each page takes, since the input decides that
-     */
-    void copy(
-            InputChunks.Chunk chunk,
-            int rows,
-            PrimitiveType type,
-            boolean keepsCompression,
-            boolean wasDecoded,
-            LongConsumer charge) {
+    /** @param charge is told the memory that each page takes, since the input decides that */
+    void copy(InputChunks.Chunk chunk, int rows, PrimitiveType type, boolean keepsCompression, LongConsumer charge) {
         ColumnMetaData stored = chunk.metadata();
         Totals totals = new Totals();
-        chunk.forEachPage(wasDecoded, input -> {
+        Consumer<InputChunks.Page> copyPage = input -> {
             PageHeader stated = input.header();
             charge.accept(2L * stated.getCompressed_page_size()
                     + (keepsCompression ? 0 : 3L * stated.getUncompressed_page_size()));
@@ -81,7 +73,9 @@ final class ChunkCopier {
             totals.bytes += page.bytes();
             totals.rawBytes += page.rawBytes();
             add(page);
-        });
+        };
+        DecodedStatistics statistics = new DecodedStatistics(type);
+        chunk.forEachPage(copyPage, statistics);
         CountCheck.require(stored.getNum_values() - totals.entries, "values of a column chunk were not copied");
         files.endChunk(
                 new ColumnMetaData()
@@ -91,10 +85,7 @@ final class ChunkCopier {
                         .setNum_values(stored.getNum_values())
                         .setTotal_uncompressed_size(totals.rawBytes)
                         .setTotal_compressed_size(totals.bytes)
-                        .setStatistics(
-                                stored.isSetStatistics()
-                                        ? ColumnChunkStatistics.restate(stored.getStatistics(), type)
-                                        : null),
+                        .setStatistics(chunk.isFlat() ? statistics.toFooter() : null),
                 totals.dictionaryBytes,
                 totals.knowsRows ? Optional.of(totals.index) : Optional.empty());
     }

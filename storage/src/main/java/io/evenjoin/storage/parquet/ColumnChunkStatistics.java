@@ -23,16 +23,6 @@ final class ColumnChunkStatistics {
         bounds = Statistics.createStats(type);
     }
 
-    /** Gives a copied chunk's count of nulls, and its bounds if it has any, the form of the writer's own. */
-    static org.apache.parquet.format.Statistics restate(
-            org.apache.parquet.format.Statistics stored, PrimitiveType type) {
-        Statistics.Builder restated = Statistics.getBuilderForReading(type).withNumNulls(stored.getNull_count());
-        if (stored.isSetMin_value()) {
-            restated.withMin(stored.getMin_value()).withMax(stored.getMax_value());
-        }
-        return ParquetMetadataConverter.toParquetStatistics(restated.build(), MAX_BOUND_BYTES);
-    }
-
     void addNulls(long nulls) {
         bounds.incrementNumNulls(nulls);
     }

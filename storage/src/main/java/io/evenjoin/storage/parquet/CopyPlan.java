@@ -19,7 +19,6 @@ import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
@@ -114,9 +113,8 @@ final class CopyPlan {
         return group.chunks()
                 .get(leaf.place())
                 .filter(chunk -> hasType(chunk, leaf.descriptor().getPrimitiveType()))
-                .map(Chunk::metadata)
-                .filter(chunk -> layout.allowsVersion2Encodings() || hasVersion1Encodings(chunk))
-                .filter(chunk -> !layout.reportsStatistics() || hasAllStatistics(chunk))
+                .filter(chunk -> layout.allowsVersion2Encodings() || hasVersion1Encodings(chunk.metadata()))
+                .filter(chunk -> !layout.reportsStatistics() || chunk.isFlat())
                 .isPresent();
     }
 
@@ -131,12 +129,6 @@ final class CopyPlan {
         return chunk.getType() != Type.BOOLEAN
                 && !chunk.getEncodings().contains(Encoding.DELTA_LENGTH_BYTE_ARRAY)
                 && !chunk.getEncodings().contains(Encoding.DELTA_BYTE_ARRAY);
-    }
-
-    private static boolean hasAllStatistics(ColumnMetaData chunk) {
-        Statistics statistics = chunk.getStatistics();
-        return statistics != null
-                && (statistics.isSetMin_value() || statistics.getNull_count() == chunk.getNum_values());
     }
 
     private static List<Leaf> leavesOf(ResultLayout layout, Side side, StoredRows rows) {

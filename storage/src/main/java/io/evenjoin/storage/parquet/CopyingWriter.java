@@ -72,7 +72,7 @@ final class CopyingWriter {
         for (Group group : plan.groups()) {
             PageMemory memory = new PageMemory();
             encoder.encode(group, memory).ifPresent(encoded -> {
-                write(pairs, plan, group, encoded, memory.size() + aheadBytes);
+                write(plan, group, encoded, memory.size() + aheadBytes);
                 left.clear(group.firstRow(), group.firstRow() + group.rows());
             });
             groups.releaseOnceWritten(memory);
@@ -81,12 +81,7 @@ final class CopyingWriter {
         encoder.finish();
     }
 
-    private void write(StoredPairs pairs, CopyPlan plan, Group group, ColumnChunk[] encoded, long heldBytes) {
-        List<Chunk> decodedChunks = pairs.decodedColumns().stream()
-                .map(pairs.stored().places()::get)
-                .filter(place -> place >= 0)
-                .flatMap(place -> group.chunks().get(place).stream())
-                .toList();
+    private void write(CopyPlan plan, Group group, ColumnChunk[] encoded, long heldBytes) {
         files.beginGroup(group.rows());
         for (int leaf = 0; leaf < encoded.length; leaf++) {
             Optional<Chunk> stored = plan.chunk(group, leaf);
@@ -98,7 +93,6 @@ final class CopyingWriter {
                         group.rows(),
                         leaves.get(leaf).getPrimitiveType(),
                         plan.keepsCompression(stored.get()),
-                        decodedChunks.contains(stored.get()),
                         pageBytes -> {
                             // As in a reader, a page must be held whatever is granted.
                             var unused = moreMemory.test(heldBytes + pageBytes);

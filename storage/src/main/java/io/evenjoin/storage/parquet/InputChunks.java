@@ -1,10 +1,12 @@
 package io.evenjoin.storage.parquet;
 
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.core.batch.StoredRows;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 
@@ -43,7 +45,7 @@ public interface InputChunks extends StoredRows.Files {
     record Group(int firstRow, int rows, List<Long> decodedBytes, List<Optional<Chunk>> chunks) {}
 
     interface Chunk {
-        /** It has only those statistics that are known to cover every value. */
+        /** Its statistics may be false. */
         ColumnMetaData metadata();
 
         /** The length of a FIXED_LEN_BYTE_ARRAY. */
@@ -52,13 +54,15 @@ public interface InputChunks extends StoredRows.Files {
         /** False for a flat column that allows no nulls. Any other has the levels of a result, in which all may be null. */
         boolean hasLevels();
 
+        boolean isFlat();
+
         /**
          * Hands over its dictionary page and its data pages. It fails on any damage that decoding finds, though perhaps
          * only after the damaged page. Only one chunk of a stretch can be read at a time.
          *
-         * @param wasDecoded whether the task has decoded all of it already
+         * @param values gets all the values of a flat column, some rows at a time
          */
-        void forEachPage(boolean wasDecoded, Consumer<Page> pages);
+        void forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values);
     }
 
     /** It is valid only while it is handed over. */

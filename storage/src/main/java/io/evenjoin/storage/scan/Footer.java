@@ -168,15 +168,34 @@ public final class Footer {
                 .equals(names);
     }
 
-    /** The footer as parquet-java has it, with only the statistics that it trusts. Empty if a column is encrypted. */
+    /** The footer as parquet-java has it, with only the {@link TrustedStatistics}. Empty if a column is encrypted. */
     public Optional<ParquetMetadata> withStatistics() {
         try {
             return metadata.isSetEncryption_algorithm()
                     ? Optional.empty()
-                    : Optional.of(new ParquetMetadataConverter().fromParquetMetadata(metadata));
+                    : Optional.of(new ParquetMetadataConverter().fromParquetMetadata(withTrustedStatistics()));
         } catch (IOException e) {
             throw new MalformedFileException("its footer cannot be converted", e);
         }
+    }
+
+    private FileMetaData withTrustedStatistics() {
+        TrustedStatistics trusted = TrustedStatistics.of(this);
+        if (trusted == TrustedStatistics.ALL) {
+            return metadata;
+        }
+        List<SchemaElement> leaves =
+                schema().stream().skip(1).filter(SchemaElement::isSetType).toList();
+        FileMetaData copy = metadata.deepCopy();
+        for (RowGroup group : copy.getRow_groups()) {
+            for (int leaf = 0; leaf < group.getColumnsSize(); leaf++) {
+                ColumnMetaData chunk = group.getColumns().get(leaf).getMeta_data();
+                if (chunk != null && !trusted.include(leaves.get(leaf), chunk)) {
+                    chunk.unsetStatistics();
+                }
+            }
+        }
+        return copy;
     }
 
     /** A value of the file's key-value metadata. */

@@ -7,7 +7,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.Statistics;
 
 /**
  * The programs whose column chunks may be copied into a result. Readers work around a writer's bugs by the name in the
@@ -45,39 +44,5 @@ enum KnownWriter {
         return chunk.getEncodings().stream()
                 .allMatch(
                         encoding -> COMMON.contains(encoding) || (this == EVENJOIN && OF_EVENJOIN.contains(encoding)));
-    }
-
-    /**
-     * Returns those of a chunk's statistics that cover every value, or null. Writers differ in whether the nulls of a nested
-     * leaf include those of its parents. Bounds go only with a count, since parquet-java takes a missing count for zero.
-     */
-    Statistics safeStatistics(ColumnMetaData chunk, boolean isNested) {
-        Statistics stated = chunk.getStatistics();
-        if (stated == null
-                || !stated.isSetNull_count()
-                || stated.getNull_count() < 0
-                || stated.getNull_count() > chunk.getNum_values()
-                || (isNested && this != PARQUET_JAVA && this != EVENJOIN)) {
-            return null;
-        }
-        Statistics safe = new Statistics().setNull_count(stated.getNull_count());
-        byte[] min = stated.getMin_value();
-        byte[] max = stated.getMax_value();
-        return isSafeBound(chunk, min) && isSafeBound(chunk, max)
-                ? safe.setMin_value(min).setMax_value(max)
-                : safe;
-    }
-
-    private boolean isSafeBound(ColumnMetaData chunk, byte[] bound) {
-        return bound != null
-                && switch (chunk.getType()) {
-                    case BOOLEAN -> bound.length == 1;
-                    case INT32 -> bound.length == Integer.BYTES;
-                    case INT64 -> bound.length == Long.BYTES;
-                    case BYTE_ARRAY -> true;
-                    // Other writers' bounds leave NaN out, and some have ordered wide decimals without their sign.
-                    case FLOAT, DOUBLE, FIXED_LEN_BYTE_ARRAY -> this == EVENJOIN;
-                    case INT96 -> false;
-                };
     }
 }

@@ -224,7 +224,7 @@ final class PageReader implements Pages, AutoCloseable {
         return nextHeader().getType();
     }
 
-    PageHeader nextHeader() {
+    private PageHeader nextHeader() {
         PageHeader header = Thrift.read(new PageHeader(), input, input.remainingBytes(), "a page's header");
         int length = header.getUncompressed_page_size();
         long maxBytes = Math.min(
@@ -235,7 +235,7 @@ final class PageReader implements Pages, AutoCloseable {
         return header;
     }
 
-    int takeRows(PageHeader header) {
+    private int takeRows(PageHeader header) {
         int rows = rows(header);
         // No checksum covers a header, and a count that is too large would shift all later values to other rows.
         MalformedFileException.check(rows >= 0 && rows <= rowsLeft, "its pages and its footer count different rows");

@@ -141,7 +141,8 @@ public final class SplitReader implements Iterator<Batch>, AutoCloseable {
         return withFileErrors(() -> {
             RowGroup group = openGroup();
             boolean excluded = wanted.stream()
-                    .anyMatch(range -> IntegerBounds.exclude(early.source(range.column()), group, range));
+                    .anyMatch(range -> IntegerBounds.exclude(
+                            TrustedStatistics.of(footer), early.source(range.column()), group, range));
             long rows = excluded ? leftInGroup() : 0;
             early.skip(rows);
             leftInSplit -= rows;

@@ -1,21 +1,24 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.parquet.InputChunks;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 
 /**
- * Reads one file's pages for a writer that copies them. The usual decoder reads each chunk, its values are dropped, and
+ * Reads one file's pages for a writer that copies them. The usual decoder reads each chunk, and
  * the writer gets the pages that it has fetched. Checksums cannot replace that: they cover neither a page's header nor
  * the footer, which say what its bytes mean.
  */
 final class StoredPages implements AutoCloseable {
     private static final int WINDOW_ROWS = 1024;
+    private static final int MAX_TAKEN_BYTES = 1 << 20;
 
     private final InputParquetFile file;
     private final Decompressor decompressor;
@@ -37,16 +40,14 @@ final class StoredPages implements AutoCloseable {
     }
 
     /** See {@link InputChunks.Chunk#forEachPage}. */
-    void read(StoredChunk chunk, boolean wasDecoded, Consumer<InputChunks.Page> pages) {
+    void read(StoredChunk chunk, Consumer<InputChunks.Page> pages, ObjIntConsumer<Column> values) {
         Handover handover = new Handover(chunk.metadata(), pages);
         try {
             reader.observe(handover);
-            if (wasDecoded) {
-                passOn(chunk.metadata(), handover);
-            } else if (chunk.column().isRepeated()) {
+            if (chunk.column().isRepeated()) {
                 decodeEntries(chunk);
             } else {
-                decodeRows(chunk);
+                decodeRows(chunk, values);
             }
             reader.skipStream();
         } catch (RuntimeException failure) {
@@ -62,21 +63,16 @@ final class StoredPages implements AutoCloseable {
         decompressor.close();
     }
 
-    private void passOn(ColumnMetaData chunk, Handover handover) {
-        reader.open(file, null, chunk);
-        for (long left = chunk.getNum_values(); left > 0; ) {
-            PageHeader header = reader.nextHeader();
-            left -= reader.takeRows(header);
-            handover.accept(header, reader.body(header), null);
-        }
-    }
-
-    private void decodeRows(StoredChunk chunk) {
+    private void decodeRows(StoredChunk chunk, ObjIntConsumer<Column> values) {
         ColumnReader column = new ColumnReader(chunk.column().with(null), WINDOW_ROWS, reader, presence);
         column.open(file, chunk.source(), chunk.group());
         for (long left = chunk.group().getNum_rows(); left > 0; ) {
             int rows = column.nextWindowRows(left);
             column.decode(rows, null, rows);
+            int step = column.valueBytes(0, rows) <= MAX_TAKEN_BYTES ? rows : 1;
+            for (int row = 0; chunk.isFlat() && row < rows; row += step) {
+                values.accept(column.take(row, row + step), step);
+            }
             left -= rows;
         }
     }

@@ -1,11 +1,13 @@
 package io.evenjoin.storage.scan;
 
+import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.parquet.InputChunks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.format.ColumnMetaData;
@@ -46,8 +48,13 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, long
         }
 
         @Override
-        public void forEachPage(boolean wasDecoded, Consumer<Page> pages) {
-            reader.read(this, wasDecoded, pages);
+        public boolean isFlat() {
+            return source.leaf() == null;
+        }
+
+        @Override
+        public void forEachPage(Consumer<Page> pages, ObjIntConsumer<Column> values) {
+            reader.read(this, pages, values);
         }
     }
 
@@ -141,8 +148,7 @@ public record StoredRanges(List<RowRange> ranges, List<ScanColumn> columns, long
                     || !writer.hasSafeEncodings(stated)) {
                 return Optional.empty();
             }
-            ColumnMetaData safe = stated.deepCopy().setStatistics(writer.safeStatistics(stated, source.leaf() != null));
-            return Optional.of(new StoredChunk(safe, column, source, group, pages));
+            return Optional.of(new StoredChunk(stated, column, source, group, pages));
         }
 
         private static ColumnMetaData metadataOf(Footer.Source source, RowGroup group) {

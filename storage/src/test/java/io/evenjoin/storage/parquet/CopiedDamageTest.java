@@ -179,7 +179,7 @@ class CopiedDamageTest {
         int[] partnerOf = new int[ROWS];
         Arrays.fill(partnerOf, RowPairs.PADDING);
         PartnerRows none = new PartnerRows((ids, from, to) -> new Batch(to - from, List.of()), id -> 0, ROWS, 1000);
-        return new StoredPairs(LEFT, stored, present, none, partnerOf, List.of(), 0);
+        return new StoredPairs(LEFT, stored, present, none, partnerOf, 0);
     }
 
     private static List<RowRange> ranges(Path file) {

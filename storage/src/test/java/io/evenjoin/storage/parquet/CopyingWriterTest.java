@@ -112,19 +112,17 @@ class CopyingWriterTest {
     }
 
     @Test
-    void anotherWritersBoundsOfFloatsAreDropped() throws Exception {
-        Path result = write(input("COMPRESSION zstd"), LAYOUT);
+    void copiedChunksGetTheStatisticsOfTheirValues() throws Exception {
+        Path input = input("COMPRESSION zstd");
+        String statistics = "SELECT concat_ws(' ', path_in_schema, replace(stats_min_value, '-0.0', '0.0'),"
+                + " stats_max_value, stats_null_count) FROM parquet_metadata('%s') WHERE path_in_schema <> 'partner'";
 
-        assertThat(query("SELECT DISTINCT path_in_schema FROM parquet_metadata('" + result
-                        + "') WHERE stats_max_value IS NULL"))
-                .containsExactly("x");
-    }
+        Path result = write(input, LAYOUT.withStatistics());
 
-    @Test
-    void aTableGetsBoundsForEveryColumn() throws Exception {
-        write(input("COMPRESSION zstd"), LAYOUT.withStatistics());
-
-        assertThat(decoded).containsExactly("widened", "x");
+        assertThat(decoded).containsExactly("widened");
+        assertThat(query(statistics.formatted(result)))
+                .hasSize(12)
+                .containsExactlyInAnyOrderElementsOf(query(statistics.formatted(input)));
     }
 
     @Test
@@ -223,7 +221,7 @@ class CopyingWriterTest {
         int[] partnerOf = IntStream.range(first, ROWS)
                 .map(id -> id % 3 == 0 ? RowPairs.PADDING : id / 2)
                 .toArray();
-        return new StoredPairs(LEFT, stored, present, partners, partnerOf, List.of(), 0);
+        return new StoredPairs(LEFT, stored, present, partners, partnerOf, 0);
     }
 
     private Path write(Path input, ResultLayout layout) throws Exception {
