@@ -184,6 +184,7 @@
               <build.folder>${build.folder}</build.folder>
               <suites.version>${suites.version}</suites.version>
               <scala.binary.version>${scala.binary.version}</scala.binary.version>
+              <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
               <spark.ui.enabled>false</spark.ui.enabled>
               <!-- The kernel picks the ports. In a fixed range, a fork would soon take the port of an executor that another has killed. -->
               <spark.driver.host>127.0.0.1</spark.driver.host>
