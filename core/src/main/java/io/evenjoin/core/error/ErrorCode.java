@@ -42,6 +42,7 @@ public enum ErrorCode {
     DISK_FULL(RETRYABLE, "A disk filled up."),
     TOO_FEW_MACHINES(RETRYABLE, "Too few workers, or no copy of some input, could be reached for too long."),
     WORKERS_BUSY(RETRYABLE, "Other jobs held so many workers for so long that the rest could not keep the load even."),
+    TASKS_HUNG(RETRYABLE, "The tasks on half of the workers or more have read and written nothing for too long."),
     WRITES_REFUSED(RETRYABLE, "The output's file system kept refusing files, though no worker was lost."),
     INPUT_CHANGED(RETRYABLE, "An input file changed while the job read it."),
     NOT_REPEATABLE(

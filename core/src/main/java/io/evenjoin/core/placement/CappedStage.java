@@ -57,7 +57,7 @@ public abstract sealed class CappedStage permits StagePlacement, StageClaims {
         timesAtStart = pool.attendance().times();
     }
 
-    /** Whether any work that still counts is running. */
+    /** Whether any work is running that may end a stall: none that is cancelled, has lost a race, or is on an executor that is passed over. */
     public abstract boolean hasRunningTasks();
 
     /** Returns the workers that are not available, and that some work is waiting for. */

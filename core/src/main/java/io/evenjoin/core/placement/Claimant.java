@@ -48,6 +48,11 @@ final class Claimant {
         return !account.isEmpty() && !(lastReply instanceof Claim.Wait);
     }
 
+    /** Whether it has been given a unit, even if it has lost that since. */
+    boolean hasBegun() {
+        return step != null;
+    }
+
     boolean hasFailed() {
         return !attempt.isRunning() && !attempt.hasSucceeded();
     }

@@ -55,7 +55,7 @@ public final class StageClaims extends CappedStage {
     private final ClaimedLoads loads;
     private final UnitLedger ledger;
     private final Stragglers stragglers;
-    private final UnitPace pace = new UnitPace();
+    private final UnitPace pace;
     private final Map<Long, Claimant> byAttempt = new HashMap<>();
 
     private final TaskSupply tasks = new TaskSupply();
@@ -78,7 +78,7 @@ public final class StageClaims extends CappedStage {
      */
     public record Cores(int count, Set<Worker> up, boolean areWanted, int owed) {}
 
-    public StageClaims(ClaimableUnits units, WorkerPool pool, Cores cores, LongSupplier nanoClock) {
+    public StageClaims(ClaimableUnits units, WorkerPool pool, Cores cores, HangWait wait, LongSupplier nanoClock) {
         super(units.costs(), pool);
         this.units = units;
         this.cores = cores;
@@ -99,7 +99,8 @@ public final class StageClaims extends CappedStage {
                 unclaimed.addFirst(unit);
             }
         });
-        stragglers = new Stragglers(ledger, unclaimed);
+        pace = new UnitPace(wait);
+        stragglers = new Stragglers(ledger, unclaimed, wait);
         claimants = new Claimants(ledger, unclaimed);
         update();
     }
@@ -112,10 +113,11 @@ public final class StageClaims extends CappedStage {
         claimants.removeFailed(nanos);
         stragglers.set(
                 claimants.stream()
-                        .filter(each -> !each.account.isEmpty())
+                        .filter(Claimant::hasBegun)
                         .filter(each -> pace.isOverdue(each.joining.map(costs::get), nanos - each.heardNanos))
                         .toList(),
-                now.up());
+                now.up(),
+                nanos);
     }
 
     /** Returns the numbers of the tasks that must be submitted now, so that every core that could have a unit has a task. */
@@ -124,7 +126,8 @@ public final class StageClaims extends CappedStage {
         long occupied = claimants.stream()
                 .filter(each -> cores.up().contains(each.executor))
                 .count();
-        long worthwhile = (long) units.mostTasks() - claimants.joining() + stragglers.unitsToCopy();
+        int gettingOn = claimants.joining() - stragglers.hungInUnit();
+        long worthwhile = (long) units.mostTasks() - gettingOn + stragglers.unitsToCopy();
         long useful = Math.min(work, worthwhile);
         long freeCores = cores.count() - occupied;
         long successors =
@@ -192,7 +195,9 @@ public final class StageClaims extends CappedStage {
 
     @Override
     public synchronized boolean hasRunningTasks() {
-        return claimants.stream().anyMatch(each -> each.isWorking() && !stragglers.isPassedOver(each.executor));
+        return claimants.stream()
+                .anyMatch(each ->
+                        each.isWorking() && !pool.isStuck(each.executor) && !stragglers.isPassedOver(each.executor));
     }
 
     @Override

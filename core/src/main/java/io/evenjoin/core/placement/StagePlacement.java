@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Admits or declines each attempt of one stage, as the scheduler launches it, also when its tasks run again for a later
@@ -75,12 +76,14 @@ public final class StagePlacement extends CappedStage {
         return super.takeActivity();
     }
 
-    /** Whether an admitted attempt is running, other than one that has lost to another attempt of its task. */
     @Override
     public synchronized boolean hasRunningTasks() {
-        return running.stream()
-                .anyMatch(attempt -> attempt.isRunning()
-                        && admittedByTask.get(attempt.task()).stream().noneMatch(TaskAttempt::hasSucceeded));
+        return awaitedAttempts().anyMatch(attempt -> !pool.isStuck(attempt.executor()));
+    }
+
+    /** Whether the scheduler waits for the result of an admitted attempt, even of one that is stuck. */
+    public synchronized boolean awaitsResults() {
+        return awaitedAttempts().findAny().isPresent();
     }
 
     /** Whether a task has been declined, and not admitted since. */
@@ -108,6 +111,13 @@ public final class StagePlacement extends CappedStage {
                 || admittedByTask.values().stream()
                         .anyMatch(attempts -> !attempts.isEmpty()
                                 && attempts.stream().noneMatch(each -> each.isRunning() || each.hasSucceeded()));
+    }
+
+    private Stream<TaskAttempt> awaitedAttempts() {
+        return running.stream()
+                .filter(attempt -> attempt.isRunning()
+                        && !attempt.isAbandoned()
+                        && admittedByTask.get(attempt.task()).stream().noneMatch(TaskAttempt::hasSucceeded));
     }
 
     private List<Integer> waitingTasks() {

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  *   forHeld       it goes on without the rest too, or fails if the user refuses an uneven load. This time begins anew, for
  *                 up to an hour, whenever such a worker starts a task or is running one of the same query.
  * </pre>
+ *
+ * A worker whose tasks are the join's own is not held. If half of the workers or more get nowhere with those, as when they all
+ * fetch from one that has paused, the others wait for twice forHeld before they go beyond the bound.
  */
 public final class StallPolicy {
     private static final Duration BRIEF_WAIT = Duration.ofSeconds(3);
@@ -39,6 +42,9 @@ public final class StallPolicy {
     public interface Cluster {
         /** The executors that are running tasks, of any job. */
         List<Worker> occupied();
+
+        /** Those of them that are running a task of this join, even a cancelled one. */
+        List<Worker> occupiedByJoin();
 
         /** Those of these executors that are not frozen. */
         List<Worker> answering(List<Worker> executors);
@@ -94,11 +100,13 @@ public final class StallPolicy {
         lastLook = time;
         hasStalled = true;
         List<Worker> occupied = cluster.occupied();
+        List<Worker> own = workersOf(cluster.occupiedByJoin());
         pool.noteBusyWorkers(workersOf(occupied));
         if (!patience.awaitsHeld()) {
-            pool.giveUpBusyWorkers();
+            pool.giveUpBusyWorkers(own);
         }
-        if (time.compareTo(LONGEST_RENEWAL) < 0 && awaitsOneOf(workersOf(cluster.gettingOn(occupied, sinceLook)))) {
+        if (time.compareTo(LONGEST_RENEWAL) < 0
+                && awaitsOneOf(workersOf(cluster.gettingOn(occupied, sinceLook)), own)) {
             renewed = time;
         }
         if (!cluster.mayGrow(unfinishedTasks)) {
@@ -112,11 +120,11 @@ public final class StallPolicy {
             cluster.giveUpMissing(time);
             expectNoMore();
         }
-        return outlastsHeld(time.minus(renewed), workersOf(cluster.answering(occupied)));
+        return outlastsHeld(time.minus(renewed), workersOf(cluster.answering(occupied)), own);
     }
 
-    private boolean outlastsHeld(Duration waited, List<Worker> held) {
-        boolean awaitsHeld = awaitsOneOf(held);
+    private boolean outlastsHeld(Duration waited, List<Worker> held, List<Worker> own) {
+        boolean awaitsHeld = awaitsOneOf(held, own);
         // The second limit does not ask for the reason, so that every stall ends.
         Duration limit = awaitsHeld
                 ? patience.forHeld()
@@ -138,9 +146,9 @@ public final class StallPolicy {
         stages.forEach(CappedStage::update);
     }
 
-    private boolean awaitsOneOf(List<Worker> workers) {
+    private boolean awaitsOneOf(List<Worker> workers, List<Worker> except) {
         Stream<Worker> awaited = stages.stream().flatMap(stage -> stage.awaitedWorkers().stream());
-        return awaited.anyMatch(workers::contains);
+        return awaited.anyMatch(worker -> workers.contains(worker) && !except.contains(worker));
     }
 
     /** Returns whether the newest stage has no cap now. */

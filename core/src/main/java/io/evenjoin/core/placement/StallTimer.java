@@ -22,6 +22,9 @@ public final class StallTimer {
 
     private final LongSupplier nanoClock;
     private long admittedNanos;
+    private long watchedNanos;
+    private Duration motionless = Duration.ZERO;
+    private double lastShare;
     private OptionalLong declinedNanos = OptionalLong.empty();
     private Duration stalled = Duration.ZERO;
     private Duration sinceSubmission = Duration.ZERO;
@@ -36,6 +39,7 @@ public final class StallTimer {
     public StallTimer(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         admittedNanos = nanoClock.getAsLong();
+        watchedNanos = admittedNanos;
     }
 
     /** Takes note of the attempts since the last look, and returns whether the stall has grown. */
@@ -43,6 +47,7 @@ public final class StallTimer {
         long now = nanoClock.getAsLong();
         if (activity.succeeded() > 0) {
             stalled = Duration.ZERO;
+            motionless = Duration.ZERO;
         }
         if (activity.succeeded() > 0 || activity.admitted() > 0 || watched == Watched.SOME_RAN) {
             admittedNanos = now;
@@ -57,6 +62,7 @@ public final class StallTimer {
         Duration gap = Duration.ofNanos(now - declinedNanos.orElse(now - POLL.toNanos()));
         gap = Collections.min(List.of(gap, LONGEST_GAP));
         declinedNanos = OptionalLong.of(now);
+        motionless = Duration.ZERO;
         stalled = stalled.plus(gap);
         sinceSubmission = sinceSubmission.plus(gap);
         return true;
@@ -64,6 +70,22 @@ public final class StallTimer {
 
     public Duration stalled() {
         return stalled;
+    }
+
+    /**
+     * Returns for how long no work has finished and no row has moved. A stall does not count, since it has limits of its own.
+     *
+     * @param share how much of the stage is done
+     */
+    public Duration motionless(double share) {
+        long now = nanoClock.getAsLong();
+        // After a longer gap, it may have been the driver that paused.
+        motionless = share == lastShare
+                ? motionless.plusNanos(Math.min(now - watchedNanos, LONGEST_GAP.toNanos()))
+                : Duration.ZERO;
+        lastShare = share;
+        watchedNanos = now;
+        return motionless;
     }
 
     public void noteSubmission() {

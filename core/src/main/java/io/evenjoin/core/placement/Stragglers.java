@@ -1,6 +1,7 @@
 package io.evenjoin.core.placement;
 
 import io.evenjoin.core.placement.UnitLedger.Account;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -8,27 +9,50 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 
-/** The attempts that were overdue at the last look, whose units run on other workers too once no others are left. */
+/**
+ * The attempts that were overdue at the last look, whose units run on other workers too once no others are left. A unit has
+ * one copy at most, so a backup that hangs is given up, if some executor is left to take its place.
+ */
 final class Stragglers {
     private final UnitLedger ledger;
     private final UnclaimedSteps unclaimed;
     private final Queue<Account> overdue = new ArrayDeque<>();
     private final Set<Worker> slowExecutors = new HashSet<>();
+    private final HangWait wait;
     private boolean areFew;
+    private int hungInUnit;
 
-    Stragglers(UnitLedger ledger, UnclaimedSteps unclaimed) {
+    Stragglers(UnitLedger ledger, UnclaimedSteps unclaimed, HangWait wait) {
+        this.wait = wait;
         this.unclaimed = unclaimed;
         this.ledger = ledger;
     }
 
-    void set(List<Claimant> attempts, Set<Worker> executorsUp) {
+    void set(List<Claimant> attempts, Set<Worker> executorsUp, long nowNanos) {
         overdue.clear();
         slowExecutors.clear();
         attempts.forEach(each -> slowExecutors.add(each.executor));
-        areFew = 2 * slowExecutors.size() < Math.max(3, executorsUp.size());
-        if (!slowExecutors.containsAll(executorsUp)) {
-            attempts.forEach(each -> overdue.add(each.account));
+        areFew = HangWait.areFew(slowExecutors.size(), executorsUp.size());
+        hungInUnit = 0;
+        if (slowExecutors.containsAll(executorsUp)) {
+            return;
         }
+        for (Claimant each : attempts) {
+            Account account = each.account;
+            Duration unheard = Duration.ofNanos(nowNanos - each.heardNanos);
+            hungInUnit += wait.isOver(unheard) && each.joining.isPresent() ? 1 : 0;
+            if (!account.isBackup()) {
+                overdue.add(account);
+            } else if (account.isOpen()
+                    && wait.afterCopies(account.hungRounds()).isOver(unheard)) {
+                ledger.failHung(account);
+            }
+        }
+    }
+
+    /** How many attempts hang in a unit. They will take no other. */
+    int hungInUnit() {
+        return hungInUnit;
     }
 
     boolean isSlow(Worker executor) {

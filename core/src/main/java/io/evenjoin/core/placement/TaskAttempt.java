@@ -20,5 +20,8 @@ public interface TaskAttempt {
 
     boolean isRunning();
 
+    /** Whether its stage has been cancelled or given up. It is running until its executor confirms that, which a frozen one never does. */
+    boolean isAbandoned();
+
     boolean hasSucceeded();
 }

@@ -52,6 +52,9 @@ final class UnitLedger {
         /** Null unless this is a backup. */
         private Account original;
 
+        /** How many times in a row its backups have hung. For a backup, how often that was when it began. */
+        private int hungRounds;
+
         /** Whether it is still working on its last unit. */
         boolean isJoining;
 
@@ -74,6 +77,10 @@ final class UnitLedger {
 
         boolean hasBackups() {
             return !backups.isEmpty();
+        }
+
+        int hungRounds() {
+            return hungRounds;
         }
 
         Account original() {
@@ -118,6 +125,7 @@ final class UnitLedger {
                 "may not copy unit " + unit);
         if (!backup.isBackup()) {
             backup.original = original;
+            backup.hungRounds = original.hungRounds;
             original.backups.add(backup);
         }
         copiers[unit] = backup;
@@ -150,6 +158,12 @@ final class UnitLedger {
         if (account.isOpen()) {
             discard(account);
         }
+    }
+
+    /** Gives up a backup that hangs, so that its units can be copied again. */
+    void failHung(Account backup) {
+        backup.original.hungRounds = Math.max(backup.original.hungRounds, backup.hungRounds + 1);
+        fail(backup);
     }
 
     int committedUnits() {

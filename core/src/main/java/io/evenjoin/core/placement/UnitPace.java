@@ -11,6 +11,7 @@ final class UnitPace {
 
     private static final double TOLERATED_FACTOR = 2;
 
+    private final HangWait first;
     private final Sum products = new Sum();
     private final Sum others = new Sum();
     private int units;
@@ -20,6 +21,11 @@ final class UnitPace {
     private static final class Sum {
         private double nanos;
         private double load;
+    }
+
+    /** @param first what is tolerated until a unit has finished */
+    UnitPace(HangWait first) {
+        this.first = first;
     }
 
     void add(TaskCost unit, long nanos) {
@@ -35,7 +41,10 @@ final class UnitPace {
 
     /** @param unit empty for an attempt that is closing its files, which may take as long as an average unit */
     boolean isOverdue(Optional<TaskCost> unit, long nanos) {
-        if (units == 0 || nanos < LEAST_DELAY.toNanos()) {
+        if (units == 0) {
+            return first.isOver(Duration.ofNanos(nanos));
+        }
+        if (nanos < LEAST_DELAY.toNanos()) {
             return false;
         }
         double byLoad = unit.map(cost -> cost.load() * sumOf(cost).nanos / Math.max(1, sumOf(cost).load))

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  *   given up    no task waits for it. By default that holds at once of any worker that is not there.
  * </pre>
  *
- * A worker is available again as soon as the scheduler offers it a task.
+ * A worker is available again as soon as the scheduler offers it a task, unless it is {@link #noteStuck stuck}.
  */
 public final class WorkerPool {
     /** Stands for the workers that are yet to come, which have no load. */
@@ -30,6 +31,7 @@ public final class WorkerPool {
     private final Set<Worker> busy = new HashSet<>();
     private final Set<Worker> givenUp = new HashSet<>();
     private Set<Worker> live = Set.of();
+    private Set<Worker> stuck = Set.of();
     private int expected;
     private int cores;
     private boolean lacksQuorum;
@@ -53,6 +55,20 @@ public final class WorkerPool {
     public synchronized void noteQuorum(boolean isMet) {
         lacksQuorum = !isMet;
         hasLackedQuorum |= !isMet;
+    }
+
+    /**
+     * Says which executors are silent or hang. No task waits for them, although they may have free cores. If they are not
+     * few, they are more likely slow, and the others could not keep the bound without them.
+     */
+    public synchronized void noteStuck(Set<Worker> executors) {
+        Set<Worker> workers =
+                executors.stream().map(each -> workerOf(each.name())).collect(Collectors.toSet());
+        stuck = areFew(workers) ? workers : Set.of();
+    }
+
+    public synchronized boolean isStuck(Worker executor) {
+        return !stuck.isEmpty() && stuck.contains(workerOf(executor.name()));
     }
 
     /** Takes those of these workers for busy that have been offered no task since the last call. */
@@ -82,8 +98,15 @@ public final class WorkerPool {
         givenUp.removeAll(heldByOtherJobs);
     }
 
-    synchronized void giveUpBusyWorkers() {
-        givenUp.addAll(busy);
+    /** @param runningOwnTasks no other job holds these workers, so they are given up only if they are few */
+    synchronized void giveUpBusyWorkers(Collection<Worker> runningOwnTasks) {
+        Set<Worker> own = runningOwnTasks.stream().filter(busy::contains).collect(Collectors.toSet());
+        Set<Worker> spared = areFew(own) ? Set.of() : own;
+        busy.stream().filter(worker -> !spared.contains(worker)).forEach(givenUp::add);
+    }
+
+    private boolean areFew(Set<Worker> workers) {
+        return HangWait.areFew(workers.size(), live.size()) && !workers.containsAll(live);
     }
 
     /** Returns the worker that an executor counts as. One that has replaced another takes on its load. */
@@ -146,6 +169,7 @@ public final class WorkerPool {
                         live.stream().filter(worker -> !busy.contains(worker) && !givenUp.contains(worker)),
                         offered.stream())
                 .map(worker -> workerOf(worker.name()))
+                .filter(worker -> !stuck.contains(worker))
                 .distinct()
                 .toList();
     }

@@ -6,6 +6,7 @@ final class Attempt implements TaskAttempt {
     private final String executor;
     private final boolean speculative;
     boolean running = true;
+    boolean abandoned;
     boolean succeeded;
     boolean preferred;
     int number;
@@ -50,6 +51,11 @@ final class Attempt implements TaskAttempt {
     @Override
     public boolean isRunning() {
         return running;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+        return abandoned;
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.Task;
 import io.evenjoin.core.task.TaskCost;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,6 +75,10 @@ final class ClaimingCluster {
         final int cores;
         double speed = 1;
         boolean up = true;
+
+        /** Its tasks start and claim as usual, but never finish a unit. */
+        boolean hangs;
+
         int free;
 
         Executor(int number, int cores) {
@@ -118,6 +123,7 @@ final class ClaimingCluster {
                                 .toList()),
                 pool,
                 cores(),
+                new HangWait(Duration.ofSeconds(20)),
                 this::nanos);
         look();
         while (!claims.isComplete() && (poisonedUnit < 0 || mostFailuresOfTask < 4)) {
@@ -278,6 +284,9 @@ final class ClaimingCluster {
             unitsInOrderGiven.add(unit);
             double seconds =
                     ((double) costs.get(unit).rows() / 1e6 + costs.get(unit).pairs() / 1e8) / on.speed;
+            if (on.hangs) {
+                return;
+            }
             if (unit == poisonedUnit) {
                 at(now + seconds / 2, this::fail);
             } else if (!joined.isEmpty() && random.nextDouble() < failures) {
@@ -358,6 +367,11 @@ final class ClaimingCluster {
         public boolean isRunning() {
             reads++;
             return running;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return false;
         }
 
         @Override

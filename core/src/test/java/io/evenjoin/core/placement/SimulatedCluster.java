@@ -147,6 +147,11 @@ class SimulatedCluster implements StallPolicy.Cluster {
     }
 
     @Override
+    public List<Worker> occupiedByJoin() {
+        return named(each -> isUp(each) && each.attempt != null);
+    }
+
+    @Override
     public List<Worker> answering(List<Worker> asked) {
         return asked;
     }

@@ -167,6 +167,43 @@ class StageClaimsTest {
     }
 
     @Test
+    void aMinorityThatHangsAtAnyTimeCostsBoundedTime() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            int workers = 3 + random.nextInt(7);
+            List<TaskCost> units = mixed(1 + random.nextInt(60), random);
+            ClaimingCluster cluster = new ClaimingCluster(workers, 1 + random.nextInt(4), units, seed);
+            cluster.mostTasks = random.nextBoolean() ? units.size() : 1;
+            cluster.executors
+                    .subList(0, (workers - 1) / 2)
+                    .forEach(each -> cluster.at(random.nextInt(6), () -> each.hangs = true));
+
+            assertThat(cluster.run().seconds()).as("seed " + seed).isLessThan(400);
+            assertEachOnce(cluster, units.size(), "seed " + seed);
+        }
+    }
+
+    @Test
+    void theOnlyUnitIsJoinedAlthoughItsTaskAndItsCopyHangAndTheOthersAreSlow() {
+        for (int seed = 0; seed < 50; seed++) {
+            ClaimingCluster cluster = new ClaimingCluster(5, 1, buckets(1), seed);
+            cluster.executors.subList(0, 2).forEach(each -> each.hangs = true);
+            cluster.executors.subList(2, 5).forEach(each -> each.speed = 0.002);
+
+            assertThat(cluster.run().seconds()).as("seed " + seed).isLessThan(3 * 550);
+            assertEachOnce(cluster, 1, "seed " + seed);
+        }
+    }
+
+    @Test
+    void copiesDoNotDelayAUnitThatIsMerelySlow() {
+        ClaimingCluster cluster = new ClaimingCluster(5, 1, List.of(new TaskCost(1_000_000, 0, List.of())), 1);
+        cluster.executors.forEach(each -> each.speed = 0.001);
+
+        assertThat(cluster.run().seconds()).isLessThan(1000 + 25);
+    }
+
+    @Test
     void aTaskThatStartsOnAFrozenWorkerIsReplaced() {
         for (int seed = 0; seed < 20; seed++) {
             ClaimingCluster cluster = new ClaimingCluster(3, 1, buckets(1), seed);

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
  */
 class StagePlacementTest {
     private static final String[] FOUR = {"0@a", "1@b", "2@c", "3@d"};
+    private static final String[] FIVE = {"0@a", "1@b", "2@c", "3@d", "4@e"};
 
     private final List<Attempt> admitted = new ArrayList<>();
     private boolean awaitsMissing = true;
@@ -227,6 +229,62 @@ class StagePlacementTest {
         assertThat(runInTurns("0@a"))
                 .as("both large tasks would be 2.67 times the average")
                 .containsExactly(1);
+    }
+
+    @Test
+    void anAttemptWhoseKillIsNeverConfirmedHidesNoStall() {
+        start(Map.of(), FOUR);
+        launch("0@a");
+        assertThat(placement.hasRunningTasks()).isTrue();
+
+        admitted.get(0).abandoned = true;
+
+        assertThat(placement.hasRunningTasks()).isFalse();
+    }
+
+    @Test
+    void noTaskWaitsForAMinorityThatIsStuck() {
+        awaitsMissing = false;
+        start(Collections.nCopies(20, new TaskCost(100, 0, List.of())), Map.of(), FIVE);
+        assertThat(runInTurns("0@a", "1@b", "2@c")).containsExactly(6, 6, 6);
+
+        pool.noteStuck(Set.of(Worker.named("3@d"), Worker.named("4@e")));
+
+        assertThat(runInTurns("0@a", "1@b", "2@c")).containsExactlyInAnyOrder(1, 1, 0);
+    }
+
+    /** They fetch the stage's code from a worker that has paused. */
+    @Test
+    void workersThatHangInTheJoinsOwnTasksAreAwaitedForTwoMinutes() {
+        awaitsMissing = false;
+        start(Map.of(), FIVE);
+        Duration minute = Duration.ofMinutes(1);
+        Patience patience =
+                new Patience(Patience.UnevenLoad.BY_TIME, false, minute, minute, minute.dividedBy(2), Volume.NONE);
+        StallPolicy stalls = new StallPolicy(pool, patience, new SimulatedCluster(List.of(), 0, patience) {
+            @Override
+            public List<Worker> occupied() {
+                return history.workers().subList(1, 5);
+            }
+
+            @Override
+            public List<Worker> occupiedByJoin() {
+                return occupied();
+            }
+
+            @Override
+            public List<Worker> gettingOn(List<Worker> asked, Duration within) {
+                return asked;
+            }
+        });
+        stalls.begin(placement);
+
+        for (int second = 0; second < 130; second++) {
+            stalls.outlasts(Duration.ofSeconds(second), 1);
+            runInTurns("0@a");
+            assertThat(tasksOn("0@a")).as("after %d s", second).isLessThanOrEqualTo(second < 120 ? 2 * 80 / 5 : 80);
+        }
+        assertThat(tasksOn("0@a")).isEqualTo(80);
     }
 
     /** As under dynamic allocation, they come one by one after the start. */

@@ -83,8 +83,11 @@ public record SparkRowsProducer(StructType schema, Supplier<RDD<InternalRow>> ro
         StaleShuffles.newestUnder(tasks);
         IndeterminateShuffles under = new IndeterminateShuffles(tasks);
         // Spark gives the job up if it notices the mixture itself.
-        List<Finished<R>> winners =
-                PlainJob.run("write", tasks, (finished, failure) -> requireNoMixture(tasks, finished, under, failure));
+        List<Finished<R>> winners = PlainJob.run(
+                "write",
+                PlainJob.Work.SPARKS_OPERATORS,
+                tasks,
+                (finished, failure) -> requireNoMixture(tasks, finished, under, failure));
         requireNoMixture(tasks, winners, under, null);
         return winners;
     }

@@ -140,7 +140,12 @@ public enum Setting {
     SPECULATION(
             "speculation",
             "true",
-            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation. It leaves out those that join shuffled rows."),
+            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation. If false, only tasks that claim units are repeated."),
+    /** See journal/hung-tasks.md. */
+    HANG_SECONDS(
+            "hangSeconds",
+            "20",
+            "How long a task or its copy runs, at least, before it is taken to hang and another machine runs it too. A join fails once most executors have moved no row for 180 times as long."),
     /** See journal/silent-workers.md. */
     SILENCE_SECONDS(
             "silenceSeconds",

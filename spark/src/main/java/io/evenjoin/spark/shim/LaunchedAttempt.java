@@ -106,6 +106,11 @@ public final class LaunchedAttempt implements TaskAttempt {
     }
 
     @Override
+    public boolean isAbandoned() {
+        return stage.isZombie();
+    }
+
+    @Override
     public boolean hasSucceeded() {
         return info.successful();
     }

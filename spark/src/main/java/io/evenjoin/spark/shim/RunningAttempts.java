@@ -7,6 +7,7 @@ import io.evenjoin.core.placement.Worker;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -46,6 +47,20 @@ public final class RunningAttempts {
                     .filter(attempt -> !attempt.isTaskDone())
                     .toList();
         }
+    }
+
+    private RunningAttempts(Object scheduler, List<Attempt> attempts) {
+        this.scheduler = scheduler;
+        this.attempts = attempts;
+    }
+
+    /** Leaves out the attempts on some executors. */
+    public RunningAttempts without(Predicate<Worker> executors) {
+        return new RunningAttempts(
+                scheduler,
+                attempts.stream()
+                        .filter(attempt -> !executors.test(new Worker(attempt.info.executorId(), attempt.info.host())))
+                        .toList());
     }
 
     /**

@@ -75,13 +75,15 @@ public final class ClaimingStage<T> {
         this.spark = spark;
         this.placement = placement;
         placement.update();
-        claims = new StageClaims(this.units, placement.pool(), cores(new OtherJobs(false, 0)), System::nanoTime);
+        claims = new StageClaims(
+                this.units, placement.pool(), cores(new OtherJobs(false, 0)), runner.hangWait(), System::nanoTime);
     }
 
     List<ClaimingTask.Result<T>> run(Timeline timeline) {
         placement.begin(claims);
+        StageProgress progress = timeline.beginClaims(name, units.costs());
         try (DriverCalls unused = new DriverCalls(spark, ClaimedUnits.endpointOf(number), this::answer);
-                TaskEvents events = new TaskEvents(spark, timeline.beginClaims(name, units.costs()));
+                TaskEvents events = new TaskEvents(spark, progress);
                 ClaimingJobs<T> jobs = new ClaimingJobs<>(runner, claims, runner.retries(name))) {
             while (!claims.isComplete()) {
                 claims.look(cores(jobs.others(spark)));
@@ -91,8 +93,8 @@ public final class ClaimingStage<T> {
                 jobs.newWinners().forEach(tasks.won());
                 if (!claims.isComplete()) {
                     timeline.advance();
-                    placement.update();
-                    if (runner.silentWorkers().passOver()) {
+                    if (runner.passOverStuckWorkers(
+                            name, HangWatch.Results.CLAIM, stall.motionless(progress.share()))) {
                         jobs.cancel();
                     }
                     endStall(jobs);

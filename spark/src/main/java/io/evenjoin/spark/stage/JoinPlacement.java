@@ -14,6 +14,7 @@ import io.evenjoin.spark.shim.ExecutorState;
 import io.evenjoin.spark.shim.RunningAttempts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +34,7 @@ final class JoinPlacement {
     private final List<CappedStage> stages = new ArrayList<>();
     private final List<PlacedRdd<?>> declining = new ArrayList<>();
     private Set<Worker> executorsUp = Set.of();
+    private Set<Worker> hung = Set.of();
 
     JoinPlacement(
             SparkContext spark,
@@ -101,12 +103,21 @@ final class JoinPlacement {
 
     /**
      * Whether a stalled stage should be cancelled and submitted again. That helps if Spark keeps offering its tasks to their
-     * own hosts, or if other jobs want its cores. It must cost no running task.
+     * own hosts, or if other jobs want its cores. It must cost no running task, not even one that seems to hang.
      */
     boolean shouldResubmit() {
         return (waiting().stream().anyMatch(PlacedRdd::prefersHosts)
                         || RunningAttempts.othersWantCores(spark, jobProperty(), LiveWorkers.JOB_PROPERTY_PREFIX))
-                && !hasRunningTasks();
+                && !hasRunningTasks()
+                && hung.isEmpty();
+    }
+
+    /** See {@link WorkerPool#noteStuck}. */
+    void noteStuck(Set<Worker> silent, Set<Worker> hanging) {
+        hung = hanging;
+        Set<Worker> stuck = new HashSet<>(silent);
+        stuck.addAll(hanging);
+        pool.noteStuck(stuck);
     }
 
     boolean hasRunningTasks() {
@@ -116,7 +127,7 @@ final class JoinPlacement {
     /** Whether map tasks are running again, or waiting to. */
     boolean isRemakingOutput() {
         return hasDeclinedTasks()
-                || declining.stream().anyMatch(stage -> stage.placement().hasRunningTasks());
+                || declining.stream().anyMatch(stage -> stage.placement().awaitsResults());
     }
 
     boolean hasDeclinedTasks() {

@@ -89,7 +89,7 @@ public final class LiveWorkers {
     }
 
     /** The active executors, in the numeric order of their ids. */
-    private static List<Worker> find(SparkContext spark) {
+    static List<Worker> find(SparkContext spark) {
         if (spark.isLocal()) {
             return List.of(ExecutorState.self());
         }

@@ -1,6 +1,9 @@
 package io.evenjoin.spark.stage;
 
 import io.evenjoin.core.batch.Volume;
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.placement.HangWait;
 import io.evenjoin.core.placement.Patience;
 import io.evenjoin.core.placement.Patience.UnevenLoad;
 import io.evenjoin.spark.settings.Setting;
@@ -37,6 +40,17 @@ final class PatienceSettings {
         Patience patience = new Patience(
                 unevenLoad(conf), awaitsHeld(conf), forHeld, forMissing, forMissing.dividedBy(2), smallJob);
         return ExpectedWorkers.areOnlyWanted(spark) ? patience.forMissingAtMost(UNLIMITED_REQUEST_WAIT) : patience;
+    }
+
+    static HangWait hangWait(SQLConf conf) {
+        long seconds = Setting.HANG_SECONDS.number(conf);
+        if (seconds < 1) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    Setting.HANG_SECONDS.key() + " is " + seconds + ".",
+                    "Give it a number of at least 1.");
+        }
+        return new HangWait(Duration.ofSeconds(Math.min(seconds, Integer.MAX_VALUE)));
     }
 
     static boolean awaitsHeld(SQLConf conf) {

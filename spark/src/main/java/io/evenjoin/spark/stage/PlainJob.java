@@ -14,6 +14,12 @@ import scala.concurrent.duration.Duration;
  * {@link RetryPolicy.ForStage} submits the others again.
  */
 public final class PlainJob {
+    /** What the tasks do, which decides how soon one that seems to hang is run again. */
+    public enum Work {
+        FILES,
+        SPARKS_OPERATORS
+    }
+
     private PlainJob() {}
 
     /**
@@ -21,7 +27,7 @@ public final class PlainJob {
      *
      * @param afterFailure gets the values so far after a failure that is not the query's own, and may throw another
      */
-    public static <T> List<T> run(String name, RDD<T> tasks, BiConsumer<List<T>, Exception> afterFailure) {
+    public static <T> List<T> run(String name, Work work, RDD<T> tasks, BiConsumer<List<T>, Exception> afterFailure) {
         TaskResults<T> results = new TaskResults<>(tasks);
         RetryPolicy.ForStage retries = new RetryPolicy.ForStage(
                 name, RetryPolicy.inputTimeout(tasks.context(), SQLConf.get()), System.nanoTime());
@@ -29,7 +35,7 @@ public final class PlainJob {
         tasks.context().setInterruptOnCancel(true);
         while (true) {
             try {
-                PlainStage.await(results.submitUnfinished(), results, Duration.Inf());
+                PlainStage.runUnfinished(tasks.context(), SQLConf.get(), results, work, Duration.Inf());
                 return results.values();
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                 boolean resubmits = retries.shouldResubmit(failure, results.finished());

@@ -1,13 +1,16 @@
 package io.evenjoin.spark.stage;
 
+import io.evenjoin.core.placement.StallTimer;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.RetryPolicy;
 import io.evenjoin.spark.settings.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.SimpleFutureAction;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.internal.SQLConf;
 import scala.concurrent.Await;
@@ -15,6 +18,8 @@ import scala.concurrent.duration.Duration;
 
 /** Runs tasks outside a join's run, as an ordinary Spark job without the load cap. */
 public final class PlainStage {
+    private static final Duration POLL = Duration.fromNanos(StallTimer.POLL.toNanos());
+
     private PlainStage() {}
 
     /** Returns the one value of each partition. Finished tasks are kept while {@link RetryPolicy} submits the others again. */
@@ -41,7 +46,7 @@ public final class PlainStage {
                 new RetryPolicy.ForStage(name, RetryPolicy.inputTimeout(tasks.context(), conf), System.nanoTime());
         while (true) {
             try {
-                await(results.submitUnfinished(), results, patience);
+                runUnfinished(tasks.context(), conf, results, PlainJob.Work.FILES, patience);
                 return results;
             } catch (Exception failure) { // Scala throws checked exceptions without declaring them.
                 if (!retries.shouldResubmit(failure, results.finished())) {
@@ -51,21 +56,45 @@ public final class PlainStage {
         }
     }
 
-    /** Waits for a job, and throws its failure. An interrupt cancels it, and so does a wait in which no task finishes. */
-    static void await(SimpleFutureAction<?> job, TaskResults<?> results, Duration patience) {
+    /**
+     * Runs the unfinished tasks as one job, and throws its failure. An interrupt cancels it, and so does a time in which no
+     * task finishes.
+     */
+    static void runUnfinished(
+            SparkContext spark, SQLConf conf, TaskResults<?> results, PlainJob.Work work, Duration patience) {
+        String property = "evenjoin.plain." + UUID.randomUUID();
+        HangWatch hangs = new HangWatch(
+                spark, conf, PatienceSettings.hangWait(conf), property, () -> work == PlainJob.Work.SPARKS_OPERATORS);
+        SimpleFutureAction<?> job = submit(spark, property, results);
         try {
-            for (int finished = results.finished(); !endsWithin(job, patience); finished = results.finished()) {
-                if (results.finished() == finished) {
-                    job.cancel();
+            int finished = results.finished();
+            for (long sinceNanos = System.nanoTime(); !endsWithin(job, POLL); ) {
+                hangs.repeat(HangWatch.Results.SCAN, LiveWorkers.find(spark));
+                if (results.finished() > finished) {
+                    finished = results.finished();
+                    sinceNanos = System.nanoTime();
+                } else if (Duration.fromNanos(System.nanoTime() - sinceNanos).gt(patience)) {
                     return;
                 }
             }
             Await.result(job, Duration.Inf());
         } catch (InterruptedException interrupt) {
-            job.cancel();
             throw JobFailures.interrupted(interrupt);
         } catch (TimeoutException ofSpark) {
             throw JobFailures.of(ofSpark);
+        } finally {
+            if (!job.isCompleted()) {
+                job.cancel();
+            }
+        }
+    }
+
+    private static SimpleFutureAction<?> submit(SparkContext spark, String property, TaskResults<?> results) {
+        spark.setLocalProperty(property, spark.isLocal() ? null : "true");
+        try {
+            return results.submitUnfinished();
+        } finally {
+            spark.setLocalProperty(property, null);
         }
     }
 

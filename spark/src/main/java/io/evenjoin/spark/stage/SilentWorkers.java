@@ -58,13 +58,14 @@ final class SilentWorkers {
         shuffles.removeAll(shuffleIds);
     }
 
-    /** To be called after each update of the placement. Returns whether the running stage must be submitted again. */
-    boolean passOver() {
-        Set<String> silent = isOn && !computesSide.getAsBoolean()
-                ? silences.among(placement.executorsUp()).stream()
-                        .map(Worker::id)
-                        .collect(toSet())
-                : Set.of();
+    /** To be called after each update of the placement. */
+    Set<Worker> find() {
+        return isOn && !computesSide.getAsBoolean() ? silences.among(placement.executorsUp()) : Set.of();
+    }
+
+    /** Returns whether the running stage must be submitted again. */
+    boolean passOver(Set<Worker> executors) {
+        Set<String> silent = executors.stream().map(Worker::id).collect(toSet());
         if (silent.isEmpty()) {
             return false;
         }

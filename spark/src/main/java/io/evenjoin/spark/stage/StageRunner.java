@@ -1,9 +1,11 @@
 package io.evenjoin.spark.stage;
 
+import io.evenjoin.core.placement.HangWait;
 import io.evenjoin.core.placement.Locality;
 import io.evenjoin.core.placement.StagePlacement;
 import io.evenjoin.core.placement.StallTimer;
 import io.evenjoin.core.placement.StallTimer.Watched;
+import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.round.WorkerLoads;
 import io.evenjoin.core.task.ClaimableUnits;
 import io.evenjoin.core.task.TaskCost;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +40,7 @@ import scala.runtime.BoxedUnit;
 
 /**
  * Runs each stage of a join as an ordinary Spark job, and waits for it. Spark schedules the tasks, speculates if it is
- * set to or {@link OverdueTasks} asks, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
+ * set to or {@link OverdueTasks} or {@link HangWatch} asks, and makes lost output again. All that we add is {@link PlacedRdd}, which keeps the load even.
  *
  * <p>A stage has <i>stalled</i> if all its attempts are declined: the workers that have room for its tasks are away, or
  * busy with other jobs. {@link io.evenjoin.core.placement.StallPolicy} says how that ends. If its declined attempts occupy cores that others want,
@@ -52,6 +55,7 @@ public final class StageRunner {
     private final LiveWorkers workers;
     private final JoinPlacement placement;
     private final SilentWorkers silent;
+    private final HangWatch hangs;
     private final Timeline timeline;
     private final TaskSettings settings;
     private final Optional<Quorum> quorum;
@@ -79,6 +83,7 @@ public final class StageRunner {
         quorum = Quorum.of(spark, conf).filter(any -> !ExecutorState.isDynamic(spark));
         placement = new JoinPlacement(spark, conf, workers, plannedWorkers, loads, quorum);
         silent = new SilentWorkers(spark, conf, placement, computesSide);
+        hangs = new HangWatch(spark, conf, PatienceSettings.hangWait(conf), placement.jobProperty(), computesSide);
         inputTimeout = RetryPolicy.inputTimeout(spark, conf);
         takesClaims = takesClaims(conf);
         // A remote shuffle service may leave room for a further attempt only if Spark's own setting is on.
@@ -126,7 +131,7 @@ public final class StageRunner {
     }
 
     /**
-     * Like {@link #collect}, under the load cap. It asks for no speculative attempts, since one would join all the
+     * Like {@link #collect}, under the load cap. It repeats a task only if that hangs, since a copy joins all the
      * finished units of its task again.
      *
      * @param skipsAfterLoss whether the stage ends as soon as lost shuffle blocks have been made again. A task that had
@@ -196,8 +201,20 @@ public final class StageRunner {
         return new PlacedRdd<>(tasks, null, placement.jobProperty(), clock(), settings);
     }
 
-    SilentWorkers silentWorkers() {
-        return silent;
+    HangWait hangWait() {
+        return hangs.leastWait();
+    }
+
+    /**
+     * Passes over the executors that are silent or hang, and throws if nobody can go on. Every stage calls it several times
+     * a second. Returns whether the stage must be submitted again.
+     */
+    boolean passOverStuckWorkers(String stage, HangWatch.Results results, Duration motionless) {
+        placement.update();
+        hangs.requireProgress(stage, motionless, placement.executorsUp());
+        Set<Worker> unanswering = silent.find();
+        placement.noteStuck(unanswering, hangs.repeat(results, placement.executorsUp()));
+        return silent.passOver(unanswering);
     }
 
     RetryPolicy.ForStage retries(String stage) {
@@ -274,7 +291,7 @@ public final class StageRunner {
                 for (boolean done = costs.isEmpty(); !done; ) {
                     try {
                         stall.noteSubmission();
-                        done = await(submit(submitUnfinished));
+                        done = await(submit(submitUnfinished), progress);
                         if (!done) {
                             Thread.sleep(POLL.toMillis());
                             placement.dropPreferences();
@@ -296,23 +313,24 @@ public final class StageRunner {
          * Returns false if the stage must be submitted again, or throws the job's failure as Spark would. However this ends, the
          * job has ended or is being cancelled.
          */
-        private boolean await(SimpleFutureAction<?> job) throws InterruptedException {
+        private boolean await(SimpleFutureAction<?> job, StageProgress progress) throws InterruptedException {
             CountDownLatch ended = new CountDownLatch(1);
             whenEnded(job, ended::countDown);
+            HangWatch.Results results = placed.isCapped() ? HangWatch.Results.JOIN : HangWatch.Results.SCAN;
             try {
                 RunningAttempts watched = new RunningAttempts(spark, placement.jobProperty());
                 while (!ended.await(POLL.toMillis(), TimeUnit.MILLISECONDS)) {
                     timeline.advance();
-                    placement.update();
                     if (hasWaitedForTheLastTasks()) {
                         return true;
                     }
-                    if (silent.passOver()) {
+                    if (passOverStuckWorkers(name, results, stall.motionless(progress.share()))) {
                         return false;
                     }
                     if (repeatsOverdue && !computesSide.getAsBoolean()) {
                         OverdueTasks.speculate(spark, placement.jobProperty());
                     }
+                    watched = watched.without(placement.pool()::isStuck);
                     if (watched.haveEnded()) {
                         if (hasStalled(watched.outcome()) && placement.shouldResubmit()) {
                             return false;

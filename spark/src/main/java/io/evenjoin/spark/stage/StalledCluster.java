@@ -18,6 +18,11 @@ record StalledCluster(SparkContext spark, LiveWorkers workers) implements StallP
     }
 
     @Override
+    public List<Worker> occupiedByJoin() {
+        return List.copyOf(RunningAttempts.executorsOf(spark, workers.jobProperty()));
+    }
+
+    @Override
     public List<Worker> answering(List<Worker> executors) {
         return ExecutorState.answering(spark, executors);
     }

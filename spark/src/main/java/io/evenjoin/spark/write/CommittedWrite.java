@@ -46,6 +46,7 @@ public final class CommittedWrite {
     private static final Set<ErrorCode> RESUMED_AFTER = Set.of(
             ErrorCode.TOO_FEW_MACHINES,
             ErrorCode.WORKERS_BUSY,
+            ErrorCode.TASKS_HUNG,
             ErrorCode.WRITES_REFUSED,
             ErrorCode.INTERRUPTED,
             ErrorCode.JOB_FAILED);

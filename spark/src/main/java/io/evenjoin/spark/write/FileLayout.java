@@ -46,6 +46,7 @@ public record FileLayout(int maxFiles, long targetRows, long targetBytes) {
                 groups.stream().filter(parts -> parts.size() > 1).map(List::of).toList();
         List<DataFile> merged = PlainJob.run(
                 "merge files",
+                PlainJob.Work.FILES,
                 new MappedRdd<List<DataFile>, DataFile>(
                         new ListRdd<>(spark, List.of(), tasks),
                         (parts, task) ->

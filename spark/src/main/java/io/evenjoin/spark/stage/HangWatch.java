@@ -1,0 +1,100 @@
+package io.evenjoin.spark.stage;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.placement.HangWait;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.HungTasks;
+import io.evenjoin.spark.shim.MapStage;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.internal.SQLConf;
+
+/** Has the hung tasks of some jobs run on other machines, as far as the settings allow, and says when nobody can go on. */
+final class HangWatch {
+    private final SparkContext spark;
+    private final HungTasks tasks;
+    private final HangWait wait;
+    private final boolean repeats;
+    private final BooleanSupplier runsSparksOperators;
+
+    /** What the result tasks of a job do. */
+    enum Results {
+        /** They read the input, as its map tasks do. */
+        SCAN,
+        /** They only join and write. */
+        JOIN,
+        /** They claim units, which their stage repeats by itself. */
+        CLAIM
+    }
+
+    /** @param property the local property that marks the jobs */
+    HangWatch(SparkContext spark, SQLConf conf, HangWait wait, String property, BooleanSupplier runsSparksOperators) {
+        this.spark = spark;
+        this.runsSparksOperators = runsSparksOperators;
+        tasks = new HungTasks(spark, property);
+        this.wait = wait;
+        repeats = Boolean.parseBoolean(Setting.SPECULATION.choice(conf, "true", "false"));
+    }
+
+    HangWait leastWait() {
+        return wait;
+    }
+
+    /** To be called several times a second. Returns the executors of the machines on which tasks hang. */
+    Set<Worker> repeat(Results results, Collection<Worker> up) {
+        if (!repeats) {
+            return Set.of();
+        }
+        // A remote shuffle service may have room for only a few attempts of a map task.
+        HungTasks.Waits waits = new HungTasks.Waits(
+                MapStage.isShuffleRemote() ? Optional.empty() : waitForScans(),
+                switch (results) {
+                    case SCAN -> waitForScans();
+                    case JOIN -> Optional.of(wait);
+                    case CLAIM -> Optional.empty();
+                });
+        return on(tasks.repeat(waits, hosts -> areFew(hosts, up)), up);
+    }
+
+    /** Throws if a stage that has not moved for so long is past the deadline, and hangs on too many executors. */
+    void requireProgress(String stage, Duration motionless, Collection<Worker> up) {
+        Duration deadline = (runsSparksOperators.getAsBoolean() ? wait.inDoubt() : wait).deadline();
+        if (motionless.compareTo(deadline) <= 0) {
+            return;
+        }
+        Set<String> hosts = tasks.hostsRunningFor(deadline);
+        if (!hosts.isEmpty() && 2 * on(hosts, up).size() >= up.size()) {
+            throw new EvenJoinException(
+                    ErrorCode.TASKS_HUNG,
+                    "Stage '%s' has not read or written a row for %d s. Its tasks hang on %s."
+                            .formatted(stage, motionless.toSeconds(), String.join(", ", new TreeSet<>(hosts))),
+                    "Check the disks and mounts of those machines. If the work is only slow, raise %s."
+                            .formatted(Setting.HANG_SECONDS.key()));
+        }
+    }
+
+    /** Spark's operators may have effects, or query another system, and nothing bounds the size of their tasks. */
+    private Optional<HangWait> waitForScans() {
+        if (!runsSparksOperators.getAsBoolean() || spark.conf().getBoolean("spark.speculation", false)) {
+            return Optional.of(wait);
+        }
+        return spark.conf().contains("spark.speculation") ? Optional.empty() : Optional.of(wait.inDoubt());
+    }
+
+    private static boolean areFew(Set<String> hosts, Collection<Worker> up) {
+        return HangWait.areFew(on(hosts, up).size(), up.size());
+    }
+
+    private static Set<Worker> on(Set<String> hosts, Collection<Worker> up) {
+        return up.stream().filter(each -> hosts.contains(each.host())).collect(toSet());
+    }
+}

@@ -1,0 +1,221 @@
+package io.evenjoin.spark.stage;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.udf;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.placement.HangWait;
+import io.evenjoin.core.placement.Worker;
+import io.evenjoin.core.report.JoinReport;
+import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.spark.LocalCluster;
+import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.HungTasks;
+import io.evenjoin.storage.commit.Manifest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.Function0;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF2;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Real executors that answer the driver, while their tasks hang as on a stuck disk and cannot be killed. */
+@Tag("slow")
+@Timeout(240)
+class HungWorkersTest {
+    private static final int WORKERS = 5;
+    private static final int MINORITY = 2;
+    private static final long ROWS = 5000;
+
+    private static LocalCluster cluster;
+
+    @TempDir
+    static Path tables;
+
+    /** Its deletion ends the hangs. */
+    @TempDir
+    File folder;
+
+    private SparkSession spark;
+
+    /** A stage, and the key of a row that it writes. Only the right table has the key {@link #ROWS}. */
+    enum Stage {
+        PADDING_OF_A_TABLE("pad table", "right", true, ROWS),
+        MAPPERS("route 1", "right", true, 7),
+        CLAIMS("join 1", "never", true, 7),
+        FIXED_LISTS("join 1", "never", false, 7);
+
+        private final String title;
+        private final String sharedTable;
+        private final boolean claims;
+        private final long key;
+
+        Stage(String title, String sharedTable, boolean claims, long key) {
+            this.title = title;
+            this.sharedTable = sharedTable;
+            this.claims = claims;
+            this.key = key;
+        }
+    }
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = new LocalCluster(WORKERS, Map.of("spark.evenjoin.hangSeconds", 1));
+        cluster.spark().range(0, ROWS, 1, 2 * WORKERS).toDF("a").write().parquet(tables + "/left");
+        cluster.spark().range(0, ROWS + 1, 1, 1).toDF("b").write().parquet(tables + "/right");
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void awaitIdleExecutors() throws InterruptedException {
+        spark = cluster.spark().newSession();
+        while (!ExecutorState.runningTasks(spark.sparkContext(), executors()).isEmpty()) {
+            Thread.sleep(50);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aJoinEndsAlthoughATaskAndItsCopyHang(Stage stage) throws IOException {
+        File marks = folder;
+
+        join(stage, () -> hangAmongFirst(MINORITY, marks));
+
+        assertThat(mark(marks, MINORITY)).exists();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PADDING_OF_A_TABLE", "CLAIMS"})
+    void copiesThatAreMerelySlowStillFinish(Stage stage) throws IOException {
+        File marks = folder;
+
+        join(stage, () -> {
+            hangAmongFirst(1, marks);
+            Thread.sleep(5000);
+            return true;
+        });
+
+        assertThat(mark(marks, 1)).exists();
+    }
+
+    @Test
+    void aStageAfterTheJoinEndsAlthoughItsOnlyTaskAndItsCopyHang() {
+        File marks = folder;
+        JavaRDD<Boolean> task = tasks(1).map(any -> hangAmongFirst(MINORITY, marks));
+
+        assertThat(PlainStage.collect(
+                        "regroup", task.rdd(), spark.sessionState().conf()))
+                .containsExactly(true);
+        assertThat(mark(marks, MINORITY)).exists();
+    }
+
+    @Test
+    void aStageFailsOnlyIfMostExecutorsHangAndNoRowMoves() throws InterruptedException {
+        HangWait wait = new HangWait(Duration.ofMillis(1));
+        HangWatch watch =
+                new HangWatch(spark.sparkContext(), spark.sessionState().conf(), wait, "watched", () -> false);
+
+        hangFor(wait.deadline(), MINORITY, MINORITY);
+        watch.requireProgress("join 1", Duration.ofHours(1), executors());
+        hangFor(wait.deadline(), 1, MINORITY + 1);
+        watch.requireProgress("join 1", Duration.ZERO, executors());
+
+        assertThatThrownBy(() -> watch.requireProgress("join 1", Duration.ofHours(1), executors()))
+                .isInstanceOfSatisfying(
+                        EvenJoinException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.TASKS_HUNG))
+                .hasMessageContaining("join 1");
+    }
+
+    private void hangFor(Duration time, int moreTasks, int inAll) throws InterruptedException {
+        File marks = folder;
+        spark.sparkContext().setLocalProperty("watched", "true");
+        var unused = tasks(moreTasks).foreachAsync(any -> hangAmongFirst(WORKERS, marks));
+        spark.sparkContext().setLocalProperty("watched", null);
+        while (new HungTasks(spark.sparkContext(), "watched")
+                        .hostsRunningFor(time)
+                        .size()
+                < inAll) {
+            Thread.sleep(50);
+        }
+    }
+
+    private void join(Stage stage, Function0<Boolean> atRow) throws IOException {
+        spark.conf().set(Setting.SHARED_TABLE.key(), stage.sharedTable);
+        spark.conf().set(Setting.CLAIM_UNITS.key(), stage.claims);
+        UDF2<Long, Long, Boolean> visit = (a, b) -> b != stage.key || atRow.call();
+        String out = folder + "/out";
+
+        spark.read()
+                .schema("a LONG")
+                .parquet(tables + "/left")
+                .join(spark.read().schema("b LONG").parquet(tables + "/right"), col("a").equalTo(col("b")), "full")
+                .withColumn("visited", udf(visit, BooleanType).apply(col("a"), col("b")))
+                .write()
+                .parquet(out);
+
+        JoinReport report = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(out))
+                .report();
+        assertThat(report.stages()).map(StageSpan::name).contains(stage.title);
+        assertThat(spark.read().parquet(out).collectAsList().stream()
+                        .sorted(Comparator.comparing(row -> row.getLong(1))))
+                .isEqualTo(LongStream.rangeClosed(0, ROWS)
+                        .mapToObj(key -> RowFactory.create(key == ROWS ? null : key, key, true))
+                        .toList());
+    }
+
+    private List<Worker> executors() {
+        return LiveWorkers.find(spark.sparkContext());
+    }
+
+    private JavaRDD<Integer> tasks(int count) {
+        return JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(Collections.nCopies(count, 0), count);
+    }
+
+    private static boolean hangAmongFirst(int attempts, File marks) throws IOException {
+        for (int attempt = 1; attempt <= attempts; attempt++) {
+            if (mark(marks, attempt).createNewFile()) {
+                while (mark(marks, attempt).exists()) {
+                    Thread.interrupted();
+                    LockSupport.parkNanos(50_000_000);
+                }
+                break;
+            }
+        }
+        return true;
+    }
+
+    private static File mark(File marks, int attempt) {
+        return new File(marks, "hang-" + attempt);
+    }
+}
