@@ -5,6 +5,7 @@ import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.IcebergCatalog;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.cli.table.NamedValues;
 import io.evenjoin.cli.table.PartitionTypes;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -29,7 +30,7 @@ import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,7 +69,7 @@ public final class JobOptions {
             paramLabel = "COLUMN=VALUE",
             description =
                     "Writes one partition of the table in --out or --out-table. Repeat it for each partition column, outermost first.")
-    private Map<String, String> partition = new LinkedHashMap<>();
+    private List<String> partition = new ArrayList<>();
 
     /**
      * Gains the replacement of a result in one command; there is no gain to measure. It is off because it deletes the
@@ -275,9 +276,13 @@ public final class JobOptions {
                 : IcebergCatalog.SCHEME + outTable.get() + partitionFolder();
     }
 
+    private Map<String, String> partitionValues() {
+        return NamedValues.of("--partition", partition);
+    }
+
     /** The partition's path within its table, escaped as Spark and Hive expect. */
     private String partitionFolder() {
-        return partition.entrySet().stream()
+        return partitionValues().entrySet().stream()
                 .map(column -> "/" + folderName(column.getKey(), column.getValue()))
                 .collect(Collectors.joining());
     }
@@ -289,7 +294,7 @@ public final class JobOptions {
         }
         String timeZone = session.spark().conf().get(SparkSettings.TIME_ZONE);
         Location table = Location.of(TableFiles.qualified(session.hadoop(), out.get()), session.hadoop());
-        return Optional.of(partition.entrySet().stream()
+        return Optional.of(partitionValues().entrySet().stream()
                 .map(column -> folderName(
                         column.getKey().toLowerCase(Locale.ROOT),
                         InferredPartitionValue.of(column.getValue(), timeZone)))
@@ -303,7 +308,7 @@ public final class JobOptions {
             PartitionSpellings.requireNoOtherOf(
                     table.getFileSystem(hadoop),
                     table,
-                    List.copyOf(partition.keySet()),
+                    List.copyOf(partitionValues().keySet()),
                     partitionFolder().substring(1));
         }
     }
@@ -336,7 +341,7 @@ public final class JobOptions {
                     "--indicator would add a second column '" + INDICATOR_COLUMN + "'.",
                     "Leave the first out with --select.");
         }
-        for (String name : partition.keySet()) {
+        for (String name : partitionValues().keySet()) {
             if (name.isEmpty() || ColumnNames.find(name, columns).isPresent()) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,

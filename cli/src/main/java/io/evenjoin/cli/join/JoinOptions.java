@@ -1,6 +1,7 @@
 package io.evenjoin.cli.join;
 
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.cli.table.NamedValues;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -9,11 +10,8 @@ import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
 import io.evenjoin.storage.definition.JoinKind;
-import io.evenjoin.storage.definition.ReadOptions;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -94,17 +92,17 @@ public final class JoinOptions {
             paramLabel = "KEY=VALUE",
             description =
                     "How both tables' files are read, such as format=csv, sep=; or \"schema=id STRING\". May be repeated.")
-    private Map<String, String> options = new LinkedHashMap<>();
+    private List<String> options = new ArrayList<>();
 
     @Option(names = "--left-option", paramLabel = "KEY=VALUE", description = "Likewise, for the left table only.")
-    private Map<String, String> leftOptions = new LinkedHashMap<>();
+    private List<String> leftOptions = new ArrayList<>();
 
     @Option(names = "--right-option", paramLabel = "KEY=VALUE", description = "Likewise, for the right table only.")
-    private Map<String, String> rightOptions = new LinkedHashMap<>();
+    private List<String> rightOptions = new ArrayList<>();
 
     InputTable.Source source(Side side) {
         return new InputTable.Source(
-                side.of(left, right), new ReadOptions(options).with(side.of(leftOptions, rightOptions)));
+                side.of(left, right), NamedValues.readOptions(options, side.of(leftOptions, rightOptions)));
     }
 
     public JoinDefinition definition() {

@@ -3,6 +3,7 @@ package io.evenjoin.cli.join;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.lit;
 
+import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.core.batch.Both;
@@ -98,7 +99,8 @@ final class JoinQuery {
     private Column selected(OutputColumn column, Dataset<Row> join) {
         if (column instanceof OutputColumn.Plain plain) {
             Column source = column(plain.side(), plain.source());
-            return NumbersAsText.isOne(table(plain.side()).schema().apply(plain.source()))
+            StructField field = table(plain.side()).schema().apply(plain.source());
+            return NumbersAsText.isOne(field) || EmptyColumns.isOne(field)
                     ? source.as(plain.name(), Metadata.empty())
                     : source.as(plain.name());
         }
@@ -179,6 +181,11 @@ final class JoinQuery {
     private Column equality(int position) {
         KeyColumn leftKey = keys(Side.LEFT).get(position);
         KeyColumn rightKey = keys(Side.RIGHT).get(position);
+        if (EmptyColumns.isOne(left.schema().apply(leftKey.name()))) {
+            leftKey = leftKey.withTypeOf(rightKey);
+        } else if (EmptyColumns.isOne(right.schema().apply(rightKey.name()))) {
+            rightKey = rightKey.withTypeOf(leftKey);
+        }
         leftKey.requireComparableWith(rightKey);
         Column one = leftKey.comparedWith(rightKey);
         Column other = rightKey.comparedWith(leftKey);

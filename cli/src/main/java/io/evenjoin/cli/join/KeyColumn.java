@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Column;
+import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.RowOrdering;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -30,6 +31,13 @@ record KeyColumn(String name, Column column, DataType type) {
                             .formatted(name, type.simpleString(), right.name, right.type.simpleString()),
                     "Choose other keys, or convert one of them to the other's type. For a CSV or JSON, give the type, as in --left-option 'schema=id STRING'.");
         }
+    }
+
+    /** For a column of text that has only nulls. */
+    KeyColumn withTypeOf(KeyColumn other) {
+        return Cast.canAnsiCast(type, other.type) && !comparable(type, other.type)
+                ? new KeyColumn(name, column.cast(other.type), other.type)
+                : this;
     }
 
     /** The column to compare. Without ANSI mode, Spark would round an integer beside a float to a float. */

@@ -2,15 +2,14 @@ package io.evenjoin.cli.orc;
 
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import io.evenjoin.cli.rows.FileRows;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Set;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
@@ -22,7 +21,6 @@ import org.apache.spark.sql.execution.datasources.orc.OrcFileFormat;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
-import org.apache.spark.util.TaskCompletionListener;
 import scala.Function1;
 import scala.collection.Iterator;
 import scala.collection.immutable.Map;
@@ -86,10 +84,10 @@ public final class OrcFormat extends OrcFileFormat {
             }
             OrcRows rows =
                     Uncheck.get(() -> new OrcRows(file, required, hadoop.value().value()));
-            TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> IOUtils.closeQuietly(rows));
             UnsafeProjection unsafe =
                     UnsafeProjection.create(new StructType(ArrayUtils.addAll(required.fields(), partitions.fields())));
-            return asScala(rows).<InternalRow>map(row -> unsafe.apply(new JoinedRow(row, file.partitionValues())));
+            return new FileRows(rows, rows)
+                    .<InternalRow>map(row -> unsafe.apply(new JoinedRow(row, file.partitionValues())));
         }
     }
 }

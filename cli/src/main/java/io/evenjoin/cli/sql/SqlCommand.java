@@ -7,14 +7,17 @@ import io.evenjoin.cli.schema.UnreadableColumns;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkOptions;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.cli.table.NamedValues;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.SparkSession;
@@ -43,19 +46,19 @@ public final class SqlCommand implements Callable<Integer> {
     private String query;
 
     @Option(names = "--table", paramLabel = "NAME=PATH", description = "A table, as join takes it. May be repeated.")
-    private Map<String, String> tables = new LinkedHashMap<>();
+    private List<String> tables = new ArrayList<>();
 
     @Option(
             names = "--result",
             paramLabel = "NAME=DIR",
             description = "A committed result, packed or not. May be repeated.")
-    private Map<String, String> results = new LinkedHashMap<>();
+    private List<String> results = new ArrayList<>();
 
     @Option(
             names = "--option",
             paramLabel = "[NAME.]KEY=VALUE",
             description = "How the files of all tables, or of the named one, are read, as for join. May be repeated.")
-    private Map<String, String> options = new LinkedHashMap<>();
+    private List<String> options = new ArrayList<>();
 
     @Mixin
     private SparkOptions sparkOptions;
@@ -95,31 +98,32 @@ public final class SqlCommand implements Callable<Integer> {
     }
 
     /** A prefix that names no table stays in the key, which every format then refuses. */
-    private ReadOptions optionsOf(String table) {
-        Map<String, String> common = new LinkedHashMap<>();
-        Map<String, String> own = new LinkedHashMap<>();
-        options.forEach((key, value) -> {
-            if (key.startsWith(table + ".")) {
-                own.put(key.substring(table.length() + 1), value);
-            } else if (tables.keySet().stream().noneMatch(other -> key.startsWith(other + "."))) {
-                common.put(key, value);
-            }
-        });
-        return new ReadOptions(common).with(own);
+    private ReadOptions optionsOf(String table, Set<String> names) {
+        return NamedValues.readOptions(
+                options.stream()
+                        .filter(option -> names.stream().noneMatch(name -> option.startsWith(name + ".")))
+                        .toList(),
+                options.stream()
+                        .filter(option -> option.startsWith(table + "."))
+                        .map(option -> option.substring(table.length() + 1))
+                        .toList());
     }
 
     private SparkSession withTables(Session session) throws IOException {
+        Map<String, String> paths = NamedValues.of("--table", tables);
         Map<String, InputTable> sources = new LinkedHashMap<>();
-        for (Map.Entry<String, String> table : tables.entrySet()) {
+        for (Map.Entry<String, String> table : paths.entrySet()) {
             sources.put(
                     table.getKey(),
                     InputTable.open(
-                            session.hadoop(), new InputTable.Source(table.getValue(), optionsOf(table.getKey()))));
+                            session.hadoop(),
+                            new InputTable.Source(table.getValue(), optionsOf(table.getKey(), paths.keySet()))));
         }
         SparkSession spark = session.spark();
         sources.forEach((name, source) -> source.read(spark).createOrReplaceTempView(name));
-        results.forEach(
-                (name, folder) -> spark.read().format("evenjoin").load(folder).createOrReplaceTempView(name));
+        NamedValues.of("--result", results)
+                .forEach((name, folder) ->
+                        spark.read().format("evenjoin").load(folder).createOrReplaceTempView(name));
         return spark;
     }
 }

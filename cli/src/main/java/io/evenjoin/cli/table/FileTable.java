@@ -35,12 +35,14 @@ interface FileTable extends InputTable {
         return switch (format) {
             case PARQUET -> ParquetTable.open(hadoop, files);
             case ORC -> OrcTable.open(hadoop, files, options);
-            case CSV -> new TextTable(files, () -> CsvSurvey.of(files, options, hadoop));
-            case JSON -> new TextTable(files, () -> JsonSurvey.of(files, options, hadoop));
+            case CSV -> new TextTable(files, zone -> CsvSurvey.of(files, options, zone, hadoop));
+            case JSON -> new TextTable(files, zone -> JsonSurvey.of(files, options, zone, hadoop));
         };
     }
 
     TableFiles files();
+
+    RepeatedColumns repeatedColumns();
 
     @Override
     default String location() {
@@ -61,7 +63,8 @@ interface FileTable extends InputTable {
     default Dataset<Row> scan(SparkSession spark, StructType stored, FileFormat format, Map<String, String> options) {
         Map<String, String> strict = new HashMap<>(options);
         strict.putAll(Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"));
-        PartitionSpec partitions = PartitionSpecs.of(files(), stored);
+        PartitionSpec partitions =
+                repeatedColumns().checked(PartitionSpecs.of(files(), stored), spark, stored, format, strict);
         return spark.baseRelationToDataFrame(new HadoopFsRelation(
                 ListedFileIndex.of(spark, files(), partitions),
                 partitions.partitionColumns(),

@@ -33,14 +33,23 @@ import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** An ORC table whose footers have all been read. */
-record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, List<Footer> footers)
+record OrcTable(
+        TableFiles files,
+        FileVersions versions,
+        RepeatedColumns repeatedColumns,
+        ReadOptions options,
+        List<Footer> footers)
         implements FileTable {
+    private static final List<String> COLUMNS_OF_A_TRANSACTION =
+            List.of("operation", "originalTransaction", "bucket", "rowId", "currentTransaction", "row");
+
     record Footer(Path file, TypeDescription schema, boolean hasRows, boolean isEncrypted, boolean isOfSpark) {}
 
     static OrcTable open(Configuration hadoop, TableFiles files, ReadOptions options) throws IOException {
         return new OrcTable(
                 files,
                 files.versions(),
+                new RepeatedColumns(files),
                 options,
                 Concurrently.map(files.files(), file -> footer(file.getPath(), hadoop)));
     }
@@ -93,6 +102,13 @@ record OrcTable(TableFiles files, FileVersions versions, ReadOptions options, Li
                     "Convert it to Parquet, or join it in Spark SQL.");
         }
         List<String> names = footer.schema().getFieldNames();
+        if (names.equals(COLUMNS_OF_A_TRANSACTION)) {
+            throw new EvenJoinException(
+                    ErrorCode.UNSUPPORTED_FORMAT,
+                    footer.file()
+                            + " belongs to a transactional table of Hive, whose files also hold deleted and aborted rows.",
+                    "Export the table with Hive, as plain ORC or Parquet.");
+        }
         StoredColumns.requireDistinct(names, footer.file());
         return CatalystRules.asNullable(new StructType(IntStream.range(0, names.size())
                 .mapToObj(

@@ -72,6 +72,7 @@ final class ParquetTable implements FileTable {
     private final Configuration hadoop;
     private final TableFiles files;
     private final FileVersions versions;
+    private final RepeatedColumns repeatedColumns;
     private final FooterCache cache = new FooterCache(Runtime.getRuntime().maxMemory() / HEAP_PER_CACHED_BYTE);
 
     /** One for each schema and writer that the files have. Null until the footers have been read. */
@@ -81,6 +82,7 @@ final class ParquetTable implements FileTable {
         this.hadoop = hadoop;
         this.files = files;
         versions = files.versions();
+        repeatedColumns = new RepeatedColumns(files);
     }
 
     /** Reads the footers of a small table at once, while Spark starts. Those of a large one may be for the workers. */
@@ -90,6 +92,11 @@ final class ParquetTable implements FileTable {
             table.group(Footers.onDriver(table.inputs(), hadoop, table.keyReader()));
         }
         return table;
+    }
+
+    @Override
+    public RepeatedColumns repeatedColumns() {
+        return repeatedColumns;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.evenjoin.cli.table;
 
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.TextValues;
 import io.evenjoin.core.error.ErrorCode;
@@ -43,6 +44,9 @@ final class PartitionSpecs {
         StructField[] columns = IntStream.range(0, found.size())
                 .mapToObj(level -> ColumnNames.find(found.get(level).name(), List.of(stored.names()))
                         .map(stored::apply)
+                        .map(own -> EmptyColumns.isOne(own)
+                                ? DataTypes.createStructField(own.name(), own.dataType(), true)
+                                : own)
                         .orElseGet(() -> inferred(found.get(level), level, table)))
                 .toArray(StructField[]::new);
         if (columns.length == 0) {

@@ -1,5 +1,6 @@
 package io.evenjoin.cli.text;
 
+import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.TextValues;
 import java.time.DateTimeException;
@@ -32,6 +33,8 @@ final class CsvColumn {
     /** DOUBLE stands for any number. */
     private DataType kind = DataTypes.NullType;
 
+    private boolean hasEmptyText;
+
     /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
     static DataType timeType(String value) {
         Matcher parts = TIME.matcher(value);
@@ -46,7 +49,8 @@ final class CsvColumn {
 
     void add(String value) {
         texts.add(value);
-        if (kind instanceof StringType) {
+        hasEmptyText |= value.isEmpty();
+        if (kind instanceof StringType || value.isEmpty()) {
             return;
         }
         if (isWholeNumber(value) || number.reset(value).matches()) {
@@ -61,9 +65,13 @@ final class CsvColumn {
         numbers.add(other.numbers);
         include(other.kind);
         texts.add(other.texts);
+        hasEmptyText |= other.hasEmptyText;
     }
 
     StructField field(String name) {
+        if (kind instanceof NullType && !hasEmptyText) {
+            return EmptyColumns.field(name);
+        }
         return type() instanceof StringType ? fieldOfText(name) : DataTypes.createStructField(name, type(), true);
     }
 

@@ -3,6 +3,7 @@ package io.evenjoin.cli.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
+import io.evenjoin.cli.rows.FileRows;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -11,12 +12,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.SparkSession;
@@ -32,7 +31,6 @@ import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.apache.spark.util.SerializableConfiguration;
-import org.apache.spark.util.TaskCompletionListener;
 import scala.Function1;
 import scala.collection.Iterator;
 import scala.collection.immutable.Map;
@@ -48,9 +46,12 @@ final class CsvFormat extends CSVFileFormat {
     private static final char[] LOST_BY_SPARK = {'\n', '\r', '\0', '\uFEFF'};
 
     private final ReadOptions options;
+    private final Set<String> declared;
     private final Set<Path> notPlain;
 
-    CsvFormat(ReadOptions options, Set<Path> notPlain) {
+    /** @param declared the columns to which the patterns of dates and times apply */
+    CsvFormat(ReadOptions options, Set<String> declared, Set<Path> notPlain) {
+        this.declared = Set.copyOf(declared);
         this.options = options;
         this.notPlain = Set.copyOf(notPlain);
     }
@@ -109,6 +110,7 @@ final class CsvFormat extends CSVFileFormat {
                 super.buildReader(spark, columns, partitions, required, filters, sparkOptions, hadoop),
                 notPlain,
                 options,
+                declared,
                 spark.sessionState().conf().sessionLocalTimeZone(),
                 columns,
                 required,
@@ -120,6 +122,7 @@ final class CsvFormat extends CSVFileFormat {
             Function1<PartitionedFile, Iterator<InternalRow>> plain,
             Set<Path> notPlain,
             ReadOptions options,
+            Set<String> declared,
             String timeZone,
             StructType columns,
             StructType required,
@@ -132,20 +135,25 @@ final class CsvFormat extends CSVFileFormat {
             }
             CsvRecords records = Uncheck.get(
                     () -> new CsvRecords(file.toPath(), options, hadoop.value().value()));
-            TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> IOUtils.closeQuietly(records));
             int[] positions =
                     Stream.of(required.names()).mapToInt(columns::fieldIndex).toArray();
+            ReadOptions ofInferred = options.find("nullValue")
+                    .map(text -> new ReadOptions(java.util.Map.of("nullValue", text)))
+                    .orElse(ReadOptions.NONE);
             List<Function<String, Object>> converters = Stream.of(required.fields())
-                    .map(column -> converter(column.dataType(), options, timeZone))
+                    .map(column -> converter(
+                            column.dataType(), declared.contains(column.name()) ? options : ofInferred, timeZone))
                     .toList();
-            return asScala(Stream.iterate(records.next(), Objects::nonNull, previous -> records.next())
-                    .skip(options.flag("header", true) ? 1 : 0)
-                    .<InternalRow>map(fields -> {
-                        Object[] values = new Object[positions.length];
-                        Arrays.setAll(values, i -> converters.get(i).apply(fields[positions[i]]));
-                        return new GenericInternalRow(values);
-                    })
-                    .iterator());
+            return new FileRows(
+                    records,
+                    Stream.iterate(records.next(), Objects::nonNull, previous -> records.next())
+                            .skip(options.flag("header", true) ? 1 : 0)
+                            .<InternalRow>map(fields -> {
+                                Object[] values = new Object[positions.length];
+                                Arrays.setAll(values, i -> converters.get(i).apply(fields[positions[i]]));
+                                return new GenericInternalRow(values);
+                            })
+                            .iterator());
         }
     }
 }

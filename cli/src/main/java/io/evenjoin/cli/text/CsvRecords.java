@@ -61,7 +61,7 @@ final class CsvRecords implements Closeable {
                 continue;
             }
             if (trims) {
-                Arrays.setAll(fields, i -> StringUtils.defaultIfEmpty(StringUtils.strip(fields[i], " \t"), null));
+                Arrays.setAll(fields, i -> StringUtils.strip(fields[i], " \t"));
             }
             width = fields.length;
             return fields;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -56,15 +57,16 @@ public final class CsvSurvey {
         this.options = options;
         this.rows = rows;
         this.declared = declared;
-        nullValue = options.find("nullValue").orElse("");
+        nullValue = options.find("nullValue").orElse(null);
         quote = options.find("quote").orElseThrow();
         isPlain = CsvFormat.isPlain(options);
     }
 
-    public static TextLayout of(TableFiles table, ReadOptions given, Configuration hadoop) throws IOException {
+    public static TextLayout of(TableFiles table, ReadOptions given, ZoneId zone, Configuration hadoop)
+            throws IOException {
         ReadOptions options = CsvDialect.complete(given, table, hadoop);
         CsvRowCheck rows = new CsvRowCheck(given, options);
-        DeclaredTypes declared = new DeclaredTypes(options);
+        DeclaredTypes declared = new DeclaredTypes(options, zone);
         Map<Path, CsvSurvey> large = new HashMap<>();
         long shareOfACore = table.files().stream().mapToLong(FileStatus::getLen).sum() / CORES;
         for (FileStatus file : table.files()) {
@@ -85,14 +87,21 @@ public final class CsvSurvey {
                         ErrorCode.MALFORMED_INPUT,
                         table.root() + " has no header.",
                         "Even an empty table needs one, for its columns."));
+        StructType schema = all.schema();
+        Set<String> declaredNames =
+                all.names.stream().filter(name -> declared.of(name).isPresent()).collect(Collectors.toSet());
+        // Spark's reader applies a pattern to every column of its type.
+        boolean needsTwoPatterns = Stream.of(schema.fields())
+                .anyMatch(column -> !declaredNames.contains(column.name())
+                        && TimePattern.of(column.dataType(), options).isPresent());
         Set<Path> notPlain = files.stream()
-                .filter(each -> !each.isPlain)
+                .filter(each -> !each.isPlain || needsTwoPatterns)
                 .map(each -> each.file)
                 .collect(Collectors.toSet());
         return new TextLayout(
-                all.schema(),
+                schema,
                 options,
-                new CsvFormat(options, notPlain),
+                new CsvFormat(options, declaredNames, notPlain),
                 options.with(TextLayout.STRICT)
                         .with(Map.of("header", String.valueOf(options.flag("header", true)), "multiLine", "false"))
                         .values());
@@ -185,7 +194,9 @@ public final class CsvSurvey {
             throw TextErrors.atLine(
                     file, line, "should name the columns, but has no name after its first field.", IF_TITLED);
         }
-        boolean isNamedBySchema = !isHeader && declared.names().size() == first.length;
+        boolean isNamedBySchema = !isHeader
+                && declared.names().size() == first.length
+                && !declared.names().stream().allMatch(name -> name.matches("_c\\d+"));
         for (int i = 0; i < first.length; i++) {
             String given = isHeader ? TextFile.strip(Objects.toString(first[i], "")) : "";
             String name = isNamedBySchema ? declared.names().get(i) : StringUtils.defaultIfEmpty(given, "_c" + i);
@@ -206,12 +217,12 @@ public final class CsvSurvey {
         isPlain = isPlain && CsvFormat.isPlain(fields, quote);
         for (int i = 0; i < fields.length; i++) {
             String value = fields[i];
-            if (StringUtils.isEmpty(value) || value.equals(nullValue)) {
+            if (value == null || value.equals(nullValue)) {
                 continue;
             }
             if (checks.get(i).isEmpty()) {
                 columns.get(i).add(value);
-            } else if (!checks.get(i).get().test(value)) {
+            } else if (!value.isEmpty() && !checks.get(i).get().test(value)) {
                 throw declared.misfit(file, line, names.get(i), value);
             }
         }

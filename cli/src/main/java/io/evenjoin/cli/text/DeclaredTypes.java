@@ -3,12 +3,16 @@ package io.evenjoin.cli.text;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.error.Suggestions;
-import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,6 +23,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /** The columns whose types the option {@code schema} gives. */
@@ -26,13 +31,19 @@ final class DeclaredTypes {
     private static final Pattern ALLOWED =
             Pattern.compile("string|boolean|(tiny|small|big)?int|float|double|decimal\\(.*|date|timestamp(_ntz)?");
 
-    private static final Pattern FLOATING = Pattern.compile("[-+]?[\\d.]+([eE][-+]?\\d+)?|NaN|-?Inf(inity)?");
+    private static final Pattern NOT_FINITE = Pattern.compile("NaN|-?Inf(inity)?");
+
+    /** Each holds the values of those before it. */
+    private static final List<DataType> TIMES =
+            List.of(DataTypes.DateType, DataTypes.TimestampNTZType, DataTypes.TimestampType);
 
     private final ReadOptions options;
+    private final ZoneId zone;
     private final StructType schema;
 
-    DeclaredTypes(ReadOptions options) {
+    DeclaredTypes(ReadOptions options, ZoneId zone) {
         this.options = options;
+        this.zone = zone;
         schema = options.find("schema")
                 .map(
                         ddl -> parse(ddl)
@@ -40,7 +51,16 @@ final class DeclaredTypes {
                                         () -> options.invalid(
                                                 "schema",
                                                 "columns of text, booleans, numbers, dates or timestamps, as in \"id STRING, price DECIMAL(9, 2)\"")))
+                .map(columns ->
+                        new StructType(Stream.of(columns.fields()).distinct().toArray(StructField[]::new)))
                 .orElseGet(StructType::new);
+        if (names().stream()
+                        .map(name -> name.toLowerCase(Locale.ROOT))
+                        .distinct()
+                        .count()
+                < schema.length()) {
+            throw options.invalid("schema", "each column one type");
+        }
     }
 
     Optional<DataType> of(String column) {
@@ -65,10 +85,12 @@ final class DeclaredTypes {
 
     /** Tells whether Spark reads a text as exactly that value of the type. It is for one thread. */
     Predicate<String> fits(DataType type) {
+        Optional<TimePattern> pattern = TimePattern.of(type, options);
         Function<String, Object> converter = CsvFormat.converter(type, options, "UTC");
         return text -> {
             try {
-                return converter.apply(text) != null && isExact(text, type);
+                Object value = converter.apply(text);
+                return value != null && isExact(text, value, type, pattern);
             } catch (Exception rejected) { // Scala throws checked exceptions without declaring them.
                 return false;
             }
@@ -76,6 +98,7 @@ final class DeclaredTypes {
     }
 
     EvenJoinException misfit(Path file, long line, String column, String value) {
+        DataType type = of(column).orElseThrow();
         return TextErrors.atLine(
                 file,
                 line,
@@ -83,24 +106,31 @@ final class DeclaredTypes {
                         .formatted(
                                 StringUtils.abbreviate(value, 60),
                                 column,
-                                of(column).orElseThrow().sql()),
+                                type.sql() + (type.equals(DataTypes.TimestampType) ? " in " + zone : "")),
                 "Correct it, or change the option schema. The options nullValue, dateFormat and timestampFormat allow other spellings.");
     }
 
-    /** Spark would read 1,5 as the decimal 15, round to a decimal's scale, and cut a time off a date. */
-    private boolean isExact(String text, DataType type) {
+    /** Spark would read 1,5 as the decimal 15, round a number, cut a time off a date, and move a time that the clocks skip. */
+    private boolean isExact(String text, Object valueInUtc, DataType type, Optional<TimePattern> pattern) {
         if (type instanceof DecimalType decimal) {
             return new BigDecimal(text).stripTrailingZeros().scale() <= decimal.scale();
         }
-        if (type.equals(DataTypes.FloatType) || type.equals(DataTypes.DoubleType)) {
-            return FLOATING.matcher(text).matches();
+        if (valueInUtc instanceof Float || valueInUtc instanceof Double) {
+            return NOT_FINITE.matcher(text).matches()
+                    || NumberRange.keeps((Number) valueInUtc, new BigDecimal(text).stripTrailingZeros());
         }
-        if (CatalystRules.isDatetime(type)
-                && options.find(type.typeName().replace("_", "") + "Format").isEmpty()) {
-            List<DataType> widening = List.of(DataTypes.DateType, DataTypes.TimestampNTZType, DataTypes.TimestampType);
-            return widening.subList(0, widening.indexOf(type) + 1).contains(CsvColumn.timeType(text));
+        if (!TIMES.contains(type)) {
+            return true;
         }
-        return true;
+        DataType written = pattern.map(given -> given.typeOf(text)).orElseGet(() -> CsvColumn.timeType(text));
+        boolean needsZone = type.equals(DataTypes.TimestampType) && !written.equals(type);
+        return TIMES.subList(0, TIMES.indexOf(type) + 1).contains(written)
+                && !(needsZone && isSkippedByClocks((Long) valueInUtc));
+    }
+
+    private boolean isSkippedByClocks(long localMicros) {
+        LocalDateTime time = LocalDate.EPOCH.atStartOfDay().plus(localMicros, ChronoUnit.MICROS);
+        return zone.getRules().getValidOffsets(time).isEmpty();
     }
 
     private static Optional<StructType> parse(String ddl) {

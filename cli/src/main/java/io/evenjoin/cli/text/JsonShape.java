@@ -2,6 +2,7 @@ package io.evenjoin.cli.text;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
 import java.io.IOException;
 import java.util.EnumMap;
@@ -115,6 +116,9 @@ final class JsonShape {
 
     /** The column, if there is no conflict. */
     StructField field(String name) {
+        if (firstSeen.isEmpty()) {
+            return EmptyColumns.field(name);
+        }
         if (firstSeen.containsKey(Kind.TEXT)) {
             return strings.fieldOfText(name);
         }

@@ -13,6 +13,7 @@ import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.table.InputText;
 import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +64,9 @@ public final class JsonSurvey {
         this.declared = declared;
     }
 
-    public static TextLayout of(TableFiles table, ReadOptions options, Configuration hadoop) throws IOException {
-        DeclaredTypes declared = new DeclaredTypes(options);
+    public static TextLayout of(TableFiles table, ReadOptions options, ZoneId zone, Configuration hadoop)
+            throws IOException {
+        DeclaredTypes declared = new DeclaredTypes(options, zone);
         List<JsonSurvey> files = TextErrors.readAll(table, options.encoding(), file -> {
             try (JsonParser json = JSON.createParser(InputText.open(file, options, hadoop))) {
                 return new JsonSurvey(file, declared).read(json);

@@ -36,10 +36,16 @@ final class NumberRange {
                 && (number.precision() <= DIGITS_OF_A_LONG
                         || number.unscaledValue().bitLength() < Long.SIZE);
         if (fitsDouble && (hasExponent || text.length() > DIGITS_OF_A_DOUBLE)) {
-            double nearest = Double.parseDouble(text);
-            fitsDouble = Double.isFinite(nearest)
-                    && new BigDecimal(nearest, new MathContext(number.precision())).compareTo(number) == 0;
+            fitsDouble = keeps(Double.valueOf(text), number);
         }
+    }
+
+    /** Whether the nearest float or double gives a number back to its last digit. */
+    static boolean keeps(Number nearest, BigDecimal number) {
+        return Double.isFinite(nearest.doubleValue())
+                && (new BigDecimal(nearest.toString()).compareTo(number) == 0
+                        || new BigDecimal(nearest.doubleValue(), new MathContext(number.precision())).compareTo(number)
+                                == 0);
     }
 
     /** Notes a value that only a double has, such as NaN. */

@@ -82,8 +82,7 @@ class CsvLinesTest extends InputTest {
     @Test
     void aQuotedEmptyLineIsARowOfOneField() throws IOException {
         assertRefused(() -> read(save("t.csv", "k,v,w\n1,a,b\n\"\"\n")), MALFORMED_INPUT, "Line 3 .* has 1 fields");
-        assertThat(read(save("t.csv", "k\n\"\"\na\n\"\"\n"), "trim=true").count())
-                .isEqualTo(3);
+        assertThat(rows(read(save("t.csv", "k\n\"\"\na\n\"\"\n"), "trim=true"))).isEqualTo("[][][a]");
         assertThat(rows(read(save("t.csv", " \n\"\"\na\n"), "header=false"))).isEqualTo("[ ][][a]");
     }
 

@@ -2,6 +2,7 @@ package io.evenjoin.cli.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
@@ -47,6 +48,16 @@ class OrcFilesTest extends InputTest {
         write("1.orc", "_col0:int,_col1:int,_col2:int", 1, 19, 100);
 
         assertThat(rows(read(folder).select("_col0", "_col1", "_col2"))).isEqualTo("[1,19,100][2,null,200]");
+    }
+
+    @Test
+    void refusesATransactionalTableOfHive() throws IOException {
+        write(
+                "delta_1_1/0.orc",
+                "operation:int,originalTransaction:bigint,bucket:int,rowId:bigint,currentTransaction:bigint,row:struct<k:int>",
+                0);
+
+        assertRefused(() -> read(folder), ErrorCode.UNSUPPORTED_FORMAT, "transactional table of Hive");
     }
 
     private void write(String name, String columns, int... values) throws IOException {

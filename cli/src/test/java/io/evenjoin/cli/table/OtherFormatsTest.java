@@ -88,6 +88,75 @@ class OtherFormatsTest {
     }
 
     @Test
+    void verifiesUnquotedAndTrimmedFilesWithTwoKindsOfDate() throws Exception {
+        Files.writeString(
+                work.path("left/day=1/1.tsv"), "k\tv\tdue_on\tdue\n1\t\"a\t2026-24-12\t2027-01-05\n2\t b\"\t\t\n");
+        Files.writeString(work.path("right/1.csv"), "k, w\n1, \"\"\n2, \n");
+
+        work.join(
+                        "--on=k",
+                        "--select=v, due_on, due, w",
+                        "--left-option=quote=",
+                        "--left-option=schema=due_on DATE",
+                        "--left-option=dateFormat=yyyy-dd-MM",
+                        "--right-option=trim=true")
+                .succeeded();
+
+        assertThat(work.rows()).containsExactlyInAnyOrder("\"a 2026-12-24 2027-01-05 ", " b\" null null null");
+        work.verify().succeeded();
+    }
+
+    @Test
+    void aRepeatedOptionIsCombinedOrRefused() throws Exception {
+        Files.writeString(work.path("left/day=1/1.csv"), "k,a,b\n17,1,1\n17.0,2,2\n");
+        Files.writeString(work.path("right/1.csv"), "k,a\n17,1\n");
+
+        work.join("--on=k", "--option=nullValue=NA", "--option=nullvalue=-").failed(2, "BAD_OPTION", "'NA'", "'-'");
+        work.join("--on=k", "--partition=p=1", "--partition=p=2").failed(2, "BAD_OPTION", "'p' twice");
+        Run.of(
+                        "sql",
+                        "--master=local[1]",
+                        "--table=t=" + work.path("left"),
+                        "--table=t=" + work.path("right"),
+                        "FROM t")
+                .failed(2, "BAD_OPTION", "'t' twice");
+        work.join(
+                        "--on=k",
+                        "--select=left.k, left.a, b",
+                        "--option=schema=k STRING",
+                        "--option=schema=a INT",
+                        "--left-option=schema=k STRING, b DOUBLE")
+                .succeeded();
+
+        assertThat(work.columns()).containsExactly("k VARCHAR", "a INTEGER", "b DOUBLE");
+        assertThat(work.rows()).containsExactly("17 1 1.0");
+    }
+
+    @Test
+    void joinsACsvThatHasOnlyItsHeader() throws Exception {
+        work.write("left/day=1/1.parquet", "SELECT 1 k, 2 cap");
+        Files.writeString(work.path("right/1.csv"), "k,cost\n");
+
+        work.join("--on=k", "--how=left", "--where=cost < cap").succeeded();
+        assertThat(work.rows()).containsExactly("1 2 1 null null");
+
+        work.join("--on=k", "--how=full", "--overwrite").succeeded();
+        work.verify().succeeded();
+    }
+
+    @Test
+    void aJoinMayConvertTextItself() throws Exception {
+        Files.writeString(work.path("left/day=1/1.csv"), "k,t,due\n1,5,2027-1-5\n");
+        work.write("right/1.parquet", "SELECT 1 k, 4 t");
+
+        work.join("--on=k", "--asof=right.t <= left.due").failed(2, "BAD_CONDITION", "not times or numbers");
+        work.join("--on=k", "--asof=right.t <= left.t", "--select=to_date(due) AS a, date(due) AS b")
+                .succeeded();
+
+        assertThat(work.rows()).containsExactly("2027-01-05 2027-01-05");
+    }
+
+    @Test
     void doesNotCutTheNanosecondsOfOrc() throws Exception {
         TypeDescription schema = TypeDescription.fromString(
                 "struct<k:int,s:array<string>,t:string,d:decimal(5,2),fine:timestamp,coarse:timestamp>");

@@ -3,10 +3,11 @@ package io.evenjoin.reference.convert;
 import static io.evenjoin.reference.duckdb.DuckDb.identifier;
 import static io.evenjoin.reference.duckdb.DuckDb.literal;
 
+import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.ReadOptions;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Builds the SQL with which DuckDB reads a CSV file as text, and then casts its columns. */
@@ -29,7 +30,7 @@ record CsvQuery(ReadOptions options) {
     }
 
     private String field(String name) {
-        return options.flag("trim", false) ? "nullif(trim(" + identifier(name) + ", ' \t'), '')" : identifier(name);
+        return options.flag("trim", false) ? "trim(" + identifier(name) + ", ' \t')" : identifier(name);
     }
 
     private String value(String name, String type) {
@@ -40,10 +41,11 @@ record CsvQuery(ReadOptions options) {
             return text;
         }
         String filled = "nullif(" + text + ", '')";
-        String cast = new TextCasts(options).of(filled, type);
-        boolean mayBeDeclared =
-                options.find("schema").orElse("").toLowerCase(Locale.ROOT).contains(name.toLowerCase(Locale.ROOT));
-        if (mayBeDeclared || !type.matches("BIGINT|DECIMAL.*")) {
+        if (isDeclared(name)) {
+            return new TextCasts(options).of(filled, type);
+        }
+        String cast = new TextCasts(ReadOptions.NONE).of(filled, type);
+        if (!type.matches("BIGINT|DECIMAL.*")) {
             return cast;
         }
         // The join chose this type, so its choice is checked too.
@@ -54,6 +56,13 @@ record CsvQuery(ReadOptions options) {
                         literal("The type " + type + " of " + name + " changes the value "),
                         filled,
                         cast);
+    }
+
+    private boolean isDeclared(String name) {
+        return Pattern.compile("(?iu)(^|,)\\s*(" + Pattern.quote(name) + "[\\s:]|"
+                        + Pattern.quote(ColumnNames.quoted(name)) + ")")
+                .matcher(options.find("schema").orElse(""))
+                .find();
     }
 
     /** The SQL of a number's text without the zeros that end its fraction. */

@@ -35,7 +35,7 @@ final class TidyCsv {
                 endLine(target);
                 continue;
             }
-            if (character == quote.charAt(0)) {
+            if (quote.indexOf(character) >= 0) {
                 startsQuoted |= trims ? StringUtils.isBlank(field) : field.isEmpty();
                 isInQuotes = startsQuoted && !isInQuotes;
             } else if (isInQuotes && character == escape.charAt(0)) {
@@ -66,7 +66,7 @@ final class TidyCsv {
         String text = (trims || startsQuoted) ? field.toString().strip() : field.toString();
         field.setLength(0);
         startsQuoted = false;
-        if (!text.startsWith(" ")) {
+        if (!text.startsWith(" ") || quote.isEmpty()) {
             return text;
         }
         String escaped = escape.equals(quote) ? text : text.replace(escape, escape + escape);

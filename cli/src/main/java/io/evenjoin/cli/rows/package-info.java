@@ -1,0 +1,2 @@
+/** What the command line's own readers of CSV and ORC share. */
+package io.evenjoin.cli.rows;

@@ -1,0 +1,77 @@
+package io.evenjoin.cli.text;
+
+import static java.time.temporal.ChronoField.NANO_OF_SECOND;
+
+import io.evenjoin.spark.shim.CatalystRules;
+import io.evenjoin.storage.definition.ReadOptions;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+
+/** The option {@code dateFormat}, {@code timestampFormat} or {@code timestampNTZFormat}. */
+final class TimePattern {
+    private static final int NANOS_PER_MICRO = 1000;
+
+    private final DateTimeFormatter parser;
+
+    private TimePattern(String pattern) {
+        DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+        // As in Spark, a fraction may have fewer digits than its pattern. An S between quotes is a letter.
+        String[] parts = pattern.split("S+(?=[^']*('[^']*'[^']*)*$)", -1);
+        builder.appendPattern(parts[0]);
+        Stream.of(parts)
+                .skip(1)
+                .forEach(part ->
+                        builder.appendFraction(NANO_OF_SECOND, 1, 9, false).appendPattern(part));
+        parser = builder.toFormatter(Locale.US);
+    }
+
+    /** The pattern for the columns that are declared with this type, if there is one. */
+    static Optional<TimePattern> of(DataType type, ReadOptions options) {
+        if (!CatalystRules.isDatetime(type)) {
+            return Optional.empty();
+        }
+        String option = type.typeName().replace("_ntz", "NTZ") + "Format";
+        return options.find(option).map(pattern -> {
+            // Spark would take January for a missing month, and the morning for a missing AM or PM.
+            String letters = pattern.replaceAll("'[^']*'", "");
+            if (letters.contains("d") && !StringUtils.containsAny(letters, 'M', 'L')) {
+                throw options.invalid(option, "the month as MM, since mm is the minute");
+            }
+            if (StringUtils.containsAny(letters, 'h', 'K') && !letters.contains("a")) {
+                throw options.invalid(option, "the hour as HH, or add the letter a for AM and PM");
+            }
+            try {
+                return new TimePattern(pattern);
+            } catch (IllegalArgumentException malformed) {
+                throw options.invalid(option, "a pattern such as dd.MM.yyyy HH:mm");
+            }
+        });
+    }
+
+    /** As {@link CsvColumn#timeType}: the narrowest type that keeps all that the text says, or STRING if none does. */
+    DataType typeOf(String text) {
+        TemporalAccessor parts = parser.parse(text);
+        if (parts.isSupported(NANO_OF_SECOND) && parts.get(NANO_OF_SECOND) % NANOS_PER_MICRO != 0) {
+            return DataTypes.StringType;
+        }
+        if (parts.query(TemporalQueries.zone()) != null) {
+            return DataTypes.TimestampType;
+        }
+        boolean hasTime = Stream.of(
+                        ChronoField.HOUR_OF_DAY,
+                        ChronoField.MINUTE_OF_HOUR,
+                        ChronoField.SECOND_OF_MINUTE,
+                        NANO_OF_SECOND)
+                .anyMatch(field -> parts.isSupported(field) && parts.getLong(field) != 0);
+        return hasTime ? DataTypes.TimestampNTZType : DataTypes.DateType;
+    }
+}
