@@ -9,7 +9,7 @@ An independent test showed it for [times and JSON strings](bug-03-f02-times-orde
 | all inferred text | nothing | `ORDER BY country` |
 | any value has a digit | nothing | `ORDER BY company`, for one `3M` |
 | all values but the placeholders have a digit | `9` and `10` beside `unknown` | codes such as `A1` |
-| **that, or one value has more digits than letters** | `9 kg` beside `unknown` | also titles, for one `1984` |
+| **most have a digit, or one has more digits than letters** | `9 kg` in a column that is mostly `unknown` | also titles, for one `1984` |
 
 The options were judged by these examples, and not on a corpus. The last needs no list of spellings, and its list of placeholders matters only for values that are mostly letters.
 

@@ -96,11 +96,15 @@ public final class NumbersAsText {
         }
 
         String remedy() {
-            return isDeclarable()
-                    ? ("Give its type, as in --left-option 'schema=%s %s', or STRING if it is text."
-                                    + " A placeholder needs nullValue=NA, and other times than ISO's need dateFormat or timestampFormat.")
-                            .formatted(QuotingUtils.quoteIfNeeded(column), mark.getString(LIKELY_TYPE))
-                    : "Give the value its type with CAST, which may be to STRING if it is text.";
+            if (!isDeclarable()) {
+                return "Give the value its type with CAST, which may be to STRING if it is text.";
+            }
+            String schema = "'schema=" + QuotingUtils.quoteIfNeeded(column) + " ";
+            String example = mark.getString(LIKELY_TYPE).equals(DataTypes.StringType.sql())
+                    ? schema + "DECIMAL(18, 2)', or " + schema + "TIMESTAMP' with 'timestampFormat=M/d/yyyy H:mm'"
+                    : schema + mark.getString(LIKELY_TYPE) + "'";
+            return "Give its type, as in --left-option " + example
+                    + ", or STRING if it is text. A placeholder needs nullValue=NA.";
         }
     }
 
@@ -112,7 +116,7 @@ public final class NumbersAsText {
 
     private NumbersAsText() {}
 
-    /** @param likely the type that the error suggests for the option {@code schema} */
+    /** @param likely the type that the error suggests for the option {@code schema}, or STRING if none is known */
     public static StructField field(String name, DataType likely) {
         return marked(name, DataTypes.StringType, new MetadataBuilder().putString(LIKELY_TYPE, likely.sql()));
     }

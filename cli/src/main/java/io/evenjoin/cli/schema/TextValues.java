@@ -1,18 +1,21 @@
 package io.evenjoin.cli.schema;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Tells whether the texts of a column may be numbers or times, in any spelling. They may if one of them has more digits
- * than letters, as 9:05 AM has, or if all but the placeholders have a digit, as 9 kg has.
+ * than letters, as 9:05 AM has, or if most have a digit, as 9 kg has. Placeholders do not count.
  */
 public final class TextValues {
     private static final Pattern PLACEHOLDER =
             Pattern.compile("(?i) *(#[A-Z/]+[!?]?|N/?A|NULL|None|Na[NT]|-?Inf(inity)?|\\\\N) *");
 
+    private final Matcher placeholder = PLACEHOLDER.matcher("");
     private boolean hasFigure;
-    private boolean hasDigit;
-    private boolean hasWord;
+
+    /** The values that have a digit, less the words. */
+    private long balance;
 
     public void add(String value) {
         if (hasFigure) {
@@ -25,18 +28,19 @@ public final class TextValues {
             letters += Character.isLetter(value.charAt(i)) ? 1 : 0;
         }
         hasFigure = digits > letters;
-        hasDigit |= digits > 0;
-        hasWord = hasWord
-                || (digits == 0 && letters > 0 && !PLACEHOLDER.matcher(value).matches());
+        if (digits > 0) {
+            balance++;
+        } else if (letters > 0 && !placeholder.reset(value).matches()) {
+            balance--;
+        }
     }
 
     public void add(TextValues other) {
         hasFigure |= other.hasFigure;
-        hasDigit |= other.hasDigit;
-        hasWord |= other.hasWord;
+        balance += other.balance;
     }
 
     public boolean mayBeNumbers() {
-        return hasFigure || (hasDigit && !hasWord);
+        return hasFigure || balance > 0;
     }
 }

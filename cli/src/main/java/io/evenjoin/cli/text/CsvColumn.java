@@ -24,8 +24,6 @@ final class CsvColumn {
             "(?<day>(?!0000)\\d{4}-\\d\\d-\\d\\d)"
                     + "(?<time>[T ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,6}0{0,3})?(?<zone>Z|[-+](0\\d|1[0-4])(:[0-5]\\d)?)?)?");
 
-    private static final DataType USUAL_NUMBER = DataTypes.createDecimalType(18, 2);
-
     private final Matcher number = NUMBER.matcher("");
     private final NumberRange numbers = new NumberRange();
     private final TextValues texts = new TextValues();
@@ -78,7 +76,7 @@ final class CsvColumn {
     /** The column as text, whatever type would keep its values. */
     StructField fieldOfText(String name) {
         return mayBeNumbers()
-                ? NumbersAsText.field(name, type() instanceof StringType ? USUAL_NUMBER : type())
+                ? NumbersAsText.field(name, type())
                 : DataTypes.createStructField(name, DataTypes.StringType, true);
     }
 

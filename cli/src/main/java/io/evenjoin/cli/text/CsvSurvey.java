@@ -43,7 +43,7 @@ public final class CsvSurvey {
 
     private final Path file;
     private final ReadOptions options;
-    private final CsvRowCheck rows;
+    private final StrayQuotes quotes;
     private final DeclaredTypes declared;
     private final List<String> names = new ArrayList<>();
     private final List<CsvColumn> columns = new ArrayList<>();
@@ -52,10 +52,10 @@ public final class CsvSurvey {
     private final String quote;
     private boolean isPlain;
 
-    private CsvSurvey(Path file, ReadOptions options, CsvRowCheck rows, DeclaredTypes declared) {
+    private CsvSurvey(Path file, ReadOptions options, ReadOptions given, DeclaredTypes declared) {
         this.file = file;
         this.options = options;
-        this.rows = rows;
+        quotes = new StrayQuotes(given, options);
         this.declared = declared;
         nullValue = options.find("nullValue").orElse(null);
         quote = options.find("quote").orElseThrow();
@@ -65,13 +65,12 @@ public final class CsvSurvey {
     public static TextLayout of(TableFiles table, ReadOptions given, ZoneId zone, Configuration hadoop)
             throws IOException {
         ReadOptions options = CsvDialect.complete(given, table, hadoop);
-        CsvRowCheck rows = new CsvRowCheck(given, options);
         DeclaredTypes declared = new DeclaredTypes(options, zone);
         Map<Path, CsvSurvey> large = new HashMap<>();
         long shareOfACore = table.files().stream().mapToLong(FileStatus::getLen).sum() / CORES;
         for (FileStatus file : table.files()) {
             if (file.getLen() > Math.max(RANGE_BYTES, shareOfACore) && isCutAtLines(file.getPath(), options, hadoop)) {
-                inRanges(file, options, rows, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
+                inRanges(file, options, given, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
             }
         }
         List<CsvSurvey> files = TextErrors.readAll(
@@ -79,7 +78,7 @@ public final class CsvSurvey {
                 options.encoding(),
                 file -> large.containsKey(file)
                         ? large.get(file)
-                        : new CsvSurvey(file, options, rows, declared).read(hadoop));
+                        : new CsvSurvey(file, options, given, declared).read(hadoop));
         CsvSurvey all = files.stream()
                 .filter(each -> !each.names.isEmpty())
                 .reduce(CsvSurvey::add)
@@ -120,7 +119,7 @@ public final class CsvSurvey {
      *     or else on which line the error is.
      */
     private static Optional<CsvSurvey> inRanges(
-            FileStatus file, ReadOptions options, CsvRowCheck rows, DeclaredTypes declared, Configuration hadoop)
+            FileStatus file, ReadOptions options, ReadOptions given, DeclaredTypes declared, Configuration hadoop)
             throws InterruptedIOException {
         try (CsvRecords start = new CsvRecords(file.getPath(), options, hadoop)) {
             String[] first = start.next();
@@ -130,7 +129,7 @@ public final class CsvSurvey {
             return Concurrently.map(
                             LineRange.of(file, RANGE_BYTES, hadoop),
                             CORES,
-                            range -> new CsvSurvey(range.file(), options, rows, declared).read(range, first, hadoop))
+                            range -> new CsvSurvey(range.file(), options, given, declared).read(range, first, hadoop))
                     .stream()
                     .reduce((earlier, later) -> {
                         earlier.isPlain &= later.isPlain;
@@ -168,7 +167,7 @@ public final class CsvSurvey {
         if (first == null) {
             return this;
         }
-        rows.requireOneRow(first, file, firstLine);
+        quotes.add(first, firstLine);
         nameColumns(first, hasHeader, firstLine);
         if (!hasHeader) {
             addRecord(first, firstLine);
@@ -177,10 +176,13 @@ public final class CsvSurvey {
     }
 
     private CsvSurvey readRest(CsvRecords records, String[] first, long firstLine) {
+        boolean hasHeader = options.flag("header", true);
         for (String[] fields = records.next(); fields != null; fields = records.next()) {
-            rows.requireLaterRow(fields, file, records.line(), first, firstLine);
+            CsvRowCheck.requireLaterRow(fields, file, records.line(), first, firstLine, hasHeader);
+            quotes.add(fields, records.line());
             addRecord(fields, records.line());
         }
+        quotes.requireNoneIn(file);
         isPlain &= !records.hasSkippedBlanks();
         return this;
     }

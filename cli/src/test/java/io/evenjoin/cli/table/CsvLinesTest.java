@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every line of a CSV is a row, a header or blank, or an error names it. */
 class CsvLinesTest extends InputTest {
     @ParameterizedTest
-    @ValueSource(strings = {"\t", "|"})
+    @ValueSource(strings = {"\t", "|", ",", ";"})
     void asksWhetherStrayQuotesJoinRows(String separator) throws IOException {
         Path file = save("t.tsv", "k,v,n\n1,\"best tv,5\n2,shoes,6\n3,27\",7\n".replace(",", separator));
 
@@ -21,6 +21,11 @@ class CsvLinesTest extends InputTest {
         assertThat(rows(read(file, "quote=").select("n"))).isEqualTo("[5][6][7]");
         assertThat(rows(read(file, "quote=", "trim=true").select("v"))).isEqualTo("[\"best tv][27\"][shoes]");
         assertThat(rows(read(file, "quote=\"").select("k", "n"))).isEqualTo("[1,7]");
+    }
+
+    @Test
+    void oneFieldThatNeedsItsQuotesSettlesThemInACsv() throws IOException {
+        assertThat(rows(read(save("t.csv", "k,v\n1,\"a\nb,c\"\n2,\"d,e\"\n")))).isEqualTo("[1,a\nb,c][2,d,e]");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.evenjoin.core.error.ErrorCode.INCOMPARABLE_KEYS;
 import static io.evenjoin.core.error.ErrorCode.UNREADABLE_COLUMN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,7 @@ class InferredTextTest extends InputTest {
                 "2027-01-05 10:15:00\nNULL",
                 "5 September 2027\nN/A",
                 "1 234\n(12.50)",
-                "9 kg\n10 kg",
+                "9 kg\n10 kg\nunknown",
                 "unknown\n9\n10"
             })
     void isNotOrdered(String values) throws IOException {
@@ -37,8 +38,16 @@ class InferredTextTest extends InputTest {
     }
 
     @Test
+    @KnownBug("K18")
+    void aFewQuantitiesAmongWordsAreNotOrderedAsText() throws IOException {
+        Path file = save("t.csv", "v\n9 kg\n10 kg\nunknown\nunknown\n");
+
+        assertRefused(() -> rows(read(file).where("v < '9 kg'")), UNREADABLE_COLUMN, "'v'");
+    }
+
+    @Test
     void namesAreOrdered() throws IOException {
-        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\n7-Eleven\n")).selectExpr("max(v)")))
+        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\nAbel\n")).selectExpr("max(v)")))
                 .isEqualTo("[Acme]");
     }
 

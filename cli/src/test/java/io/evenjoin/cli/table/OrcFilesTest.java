@@ -2,6 +2,7 @@ package io.evenjoin.cli.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,15 @@ class OrcFilesTest extends InputTest {
                 0);
 
         assertRefused(() -> read(folder), ErrorCode.UNSUPPORTED_FORMAT, "transactional table of Hive");
+    }
+
+    @Test
+    @KnownBug("orc-last-second-of-1969")
+    void keepsTheLastSecondBefore1970() throws IOException {
+        Path table = folder.resolve("t");
+        spark.sql("SELECT TIMESTAMP '1969-12-31 23:59:59.5Z' t").write().orc(table.toString());
+
+        assertThat(rows(read(table))).isEqualTo("[1969-12-31T23:59:59.500Z]");
     }
 
     private void write(String name, String columns, int... values) throws IOException {
