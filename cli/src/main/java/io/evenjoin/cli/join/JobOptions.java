@@ -164,6 +164,12 @@ public final class JobOptions {
         options.putAll(query.optionsAsRun());
         options.putAll(inputs.left().optionsAsRead().forManifest(Side.LEFT));
         options.putAll(inputs.right().optionsAsRead().forManifest(Side.RIGHT));
+        if (options.containsKey(JobDescription.RUN_ID)) {
+            options.put(
+                    JobDescription.GIVEN_READ_OPTIONS,
+                    join.source(Side.LEFT).options().values() + " "
+                            + join.source(Side.RIGHT).options().values());
+        }
         size.requireStorable(query);
         requireNewColumns(query.selectedNames());
         requireOneSpelling(session.hadoop());

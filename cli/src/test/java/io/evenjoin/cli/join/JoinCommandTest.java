@@ -8,6 +8,7 @@ import io.evenjoin.cli.Workspace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -172,6 +173,39 @@ class JoinCommandTest {
                 .isEqualTo(first.get("job_id"));
         work.join("--on=k", "--overwrite", "--run-id=tuesday").succeeded();
         assertResult("1 1");
+    }
+
+    @Test
+    void aRunIdDoesNotReplaceALaterResult() throws Exception {
+        work.tables(LEFT, RIGHT)
+                .join("--on=k", "--overwrite", "--run-id=monday")
+                .succeeded();
+        work.join("--on=k", "--how=anti", "--overwrite", "--run-id=tuesday").succeeded();
+
+        work.join("--on=k", "--overwrite", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "monday");
+
+        assertResult("2 c", "null d");
+    }
+
+    @Test
+    void aRunIdKeepsItsResultWhenALateFileChangesAnInferredType() throws Exception {
+        Path input = Files.createDirectory(work.tables(LEFT, RIGHT).path("text"));
+        Files.writeString(input.resolve("a.csv"), "k,cost\n1,10\n");
+        Function<String, Run> join = option -> Run.of(
+                "join",
+                input,
+                work.path("right"),
+                "--out",
+                work.out(),
+                "--master=local[3]",
+                "--on=k",
+                "--run-id=monday",
+                option);
+        JsonNode first = join.apply("--overwrite").succeeded();
+        Files.writeString(input.resolve("b.csv"), "k,cost\n1,30.5\n");
+
+        assertThat(join.apply("--overwrite").succeeded().get("job_id")).isEqualTo(first.get("job_id"));
+        join.apply("--left-option=nullValue=10").failed(2, "OUTPUT_EXISTS", "other options");
     }
 
     @Test

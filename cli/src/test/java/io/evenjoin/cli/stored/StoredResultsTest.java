@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.evenjoin.cli.Run;
-import io.evenjoin.core.key.KeyRanges;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.JobDescription;
@@ -15,10 +14,7 @@ import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.ObjectStoreOutput;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
-import io.evenjoin.storage.commit.Progress;
-import io.evenjoin.storage.commit.ProgressLog;
 import io.evenjoin.storage.commit.WorkId;
-import io.evenjoin.storage.parquet.DataFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,7 +119,7 @@ class StoredResultsTest {
 
     /** A command cannot resume here, since unpacking has given the inputs other versions. So this asks for the work by its own id. */
     @EachReleaseSince03
-    void finishedRangesAreRead(String release) throws Exception {
+    void finishedRangesOfAnEarlierRevisionAreNotReused(String release) throws Exception {
         stored.unpack(release);
         WorkId work = renewProgress();
         JobDescription job = Manifest.fromJson(Files.readAllBytes(ROOT.resolve("joined/" + Manifest.FILE_NAME)))
@@ -131,12 +127,9 @@ class StoredResultsTest {
         Output output = Output.folder(new Configuration(), ROOT + "/unfinished/out");
 
         try (PendingCommit commit = (PendingCommit) output.begin(job, IfExists.KEEP)) {
-            Progress earlier = commit.resume(work).flatMap(ProgressLog::earlier).orElseThrow();
-
-            assertThat(earlier.files().stream().mapToLong(DataFile::rows).sum()).isEqualTo(100);
-            assertThat(earlier.work().keys().rows().left()).isEqualTo(100);
-            assertThat(earlier.work().keys().ranges().bounds()).isEqualTo(KeyRanges.ALL.bounds());
+            assertThat(commit.resume(work).orElseThrow().earlier()).isEmpty();
         }
+        assertThat(stored.records("unfinished")).isEmpty();
     }
 
     @EachReleaseSince03

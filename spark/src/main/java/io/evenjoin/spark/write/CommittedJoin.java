@@ -9,21 +9,26 @@ import io.evenjoin.spark.execution.SinkFactory;
 import io.evenjoin.spark.execution.WorkRecord;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.operator.PlannedJoin;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.size.BoundedJoin;
 import io.evenjoin.spark.size.BoundedRows;
 import io.evenjoin.spark.size.FreeSpaceCheck;
 import io.evenjoin.storage.commit.Baseline;
+import io.evenjoin.storage.commit.CommandRun;
 import io.evenjoin.storage.commit.Committed;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Output;
 import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.commit.RerunPolicy;
 import io.evenjoin.storage.definition.JoinDefinition;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -81,7 +86,14 @@ public final class CommittedJoin {
 
     /** The Parquet folder that the request names. */
     public static Output folder(SparkSession spark, WriteRequest request) {
-        return Output.folder(spark.sessionState().newHadoopConf(), request.out());
+        Configuration hadoop = spark.sessionState().newHadoopConf();
+        if (!request.options().containsKey(JobDescription.RUN_ID)) {
+            return Output.folder(hadoop, request.out());
+        }
+        String choice =
+                Setting.AMBIGUOUS_RERUN.choice(spark.sessionState().conf(), "fail", "complete", "replace", "keep");
+        return new CommandRun(hadoop, request.out(), RerunPolicy.Choice.valueOf(choice.toUpperCase(Locale.ROOT)))
+                .output();
     }
 
     /** Lets an overwrite replace only this, which the command noted when it was submitted. */

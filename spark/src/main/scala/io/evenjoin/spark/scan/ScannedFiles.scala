@@ -4,6 +4,7 @@ import io.evenjoin.spark.packed.PackedRelation
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.storage.scan.FooterCache
 import io.evenjoin.storage.version.FileVersions
+import org.apache.commons.codec.digest.DigestUtils
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.{FileStatus, Path}
 import org.apache.spark.sql.SparkSession
@@ -22,21 +23,24 @@ import scala.jdk.CollectionConverters._
  * The files that one scan of a plan reads, with their versions. Partitions that it prunes may
  * change freely.
  *
+ * @param partitionValues those of each file's rows. A catalog may change them without touching a file.
  * @param leftToReaders whether a subquery selects the partitions. Only the readers learn which, so
  *   their checks must suffice for a file that was replaced.
  */
 final class ScannedFiles private (
     files: Seq[FileStatus],
+    partitionValues: Seq[String],
     private[scan] val versions: FileVersions,
     mayBeMissing: Boolean,
     leftToReaders: Boolean,
     hadoop: Configuration) {
 
-  /** The files' names and versions, as text that is the same in any application. */
-  def describe(ignored: Path => Boolean): Seq[String] = files.filterNot(file => ignored(file.getPath)).map(versions.describe).sorted
+  /** The files' names, versions and partition values, as text that is the same in any application. */
+  def describe(ignored: Path => Boolean): Seq[String] =
+    files.zip(partitionValues).collect { case (file, values) if !ignored(file.getPath) => versions.describe(file) + values }.sorted
 
   /** For a reader that lists the files itself, and so fails on a missing one if it needs it. */
-  private[scan] def allowingMissing = new ScannedFiles(files, versions, mayBeMissing = true, leftToReaders, hadoop)
+  private[scan] def allowingMissing = new ScannedFiles(files, partitionValues, versions, mayBeMissing = true, leftToReaders, hadoop)
 
   /** For a reader that has just listed the files by itself. As in tasks, a change of times alone is left to [[requireUnchanged]]. */
   private[scan] def requireSameFiles(): Unit = FileVersions.of(files.map(_.getPath).asJava, hadoop).byPath.forEach { (file, found) =>
@@ -115,7 +119,7 @@ object ScannedFiles extends PredicateHelper {
 
   /** The size of the files that a scan under the given filter reads. None if the table is not one of files. */
   def bytesOf(table: LogicalRelation, condition: Option[Expression]): Option[Long] = Some(table.relation).collect {
-    case source: HadoopFsRelation => list(source.location, partitionFilters(table, source, condition)).map(_.getLen).sum
+    case source: HadoopFsRelation => list(source.location, partitionFilters(table, source, condition)).map(_._1.getLen).sum
   }
 
   private def withVersions(leaf: LeafNode, condition: Option[Expression], pinned: PinnedScans): LeafNode = leaf match {
@@ -176,11 +180,13 @@ object ScannedFiles extends PredicateHelper {
   /** Hive's readers list the table's folder, or those of the partitions that the scan selects, by themselves. */
   private def listHiveTable(spark: SparkSession, table: HiveTableRelation, condition: Option[Expression]): ScannedFiles = {
     val filters = hivePartitionFilters(table, condition).filterNot(SubqueryExpression.hasSubquery)
-    def partitions =
+    lazy val partitions =
       table.prunedPartitions.getOrElse(spark.sessionState.catalog.listPartitionsByFilter(table.tableMeta.identifier, filters))
     val folders = if (table.isPartitioned) partitions.map(_.location) else table.tableMeta.storage.locationUri.toSeq
     val index = new InMemoryFileIndex(spark, folders.map(new Path(_)), Map("recursiveFileLookup" -> "true"), None)
-    scanned(spark, index.allFiles().filter(_.getLen > 0), None, Map.empty)
+    val values = if (!table.isPartitioned) Nil else partitions.map(partition => (partition.location, partition.spec.toSeq.sorted).toString)
+    val ofAll = if (values.isEmpty) "" else DigestUtils.sha256Hex(values.sorted.mkString)
+    scanned(spark, index.allFiles().filter(_.getLen > 0).map(_ -> ofAll), None, Map.empty)
   }
 
   private def hivePartitionFilters(table: HiveTableRelation, condition: Option[Expression]): Seq[Expression] =
@@ -188,13 +194,14 @@ object ScannedFiles extends PredicateHelper {
 
   private def scanned(
       spark: SparkSession,
-      files: Seq[FileStatus],
+      listed: Seq[(FileStatus, String)],
       versions: Option[FileVersions],
       options: Map[String, String],
       leftToReaders: Boolean = false): ScannedFiles = {
     val settings = hadoop(spark, options)
     val mayBeMissing = spark.withActive(new FileSourceOptions(options).ignoreMissingFiles)
-    new ScannedFiles(files, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, leftToReaders, settings)
+    val (files, values) = listed.unzip
+    new ScannedFiles(files, values, versions.getOrElse(FileVersions.asListed(files.asJava, settings)), mayBeMissing, leftToReaders, settings)
   }
 
   private def partitionFilters(table: LogicalRelation, source: HadoopFsRelation, condition: Option[Expression]): Seq[Expression] =
@@ -214,8 +221,18 @@ object ScannedFiles extends PredicateHelper {
     case other => other.isInstanceOf[Unevaluable]
   }
 
-  private def list(index: FileIndex, partitionFilters: Seq[Expression]): Seq[FileStatus] =
-    index.listFiles(partitionFilters.filterNot(SubqueryExpression.hasSubquery), Nil).flatMap(_.files).map(_.fileStatus).filter(_.getLen > 0)
+  /** Each file with its partition's values. */
+  private def list(index: FileIndex, partitionFilters: Seq[Expression]): Seq[(FileStatus, String)] =
+    index.listFiles(partitionFilters.filterNot(SubqueryExpression.hasSubquery), Nil).flatMap { partition =>
+      val values = if (partition.values.numFields == 0) "" else partition.values.toSeq(index.partitionSchema).map(textOf).mkString
+      partition.files.map(_.fileStatus).filter(_.getLen > 0).map(_ -> values)
+    }
+
+  private def textOf(value: Any): String = value match {
+    case null => " null"
+    case bytes: Array[Byte] => textOf(bytes.mkString(","))
+    case _ => s" ${value.toString.length}:$value"
+  }
 
   private def hadoop(spark: SparkSession, options: Map[String, String]) = spark.sessionState.newHadoopConfWithOptions(options)
 }

@@ -43,7 +43,7 @@ private final class SparkWrite(
     } catch { case refusal: EvenJoinException if refusal.code.kind == USER => throw unsafe(refusal.problem.stripSuffix(".")) }
 
   if (write.fileFormat.getClass != classOf[ParquetFileFormat] || write.bucketSpec.nonEmpty) {
-    if (output.isInstanceOf[CommitterOutput]) throw unsafe("it is on an object store, and is not plain Parquet")
+    if (target.isOnObjectStore) throw unsafe("it is on an object store, and is not plain Parquet")
     if (write.bucketSpec.nonEmpty && write.catalogTable.exists(DDLUtils.isHiveTable)) throw unsafe("it is bucketed in Hive's way")
   }
 

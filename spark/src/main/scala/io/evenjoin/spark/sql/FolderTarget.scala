@@ -3,19 +3,21 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.ErrorKind.USER
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
+import io.evenjoin.spark.execution.JoinOutcome
 import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, StatementDigest}
+import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, RunStatement, StatementDigest, StatementIdentity}
 import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
-  Committed, CommitterOutput, FolderOutput, InPlaceOutput, JobDescription, Manifest, Output, PendingCatalog, RerunPolicy, Statement}
+  Committed, CommitterOutput, FolderOutput, InPlaceOutput, InputDescription, JobDescription, Manifest, Output, PendingCatalog, RerunPolicy,
+  RunRecord, RunWrite, Statement}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.store.Location
 import java.io.FileNotFoundException
-import java.util.{Locale, Optional}
+import java.util.{Collections, Locale, Optional}
 import java.util.function.Consumer
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
@@ -55,22 +57,25 @@ final class FolderTarget private (
   private lazy val root: Path = write.outputPath.getFileSystem(hadoop).makeQualified(write.outputPath)
   private lazy val catalog = write.catalogTable.flatMap(CatalogPartitions.of(spark, _, root))
 
-  private lazy val isOnObjectStore = !FolderOutput.supports(hadoop, root)
+  lazy val isOnObjectStore: Boolean = !FolderOutput.supports(hadoop, root)
 
   private val runId = Some(Setting.RUN_ID.text(spark.sessionState.conf)).filter(_.nonEmpty && ofBatch.isEmpty)
 
-  private lazy val receipt = runId.map { id =>
-    val change = Seq(write.mode, write.outputColumnNames, write.partitionColumns.map(_.name), write.staticPartitions.toSeq.sorted)
+  private lazy val run: Option[RunWrite] = runId.map { id =>
     // Parquet's options do not change what a reader gets.
     val format = Seq(write.fileFormat).filter(FileSettings.timestampsIn(_).isEmpty)
       .map(_.getClass.getName -> write.options.toSeq.filterNot(_._1.equalsIgnoreCase("path")).sorted)
-    new RunReceipt(spark, id, query, RunningStatement.asAnalysed(spark, write).map(_.query), change, format, hadoop, root)
+    val own = new RunStatement(spark, id, write, query, format, command.overwritesDynamically)
+    val record = new RunRecord(hadoop, root, id)
+    val does = new RunWrite.Effect(
+      write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun))
+    new RunWrite(record, RunStatement.attemptOf(spark, record), own.key, does)
   }
 
-  /** An overwrite on an object store cannot be completed, and simply runs again. */
-  private def leavesReceipt = if (isOnObjectStore) effect == Append else effect.isInPlace
+  /** Whether an interrupted commit keeps the statement's digest. An overwrite on an object store simply runs again. */
+  private def isResumable = if (isOnObjectStore) effect == Append else effect.isInPlace
 
-  private lazy val once = ofBatch.orElse(receipt.map(own => Once(() => own.id, () => (), own.isOfAnother)))
+  private lazy val once = ofBatch.orElse(run.map(own => Once(() => own.id, () => (), id => RunStatement.isId(id) && !own.isOfThisRun(id))))
 
   /** Looked up only if the write lies over one of our joins, since it lists the folder. */
   private lazy val effect: FolderEffect = {
@@ -91,15 +96,10 @@ final class FolderTarget private (
       case SaveMode.Append => Append
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
-      case _ if isResultOfThisRun => Create(overwrites = false)
+      case _ if run.exists(_.mayHaveHappened) => Create(overwrites = false)
       case _ => throw WritePolicy.refusal(WritesNothing)
     }
   }
-
-  private def isResultOfThisRun = receipt.exists(own => idOfResult.contains(own.id))
-
-  private def idOfResult: Option[String] =
-    if (isOnObjectStore) None else folder.durableManifest.toScala.flatMap(result => Option(result.options.get(JobDescription.RUN_ID)))
 
   private lazy val ownInputs: Seq[FileIndex] = listingsOf(root, query)
 
@@ -128,9 +128,11 @@ final class FolderTarget private (
     if (LinkedFolders.isLink(root) && !(effect.isInPlace && root.getFileSystem(hadoop).exists(root))) {
       throw WritePolicy.refusal("its folder is a symbolic link")
     }
-    if (!isAtomic) throughCommitter
-    else if (effect.isInPlace) inPlace
-    else catalog.map(_.id).orElse(write.options.get(ReplaceTable.KeepsRecord)).fold(folder)(folder.withCatalog)
+    val plain =
+      if (!isAtomic) throughCommitter
+      else if (effect.isInPlace) inPlace
+      else catalog.map(_.id).orElse(write.options.get(ReplaceTable.KeepsRecord)).fold(folder)(folder.withCatalog)
+    run.fold[Output](plain)(_.recording(plain))
   }
 
   override def canMergeFiles: Boolean =
@@ -145,34 +147,38 @@ final class FolderTarget private (
     s"${write.outputPath}$constant$varying, $promise"
   }
 
+  /** Another driver may finish the interrupted commit that the run's record has shown, so the record is then asked again. */
   override def finishInterrupted(): Option[Committed] = {
-    receipt.foreach(_.requireNoLoop())
-    for (own <- receipt if !leavesReceipt && mayReadItsFolder) {
-      own.requireNoSimilar(idOfResult)
-      own.requireNoIdToKeep()
-    }
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
-    if (isOnObjectStore && effect.overwrites && choiceOnRerun != RerunPolicy.Choice.KEEP && (mayRestOnAPart || mayReadItsFolder)) {
-      throughCommitter.requireNoInterruptedOverwrite()
-    }
-    val finished = if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None
-    if (finished.isEmpty && !isOnObjectStore && effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
-    finished.orElse(receipt.filter(_ => leavesReceipt).flatMap { own =>
-      if (!own.exists) own.requireNoSimilar(own.receipts)
-      val isDone = own.exists && !(isOnObjectStore && hasInterruptedRun)
-      if (isDone) own.requireItsFiles()
-      Some(RunReceipt.nothingWritten).filter(_ => isDone)
-    })
+    skipIfRecorded()
+      .orElse(if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None)
+      .orElse(if (run.exists(_.resumes)) skipIfRecorded() else None)
+      .orElse {
+        if (choiceOnRerun != RerunPolicy.Choice.KEEP) requireWholeInput()
+        None
+      }
   }
 
-  override def requireNoSecondEffect(isSkipped: => Boolean): Unit =
-    for (own <- receipt if !leavesReceipt && mayReadItsFolder && isResultOfThisRun && !isSkipped) {
-      throw own.ambiguous(
-        "by this overwrite, which may read that folder, and the folder has changed since",
-        "Leave this statement out of the retry. To apply it once more, give it a run id of its own.")
+  /** The retry may have dropped the partitions from the catalog, which leaves the files of an external table. */
+  private def skipIfRecorded(): Option[Committed] = run.flatMap(_.decide().toScala).map { names =>
+    val files = root.getFileSystem(hadoop)
+    val written = partitionsOf(names.asScala.map(new DataFile(_, 0, 0)).asJava)
+    tellSpark(catalog.foreach(_.add(written.filter(folder => folder.nonEmpty && files.exists(Location.child(root, folder))))))
+    NothingWritten
+  }
+
+  /** For a write that is not the rerun of an interrupted commit. An append without an id is judged by its rows, since it may be a repair. */
+  private def requireWholeInput(): Unit =
+    if (isOnObjectStore) {
+      if (effect.overwrites && (mayRestOnAPart || mayReadItsFolder)) throughCommitter.requireNoInterruptedOverwrite()
+    } else {
+      if (effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
+      if (mayCommitAPart) inPlace.requireNoPartRead()
     }
 
-  override def idOfRun: Option[String] = receipt.map(_.id)
+  private def mayCommitAPart: Boolean = (effect.overwrites || once.nonEmpty) && ownInputs.nonEmpty
+
+  override def idOfRun: Option[String] = run.map(_.id)
 
   override def hasLostItsNewFolder(failure: Throwable): Boolean = failure match {
     case taken: EvenJoinException => taken.code == ErrorCode.OUTPUT_EXISTS && effect == Create(false) && command.overwritesDynamically
@@ -187,22 +193,12 @@ final class FolderTarget private (
         "Leave the partition as it is, or run the statement without IF NOT EXISTS to replace it.")
     }
     if (effect == ReplaceStatic) requireOneSpelling(Seq(command.staticFolder))
-    // The other driver writes its receipt before it deletes the record of its moves, so they are sought in the other order.
-    def hasTwin(own: RunReceipt) = if (isOnObjectStore) own.exists && !hasInterruptedRun else inPlace.hasTwoRuns(own.id) || own.exists
-    if (receipt.exists(own => leavesReceipt && hasTwin(own))) {
-      throw new EvenJoinException(
-        ErrorCode.OUTPUT_EXISTS,
-        s"Another driver with the same run id has begun its commit to $root. This one has written nothing.",
-        "Run the statement again with that id.")
-    }
   }
 
-  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = {
-    if (!hasManySteps) {
-      announce(manifest.files)
-      catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
-    }
-    receipt.foreach(_.noteSuccess(needsItsId = leavesReceipt || (!effect.isInstanceOf[Create] && mayReadItsFolder)))
+  override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps && manifest != NothingWritten.manifest) {
+    tellSpark(updateCatalog(manifest.files))
+    RestoreTables.suspended(ofBatch.foreach(_.record()))
+    catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
@@ -210,7 +206,8 @@ final class FolderTarget private (
 
   private def hasInterruptedRun: Boolean =
     if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
-    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.interruptedOverwrite.isPresent)
+    else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.interruptedOverwrite.isPresent) ||
+      (mayCommitAPart && inPlace.halfDoneInput.isPresent)
 
   /** For files that another writer has laid out. A swap of the named partition would leave out any others. */
   def requireWithinPartition(files: Seq[DataFile]): Unit =
@@ -241,7 +238,10 @@ final class FolderTarget private (
     val appends = write.mode != SaveMode.Overwrite
     val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_), mayReadPartitions(_))
     new Statement(
-      replaced(_).asJava,
+      files => {
+        if (effect == ReplaceDynamic) requireOneSpelling(foldersOf(files))
+        replaced(files).asJava
+      },
       folders => spark.withActive(digest(folders.asScala.toSeq)).toJava,
       Optional.of(register),
       reruns)
@@ -252,9 +252,7 @@ final class FolderTarget private (
 
   private def replaced(files: java.util.List[DataFile]): Seq[String] = effect match {
     case ReplaceStatic => Seq(command.staticFolder)
-    case ReplaceDynamic =>
-      requireOneSpelling(foldersOf(files))
-      foldersOf(files)
+    case ReplaceDynamic => foldersOf(files)
     case _ => if (effect.overwrites) Seq("") else Nil
   }
 
@@ -268,7 +266,7 @@ final class FolderTarget private (
    * simply run again.
    */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
-    if (effect.overwrites && !(runId.nonEmpty && leavesReceipt) && !mayReadItsFolder) None
+    if (effect.overwrites && !(runId.nonEmpty && isResumable) && !mayReadItsFolder) None
     else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
@@ -278,27 +276,32 @@ final class FolderTarget private (
       val written = RunningStatement.query(spark)
       // To complete an overwrite that has not read its folder would keep what others have added since.
       val isInDoubt = effect.overwrites && ownInputs.isEmpty && written.exists(OwnInput.hasRowsOfAProgram)
-      Some(StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt))
+      val layout = Seq(effect.description, write.partitionColumns.map(_.name))
+      val identity = written.filter(_ => !isInDoubt).flatMap(StatementIdentity.of(_, write.outputColumnNames, layout).toOption)
+      Some(StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt).withIdentity(identity.getOrElse("")))
     }
 
-  /**
-   * Does what Spark's command does last. A commit of many steps calls this before its last step, so that a crash here
-   * still counts as an interruption.
-   */
-  private def announce(files: java.util.List[DataFile]): Unit = RestoreTables.suspended {
-    CatalogPartitions.withRetries(updateCatalog(files))
+  /** A commit of many steps calls this before its last step, so that a crash here still counts as an interruption. */
+  private def announce(files: java.util.List[DataFile]): Unit = {
+    run.foreach(_.finish(files))
+    tellSpark(updateCatalog(files))
+    RestoreTables.suspended(ofBatch.foreach(_.record()))
+  }
+
+  /** Does what Spark's command does last. */
+  private def tellSpark(changeCatalog: => Unit): Unit = RestoreTables.suspended {
+    CatalogPartitions.withRetries(changeCatalog)
     write.fileIndex.foreach(_.refresh())
     spark.sharedState.cacheManager.recacheByPath(spark, root, root.getFileSystem(hadoop))
     write.catalogTable.foreach(CommandUtils.updateTableStats(spark, _))
-    ofBatch.foreach(_.record())
-    for (own <- receipt if leavesReceipt) {
-      if (isOnObjectStore) own.writeToObjectStore(files.asScala.toSeq) else own.write(inPlace, files.asScala.toSeq)
-    }
   }
 
   /** As in Spark, a partition that the statement names in full exists afterwards, even without rows. */
+  private def partitionsOf(files: java.util.List[DataFile]): Seq[String] =
+    if (write.staticPartitions.size == write.partitionColumns.size) Seq(command.staticFolder) else foldersOf(files)
+
   private def updateCatalog(files: java.util.List[DataFile]): Unit = catalog.foreach { partitions =>
-    val written = if (write.staticPartitions.size == write.partitionColumns.size) Seq(command.staticFolder) else foldersOf(files)
+    val written = partitionsOf(files)
     partitions.add(written)
     if (effect == ReplaceStatic || effect == ReplacePartitioned) partitions.dropEmptied(write.staticPartitions, kept = written)
   }
@@ -333,6 +336,13 @@ object FolderTarget extends SQLConfHelper {
   /** The one reason to leave a write to Spark that loses no promise. */
   private[sql] val WritesNothing = "its folder exists, and its mode is neither overwrite nor append"
 
+  /** The outcome of a statement whose run has already taken effect. */
+  private lazy val NothingWritten: Committed = {
+    val none = new InputDescription("", 0, 0, "")
+    val job = new JobDescription(none, none, Collections.emptyMap[String, String])
+    new Committed(Manifest.of("", job, Collections.emptyList[DataFile], JoinOutcome.reportWithoutJoin(0)), true)
+  }
+
   private val PartitionElsewhere = TreeNodeTag[Option[String]]("evenjoin.partitionElsewhere")
 
   /** The write's target, or why our files would differ from Spark's. */
@@ -352,7 +362,7 @@ object FolderTarget extends SQLConfHelper {
 
   /** Whether the write has a run id, under which it may already have added its rows. */
   private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).receipt.exists(_.receipts.nonEmpty)
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).run.exists(_.mayHaveHappened)
 
   private[sql] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))

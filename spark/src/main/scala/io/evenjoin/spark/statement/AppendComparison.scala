@@ -6,14 +6,17 @@ import io.evenjoin.storage.commit.RowComparison
 import io.evenjoin.storage.commit.RowComparison.{Files, Overlap}
 import io.evenjoin.storage.store.Location
 import org.apache.hadoop.fs.Path
+import org.apache.spark.SparkException
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{DataFrame, Row, SparkSession}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeProjection, XXH64}
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
 import org.apache.spark.sql.functions.{expr, input_file_name}
+import org.apache.spark.sql.sources.DataSourceRegister
 import org.apache.spark.sql.types.{DoubleType, FloatType, StructField, StructType}
 import org.apache.spark.unsafe.types.UTF8String
+import org.slf4j.LoggerFactory
 import scala.jdk.CollectionConverters._
 
 /**
@@ -31,7 +34,18 @@ import scala.jdk.CollectionConverters._
 private[spark] final class AppendComparison(spark: SparkSession, root: Path, write: InsertIntoHadoopFsRelationCommand) extends RowComparison {
   import AppendComparison._
 
-  override def compare(files: Files, sameInputs: Boolean, sameConstants: Boolean): Overlap = spark.withActive {
+  /** Text does not keep every value, and the interrupted run may be another statement, whose files have other types. */
+  override def compare(files: Files, sameInputs: Boolean, sameConstants: Boolean): Overlap =
+    try if (Seq("parquet", "orc").contains(format)) compareRows(files, sameInputs, sameConstants) else RowComparison.UNKNOWN
+    catch {
+      case failure: SparkException =>
+        LoggerFactory.getLogger(classOf[AppendComparison]).warn(s"Could not compare the rows of two appends to $root", failure)
+        RowComparison.UNKNOWN
+    }
+
+  private def format: String = Some(write.fileFormat).collect { case known: DataSourceRegister => known.shortName() }.getOrElse("")
+
+  private def compareRows(files: Files, sameInputs: Boolean, sameConstants: Boolean): Overlap = spark.withActive {
     val sources = RunningStatement.query(spark).map(new ColumnSources(_, constantsVary = !sameConstants).columns)
       .getOrElse(write.outputColumns.map(_ => Set[Source](Varying)))
     def isIgnored(column: Int) =
@@ -69,8 +83,8 @@ private[spark] final class AppendComparison(spark: SparkSession, root: Path, wri
     def hash(includes: Int => Boolean) = new RowHash(schema, stored.map(includes), partitions.map(includes))
     val (whole, stable) = (hash(inWhole), hash(inStable))
     if (files.isEmpty) spark.sparkContext.emptyRDD
-    else spark.read.schema(schema).options(ExactlyTheseFiles).parquet(files.map(_.toString): _*).select(expr("*"), input_file_name())
-      .queryExecution.toRdd.map(row => (whole.of(row), stable.of(row)))
+    else spark.read.schema(schema).options(ExactlyTheseFiles).format(format).load(files.map(_.toString): _*)
+      .select(expr("*"), input_file_name()).queryExecution.toRdd.map(row => (whole.of(row), stable.of(row)))
   }
 
   private def overlap(byOrigin: Seq[RDD[(Long, Long)]]): Overlap = {

@@ -7,10 +7,11 @@ import io.evenjoin.storage.commit.Statement.{Digest, Reads}
 import io.evenjoin.storage.commit.WorkId
 import java.nio.charset.StandardCharsets.UTF_8
 import java.security.MessageDigest
-import java.util.HexFormat
+import java.util.{HexFormat, UUID}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, JoinType}
 import org.apache.spark.sql.catalyst.plans.logical.{
   Join, JoinHint, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ScriptTransformation}
 import org.apache.spark.sql.catalyst.trees.TreePattern.CURRENT_LIKE
@@ -18,9 +19,11 @@ import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRela
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{DataType, Decimal, Metadata, ObjectType}
 import org.apache.spark.unsafe.types.UTF8String
+import org.slf4j.LoggerFactory
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Try
+import scala.util.control.NonFatal
 
 /**
  * Recognises a statement when it is run again, in any application. Two statements have the same digest only if they
@@ -67,7 +70,7 @@ private[spark] final class StatementDigest(
   private def addForm(plan: LogicalPlan): Unit = {
     plan match {
       case constants @ (_: LocalRelation | _: Range) => addSource(constants.asInstanceOf[LeafNode])
-      case join: Join => text(join.joinType.sql)
+      case join: Join => text(nameOf(join.joinType))
       case _ => text(plan.nodeName)
     }
     plan.expressions.foreach(addForm)
@@ -89,7 +92,7 @@ private[spark] final class StatementDigest(
   }
 
   private def addShape(plan: LogicalPlan): Unit = {
-    text(Some(plan).collect { case join: Join => join.joinType.sql }.getOrElse(plan.nodeName))
+    text(Some(plan).collect { case join: Join => nameOf(join.joinType) }.getOrElse(plan.nodeName))
     plan.expressions.foreach(addShape)
     (plan.children ++ plan.subqueries).foreach(addShape)
   }
@@ -190,36 +193,61 @@ private[spark] object StatementDigest {
     val whole = ScannedFiles.withoutStages(query)
     val scans = ScannedFiles.of(spark, whole).asScala
     def filesWithout(leftOut: Path => Boolean) = new StatementDigest(None).of(scans.map(_.describe(leftOut)).toSeq)
-    val sources = written.map(new ColumnSources(_))
 
-    val coarse = new StatementDigest(None, !isInDoubt)
-    coarse.addForm(written.getOrElse(whole))
-    val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
-    val coarsest = new StatementDigest(None)
-    coarsest.addShape(written.getOrElse(whole))
-    val shape = coarsest.of(effect)
-    val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
-    if (isInDoubt) exact.note(Reads.UNVERSIONED, query)
-    sources.foreach(known => exact.note(known.reads, query))
-    val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
-    new Digest(shape, form, filesWithout(_ => false), text, exact.reads)
+    unlessItFails {
+      val sources = written.map(new ColumnSources(_))
+      val coarse = new StatementDigest(None, !isInDoubt)
+      coarse.addForm(written.getOrElse(whole))
+      val form = coarse.of(effect, whole.output.map(_.dataType.catalogString))
+      val coarsest = new StatementDigest(None)
+      coarsest.addShape(written.getOrElse(whole))
+      val shape = coarsest.of(effect)
+      val exact = new StatementDigest(sources.flatMap(_.clock), !isInDoubt)
+      if (isInDoubt) exact.note(Reads.UNVERSIONED, query)
+      sources.foreach(known => exact.note(known.reads, query))
+      val text = exact.of(whole, whole.schema, form, filesWithout(ignored))
+      scala.Right(new Digest(shape, form, filesWithout(_ => false), text, exact.reads))
+    }.getOrElse {
+      def unique = new StatementDigest(None).of(UUID.randomUUID.toString)
+      new Digest(new StatementDigest(None).of(effect), unique, unique, unique, Reads.UNVERSIONED)
+    }
   }
 
   /** Left: what may keep a run of the query, with these further parts, from giving the same rows from the same files. */
   def ofRepeatable(spark: SparkSession, query: LogicalPlan, parts: Seq[Any]): Either[String, WorkId] = {
-    val coarse = new StatementDigest(None, takesRows = false)
-    coarse.addForm(query)
-    val exact = new StatementDigest(None, takesRows = false)
-    val rows = exact.of(query, parts, ScannedFiles.of(spark, query).asScala.map(_.describe(_ => false)).toSeq)
-    Either.cond(exact.reads == Reads.FILES, WorkId.of(coarse.of(), rows), exact.cause)
+    val files = ScannedFiles.of(spark, query).asScala.map(_.describe(_ => false)).toSeq
+    unlessItFails {
+      val coarse = new StatementDigest(None, takesRows = false)
+      coarse.addForm(query)
+      val exact = new StatementDigest(None, takesRows = false)
+      val rows = exact.of(query, parts, files)
+      Either.cond(exact.reads == Reads.FILES, WorkId.of(coarse.of(), rows), exact.cause)
+    }
   }
 
-  /** A digest that leaves nothing out. Left: a part that it does not know. */
-  private[statement] def ofAll(parts: Seq[Any])(standIns: PartialFunction[Any, Any]): Either[String, String] = {
-    val exact = new StatementDigest(None, standIns = standIns)
-    val text = exact.of(parts)
-    Either.cond(exact.reads != Reads.UNVERSIONED, text, exact.cause)
-  }
+  /**
+   * A digest that leaves nothing out. Left: a part that it does not know.
+   *
+   * @param skipsUnknown whether it passes over such parts instead
+   */
+  private[statement] def ofAll(parts: => Seq[Any], skipsUnknown: Boolean)(standIns: PartialFunction[Any, Any]): Either[String, String] =
+    unlessItFails {
+      val exact = new StatementDigest(None, standIns = standIns)
+      val text = exact.of(parts)
+      Either.cond(skipsUnknown || exact.reads != Reads.UNVERSIONED, text, exact.cause)
+    }
+
+  /** A plan that cannot be digested is one that cannot be recognised. That is no reason to fail its statement. */
+  private def unlessItFails[T](digest: => Either[String, T]): Either[String, T] =
+    try digest
+    catch {
+      case failure @ (NonFatal(_) | _: StackOverflowError) =>
+        LoggerFactory.getLogger(classOf[StatementDigest]).info("Could not digest a plan", failure)
+        scala.Left(s"a part that evenjoin cannot describe (${failure.getClass.getSimpleName})")
+    }
+
+  /** Spark has no SQL for the join that it makes of a subquery under OR. */
+  private def nameOf(kind: JoinType): String = if (kind.isInstanceOf[ExistenceJoin]) "EXISTENCE" else kind.sql
 
   /**
    * Whether the seed was drawn at random. Spark and PySpark draw a seed of 64 bits where the user gives none, and users
@@ -230,5 +258,5 @@ private[spark] object StatementDigest {
     case _ => false
   }
 
-  private def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
+  private[statement] def isKnown(kind: Class[_]): Boolean = Seq("org.apache.spark.", "io.evenjoin.").exists(kind.getName.startsWith)
 }

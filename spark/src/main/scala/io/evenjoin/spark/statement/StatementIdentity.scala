@@ -11,8 +11,8 @@ import org.apache.commons.io.IOUtils
 import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
-import org.apache.spark.sql.catalyst.expressions.{LeafExpression, Literal, PythonUDF, ScalaUDF}
-import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, SubqueryAlias, View}
+import org.apache.spark.sql.catalyst.expressions.{Expression, LeafExpression, Literal, PythonUDF, ScalaUDF, UserDefinedExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, LocalRelation, LogicalPlan, SubqueryAlias, View}
 import org.apache.spark.sql.connector.catalog.Table
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.jdbc.JDBCOptions
@@ -29,18 +29,43 @@ import io.evenjoin.spark.shim.PythonFunctions
  * {{{
  *   in the analysed plan              in the digest
  *   operators, expressions, values    every field, as in a StatementDigest
- *   a table                           its place or name, its columns, its reader's options, and a version that the user chose
+ *   a table                           its place or name, its reader's options, and a version that the user chose
+ *   a column                          how it is computed, if the statement uses it: see UsedColumns
  *   a user's function                 the values that it holds, and the code of its classes
  *   anything else, such as an RDD     nothing: the statement has no identity
  * }}}
  */
 private[spark] object StatementIdentity {
 
-  /** Takes analysed plans and plain data. Left: what cannot be compared. */
-  def of(parts: Any*): Either[String, String] = {
+  /**
+   * Left: what cannot be compared.
+   *
+   * @param names those under which the query's columns are written. Their order does not count, and nor do columns of nulls,
+   *   which Spark adds for those that a statement does not name.
+   * @param change plain data that says what the statement does with the rows
+   */
+  def of(query: LogicalPlan, names: Seq[String], change: Seq[Any]): Either[String, String] = {
+    val columns = new UsedColumns(query)
+    StatementDigest.ofAll(Seq(query, columns.written(names), change), skipsUnknown = false)(columns.over(tables.orElse(standIns)))
+  }
+
+  /** The same without constants, local rows and functions' code, in which a program may put the time or the id of a try. */
+  def outlineOf(query: LogicalPlan, names: Seq[String], change: Seq[Any]): Option[String] = {
+    val columns = new UsedColumns(query)
+    val blanks: PartialFunction[Any, Any] = {
+      case _: Literal | _: LocalRelation => Nil
+      case udf: Expression with UserDefinedExpression => udf.children
+    }
+    StatementDigest.ofAll(Seq(query, columns.written(names), change), skipsUnknown = true)(columns.over(blanks.orElse(tables.orElse(standIns)))).toOption
+  }
+
+  /** The identity that version 0.3 has stored, which has every column of every table. */
+  def withAllColumns(parts: Any*): Either[String, String] = StatementDigest.ofAll(parts, skipsUnknown = false)(standIns)
+
+  private def standIns: PartialFunction[Any, Any] = {
     val namedQueries = mutable.Map.empty[Long, Int]
     def number(id: Long) = namedQueries.getOrElseUpdate(id, namedQueries.size)
-    StatementDigest.ofAll(parts) {
+    val known: PartialFunction[Any, Any] = {
       case view: View => view.child
       case alias: SubqueryAlias => alias.child
       case query: CTERelationDef => (query.nodeName, number(query.id), query.child)
@@ -55,6 +80,16 @@ private[spark] object StatementIdentity {
       case udf: ScalaUDF => (Try(codeOf(udf.function)).getOrElse(new Unknown(s"the function ${udf.name}")), udf.dataType, udf.children)
       case udf: PythonUDF if PythonFunctions.hasBroadcast(udf) => new Unknown(s"the broadcast variable of the function ${udf.name}")
     }
+    known
+  }
+
+  /** Tables without their columns. */
+  private def tables: PartialFunction[Any, Any] = {
+    case table: LogicalRelation => Seq(sourceOf(table.relation))
+    case table: HiveTableRelation =>
+      val storage = table.tableMeta.storage
+      (table.tableMeta.qualifiedName, storage.locationUri.mkString, storage.serde, storage.properties.toSeq.sorted)
+    case table: DataSourceV2Relation => (table.options.asScala.toSeq.sorted, sourceOf(table.table))
   }
 
   /** Table formats are called by name, since their classes may be missing. */

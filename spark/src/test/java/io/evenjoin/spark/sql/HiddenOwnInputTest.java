@@ -245,6 +245,18 @@ class HiddenOwnInputTest {
     }
 
     @Test
+    void aRerunWithAnotherPlanAsksAndThenCompletesIt() throws IOException {
+        interrupt(spark.read().parquet(folder.toString()));
+        Runnable rerun = () -> addOne(spark.read().parquet(folder.toString()).where("k >= 0"));
+
+        assertThatThrownBy(rerun::run).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
+        rerun.run();
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
+    }
+
+    @Test
     void aFileThatReadersSkipHasNoLaterRows() throws IOException {
         interrupt(spark.read().parquet(folder.toString()));
         Files.createFile(folder.resolve("day=0/hour=0/_SUCCESS"));

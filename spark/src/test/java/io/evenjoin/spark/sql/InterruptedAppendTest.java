@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,7 @@ class InterruptedAppendTest {
         append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
         assertThat(sorted(part())).isEqualTo(sessions.sparksRows(JOIN));
 
+        choice = "keep";
         append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)");
         assertThat(sorted(part().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
     }
@@ -173,7 +175,7 @@ class InterruptedAppendTest {
         String query = "SELECT a, b, now() %s INTERVAL 1 DAY c, day FROM l JOIN r USING (k)";
         List<String> seen = interrupt(query.formatted("-"));
 
-        append(query.formatted("+"));
+        asksAndThen("keep", query.formatted("+"));
 
         assertThat(part().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
@@ -427,7 +429,7 @@ class InterruptedAppendTest {
     void aJoinOfAnotherTypeIsAnotherStatement() throws IOException {
         List<String> seen = interrupt("SELECT a, b, day FROM l LEFT JOIN r ON l.k = r.k");
 
-        append("SELECT a, b, day FROM l JOIN r ON l.k = r.k");
+        asksAndThen("keep", "SELECT a, b, day FROM l JOIN r ON l.k = r.k");
 
         assertThat(part().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
@@ -537,13 +539,66 @@ class InterruptedAppendTest {
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
 
-    /** The rest of the first run would not make a whole result. */
+    /** Nothing shows whether the rows have gone with their file. */
     @Test
-    void aRerunJoinsAgainIfSomeOfTheRowsThatHadArrivedWereDeleted() throws IOException {
+    void aRerunAsksIfSomeOfTheRowsThatHadArrivedWereDeleted() throws IOException {
         interrupt(JOIN);
         FileUtil.fullyDelete(out().resolve("day=0").toFile());
 
+        asksAndThen("replace", JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRerunAsksIfTheFilesThatHadArrivedWereCompacted(int days) throws IOException {
+        interrupt(JOIN);
+        for (int day = 0; day < days; day++) {
+            File[] files = out().resolve("day=" + day).toFile().listFiles();
+            for (int i = 0; i < files.length; i++) {
+                Files.move(files[i].toPath(), files[i].toPath().resolveSibling("compacted-" + i + ".parquet"));
+            }
+        }
+
+        asksAndThen("complete", JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(out().toFile().list()).noneMatch(name -> name.contains("evenjoin"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', dynamic, INCOMPLETE_INPUT",
+        "SEMI JOIN r USING (b), dynamic, AMBIGUOUS_RERUN",
+        "SEMI JOIN r USING (b), static, AMBIGUOUS_RERUN"
+    })
+    void aCompactionDoesNotCommitThePartThatHasArrived(String join, String partitions, String error)
+            throws IOException {
+        interrupt(JOIN);
+
+        assertThatThrownBy(() -> session()
+                        .sql("SELECT a, b, day FROM parquet.`" + out() + "` " + join)
+                        .write()
+                        .mode("overwrite")
+                        .option("partitionOverwriteMode", partitions)
+                        .partitionBy("day")
+                        .parquet(out().toString()))
+                .hasMessageContaining(error);
         append(JOIN);
+
+        assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void aRerunWhoseInputHasGainedAColumnAddsEachRowOnce() throws IOException {
+        String input = folder.resolve("input").toString();
+        String query = "SELECT a, b, day FROM parquet.`" + input + "` JOIN r USING (k)";
+        session().table("l").write().parquet(input);
+        interrupt(query);
+        session().sql("SELECT 'x' note, * FROM l").write().mode("overwrite").parquet(input);
+
+        append(query);
 
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
     }
@@ -555,13 +610,12 @@ class InterruptedAppendTest {
         interrupt(query);
         FileUtil.fullyDelete(out().resolve("day=0").toFile());
         List<String> seen = sorted(part());
-        choice = "complete";
 
         Throwable failure = catchThrowable(() -> append(query));
 
         assertThat(failure).hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(sorted(part())).isEqualTo(seen);
-        Files.delete(out().resolve(failure.getMessage().replaceAll("(?s).*files that (\\S+) in .*", "$1")));
+        Files.delete(out().resolve(failure.getMessage().replaceAll("(?s).* (\\S+) lists its files.*", "$1")));
         append(query);
         assertThat(table().count())
                 .isEqualTo(seen.size() + sessions.sparksRows(JOIN).size());
@@ -576,6 +630,14 @@ class InterruptedAppendTest {
         List<String> arrived = sorted(part());
         assertThat(arrived).isNotEmpty();
         return arrived;
+    }
+
+    private void asksAndThen(String answer, String query) {
+        List<String> before = sorted(part());
+        assertThatThrownBy(() -> append(query)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", answer);
+        assertThat(sorted(part())).isEqualTo(before);
+        choice = answer;
+        append(query);
     }
 
     private void append(String query) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -60,14 +61,14 @@ class RunIdTest {
     @ParameterizedTest
     @ValueSource(strings = {"append", "overwrite", "dynamic", "errorifexists"})
     void aRetryAfterTheCommitDoesNothingEvenOnOtherInput(String how) throws IOException {
-        write("monday", JOIN, how);
+        SparkSession first = session("monday");
+        write("monday", other -> first.sql(JOIN), how);
         List<Path> committed = files();
         addInput();
+        first.catalog().refreshTable("source");
 
-        assertThatThrownBy(() -> write("monday", JOIN, how))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this application");
-        // In another place, the result is as new to this application as to any other.
-        out = Files.move(out, folder.resolve("moved"));
+        assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
         write("monday", JOIN, how);
 
         assertThat(files()).isEqualTo(committed);
@@ -108,8 +109,7 @@ class RunIdTest {
         assertThatThrownBy(() -> write("monday", JOIN + " WHERE a > -2", "append"))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
         mode = "never";
-        assertThatThrownBy(() -> write("monday", JOIN + " WHERE a > -1", "append"))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        write("monday", JOIN + " WHERE a > -1", "append");
 
         assertThat(count()).isEqualTo(rows);
     }
@@ -122,7 +122,6 @@ class RunIdTest {
             """)
     void aStatementThatDiffersInADetailIsNotTakenForARetry(String query, String one, String other) throws IOException {
         write("monday", query.formatted(one), "append");
-        out = Files.move(out, folder.resolve("moved"));
 
         assertThatThrownBy(() -> write("monday", query.formatted(other), "append"))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -142,7 +141,6 @@ class RunIdTest {
     void onlyAStatementThatIsProvablyTheSameIsSkipped(String difference, boolean isProvable) throws IOException {
         write("monday", spark -> variant(spark, difference, 1), "append");
         long first = count();
-        out = Files.move(out, folder.resolve("moved"));
 
         assertThatThrownBy(() -> write("monday", spark -> variant(spark, difference, 2), "append"))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -263,7 +261,6 @@ class RunIdTest {
     void anotherOverwriteUnderAUsedIdRuns() throws IOException {
         write("monday", spark -> variant(spark, "code", 1), "overwrite");
         List<Path> first = files();
-        out = Files.move(out, folder.resolve("moved"));
 
         write("monday", spark -> variant(spark, "code", 2), "overwrite");
 
@@ -279,22 +276,26 @@ class RunIdTest {
                 .join(spark.table("r"), "b")
                 .selectExpr("a + 1 AS a", "b", "at", "day");
         write("monday", raised, "overwrite");
-        out = Files.move(out, folder.resolve("moved"));
 
         assertThatThrownBy(() -> write("monday", raised, "overwrite")).hasMessageContaining("[AMBIGUOUS_RERUN]");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"append", "overwrite"})
-    void anOverwriteOfItsOwnRowsDoesNotRemoveAnIdOfItsRun(String earlier) {
+    void anOverwriteOfItsOwnRowsDoesNotRemoveAnIdOfItsRun(String earlier) throws IOException {
         write("sunday", JOIN, "overwrite");
         Function<SparkSession, Dataset<Row>> own =
-                spark -> spark.read().parquet(out.toString()).localCheckpoint().join(spark.table("r"), "b");
-        write("monday", own.andThen(all -> all.selectExpr("a + 1 AS a", "b", "at", "day")), earlier);
+                spark -> spark.read().parquet(out.toString()).join(spark.table("r"), "b");
+        Consumer<SparkSession> job = spark -> {
+            write("", other -> own.apply(spark).selectExpr("a + 1 AS a", "b", "at", "day"), earlier);
+            write("", other -> own.apply(spark).selectExpr("a * 2 AS a", "b", "at", "day"), "overwrite");
+        };
+        job.accept(session("monday"));
+        List<Path> committed = files();
 
-        assertThatThrownBy(() -> write(
-                        "monday", own.andThen(all -> all.selectExpr("a * 2 AS a", "b", "at", "day")), "overwrite"))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "would remove the record");
+        job.accept(session("monday"));
+
+        assertThat(files()).isEqualTo(committed);
     }
 
     @ParameterizedTest
@@ -306,17 +307,15 @@ class RunIdTest {
                 .join(spark.table("r"), "b")
                 .selectExpr("a + 1 AS a", "b", "at", "day");
         write("monday", raised, "overwrite");
-        write("monday", JOIN, later);
+        write("tuesday", JOIN, later);
         List<Path> committed = files();
-        // Under another name, the folder is as new to this application as to any other.
-        Path alias = Files.createSymbolicLink(folder.resolve("link"), folder).resolve("out");
 
-        assertThatThrownBy(() -> raised.apply(session("monday"))
-                        .write()
-                        .mode("overwrite")
-                        .partitionBy("day")
-                        .parquet(alias.toString()))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has changed since");
+        if (later.equals("append")) {
+            write("monday", raised, "overwrite");
+        } else {
+            assertThatThrownBy(() -> write("monday", raised, "overwrite"))
+                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has since been removed");
+        }
         assertThat(files()).isEqualTo(committed);
     }
 
@@ -324,7 +323,6 @@ class RunIdTest {
     @ValueSource(strings = {"append", "dynamic"})
     void aRetryThatHasFirstDroppedItsPartitionIsNotSkipped(String how) throws IOException {
         write("monday", JOIN, how);
-        out = Files.move(out, folder.resolve("moved"));
         Files.move(out.resolve("day=2"), folder.resolve("dropped"));
 
         assertThatThrownBy(() -> write("monday", JOIN, how)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "day=2/");

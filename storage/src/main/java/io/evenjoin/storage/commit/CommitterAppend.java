@@ -139,7 +139,7 @@ final class CommitterAppend implements CommitterWrite {
     static boolean cannotTellFrom(Statement statement, Digest own, FileStatus earlier) {
         String[] parts = earlier.getPath().getName().substring(RECORD.length()).split("-", -1);
         String text = parts.length < 2 ? "" : parts[parts.length - 2];
-        return statement.reruns().cannotTellFrom(own, parts.length == 4 ? parts[1] : null, text, false);
+        return statement.reruns().cannotTellFrom(own, parts.length == 4 ? parts[1] : null, text, List.of());
     }
 
     /**

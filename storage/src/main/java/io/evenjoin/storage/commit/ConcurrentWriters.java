@@ -129,7 +129,8 @@ record ConcurrentWriters(JobFolder own) {
                                 other.manifest().map(Manifest::files).orElse(List.of())));
     }
 
-    private List<JobFolder> outlast(JobPredicate isMoving) throws IOException {
+    /** Waits for the jobs that pass the test, removes those that take longer than a lease, and returns any that remain. */
+    List<JobFolder> outlast(JobPredicate isMoving) throws IOException {
         List<JobFolder> slow = await(isMoving);
         remove(slow);
         return filter(slow, isMoving);
@@ -154,6 +155,10 @@ record ConcurrentWriters(JobFolder own) {
     /** The jobs that pass a test, without those that may be another user's forgery. */
     List<JobFolder> trusted(JobPredicate test) throws IOException {
         return filter(all(), other -> other.isTrusted() && test.test(other));
+    }
+
+    List<JobFolder> matching(JobPredicate test) throws IOException {
+        return filter(all(), test);
     }
 
     List<JobFolder> interrupted() throws IOException {

@@ -60,6 +60,7 @@ record ExistingOutput(Set<Store.Entry> entries) {
         String name = DataFile.baseName(entry.name());
         return JobFolder.belongsToAnInPlaceCommit(name)
                 || name.equals(PendingCatalog.FOLDER)
+                || RunRecord.isFolderOfRuns(name)
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 

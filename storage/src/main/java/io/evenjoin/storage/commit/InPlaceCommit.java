@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>A commit that stops in between is <i>interrupted</i>. What it has moved in stays, since a reader may have seen the
  * rows and acted on that. So does its {@link JobFolder}, as the record for the next run of the same statement, whose
  * {@link RerunPolicy} may make the remaining moves. An overwrite that does not read its own folder needs no record,
- * since its rerun replaces the same partitions. Any other write only warns.
+ * since its rerun replaces the same partitions. Any write that may be that run is treated as one.
  *
  * <p>Once the record is deleted, a repeat of the statement is a new write. So all that can take long comes before that.
  * Staging, fencing and the three outcomes are those of {@link FolderCommit}; the outcome of an interrupted commit is
@@ -50,7 +51,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         new DeadJobCleaner(staging.store()).cleanUp();
         for (InterruptedRun run : InterruptedRun.of(statement, staging.writers())) {
             Action action = run.judgeBeforeJoin(statement.reruns(), output);
-            if (run.moves().replacesPartitions() || !run.isRecognised()) {
+            if (!run.hasRowsToCompare()) {
                 action = statement.reruns().settle(action, run.facts(), output);
             }
             if (action == Action.COMPLETE) {
@@ -58,6 +59,10 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             }
             if (action == Action.KEEP) {
                 run.forget();
+            }
+            if (action == Action.LEAVE) {
+                // This overwrite makes the same rows again.
+                run.folder().noteDiscarded();
             }
         }
         return Optional.empty();
@@ -69,12 +74,13 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
                 "Completing the write to {} that the same statement began at {}",
                 output,
                 run.manifest().committedAt());
+        List<DataFile> lost = run.folder().lost(run.manifest().files());
         StagedResult dead =
                 StagedResult.takeOver(output.stagingOutput(), run.manifest().job(), run.folder());
         try (InPlaceCommit commit = new InPlaceCommit(output, statement, dead)) {
             new ConcurrentWriters(dead.folder())
                     .outlastOverlapping(run.moves(), run.manifest().files());
-            commit.moveIntoPlace(run.moves(), run.manifest().files());
+            commit.moveIntoPlace(run.moves(), run.manifest().files(), Set.copyOf(lost));
             return new Committed(run.manifest(), true);
         }
     }
@@ -108,7 +114,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             steps.accept(CommitStep.CHECKED);
             Committed committed = apply(earlier).orElse(new Committed(manifest, false));
             if (!committed.alreadyThere()) {
-                moveIntoPlace(moves, files);
+                moveIntoPlace(moves, files, Set.of());
             }
             steps.accept(CommitStep.PUBLISHED);
             warnOfInterruptedCommits();
@@ -161,7 +167,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private Map<InterruptedRun, Action> judgeInterrupted(List<DataFile> files) throws IOException {
         Map<InterruptedRun, Action> actions = new LinkedHashMap<>();
         for (InterruptedRun run : InterruptedRun.of(statement, new ConcurrentWriters(staged.folder()))) {
-            Action action = run.judge(statement.reruns(), staged.folder(), files);
+            Action action = run.judge(statement.reruns(), staged.folder(), files, output);
             if (action == Action.COMPLETE) {
                 return Map.of(run, action);
             }
@@ -186,12 +192,14 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         return instead;
     }
 
-    private void moveIntoPlace(Moves moves, List<DataFile> files) throws IOException {
+    /** @param lost the files that an earlier run has moved, and that are gone since */
+    private void moveIntoPlace(Moves moves, List<DataFile> files, Set<DataFile> lost) throws IOException {
         staged.outcomeUnknown();
         try {
-            withRetries(() -> move(moves, files));
+            withRetries(() -> move(
+                    moves, files.stream().filter(file -> !lost.contains(file)).toList()));
         } catch (IOException failure) {
-            if (fenceAndCheckUntouched(failure, moves, files)) {
+            if (fenceAndCheckUntouched(failure, moves, files) && lost.isEmpty()) {
                 staged.outcomeKnown();
                 throw failure;
             }

@@ -4,13 +4,11 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Location;
-import io.evenjoin.storage.store.Store;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
@@ -140,34 +138,59 @@ public final class InPlaceOutput implements Output {
     }
 
     /**
-     * Whether two jobs have recorded moves of this very statement. If each asks after it has recorded its own, at most
-     * one finds that it is alone.
+     * Call it before a statement deletes rows, as TRUNCATE does. An interrupted commit that loses all its files in this
+     * way is over.
+     *
+     * @param isDeleted gets the path of a file within the folder
      */
-    public boolean hasTwoRuns(String text) {
-        try {
-            return stagingOutput
-                            .writers()
-                            .trusted(job -> job.moves()
-                                    .filter(moves -> moves.statement().equals(text))
-                                    .isPresent())
-                            .size()
-                    > 1;
-        } catch (IOException e) {
-            throw StorageFailure.committing(folder, e);
+    public static void noteDeletionOf(Configuration hadoop, String out, Predicate<String> isDeleted)
+            throws IOException {
+        FolderOutput inside = withoutStatement(hadoop, out).stagingOutput;
+        new DeadJobCleaner(inside.store()).cleanUp();
+        for (JobFolder dead : inside.writers().trusted(JobFolder::isInterrupted)) {
+            if (filesOf(dead).stream().map(DataFile::name).allMatch(isDeleted)) {
+                dead.noteDiscarded();
+            }
         }
     }
 
-    /** Makes sure, durably, that the folder has a file with this name and content. A crash may have left a part of it. */
-    public void mark(String name, byte[] content) throws IOException {
-        Store store = stagingOutput.store();
-        if (!Arrays.equals(store.read(name).orElse(null), content)) {
-            store.delete(name);
-            try (OutputStream stream = store.create(name)) {
-                stream.write(content);
+    /**
+     * Throws if the statement may have read a part of an interrupted commit. Call it once the statement has turned out
+     * not to be that commit's rerun.
+     */
+    public void requireNoPartRead() {
+        halfDoneInput().ifPresent(list -> {
+            throw new EvenJoinException(
+                    ErrorCode.AMBIGUOUS_RERUN,
+                    "Only a part of a write to " + folder + " is there, because it was interrupted, and this statement"
+                            + " may read that part. " + list + " lists its files. This statement has written nothing.",
+                    "Run that write again first. If you have mended the folder yourself, delete that list. To work on the"
+                            + " folder as it is, run this statement once with " + RerunPolicy.SETTING + "=keep.");
+        });
+    }
+
+    /** The list of the files of a commit that has moved only some of them, into partitions that the statement may read. */
+    public Optional<Path> halfDoneInput() {
+        try {
+            ConcurrentWriters writers = stagingOutput.writers();
+            writers.awaitMoves(moves -> true);
+            for (JobFolder dead : writers.interrupted()) {
+                List<DataFile> files = filesOf(dead);
+                List<String> folders =
+                        files.stream().map(DataFile::folder).distinct().toList();
+                if (!dead.stillStaged(files).isEmpty()
+                        && statement.reruns().mayRead().test(folders)) {
+                    return Optional.of(Location.child(folder.path(), dead.manifestFile()));
+                }
             }
+            return Optional.empty();
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
         }
-        store.force(name);
-        store.force("");
+    }
+
+    private static List<DataFile> filesOf(JobFolder job) throws IOException {
+        return job.manifest().map(Manifest::files).orElse(List.of());
     }
 
     public boolean hasInterruptedRun() {

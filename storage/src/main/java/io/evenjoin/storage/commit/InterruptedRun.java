@@ -72,14 +72,23 @@ record InterruptedRun(
                 isForeign && dead.store().exists(dead.result())
                         ? dead.result() + "/" + Manifest.FILE_NAME
                         : dead.manifestFile(),
-                !isForeign && isRecognised && dead.isAsItWasLeft(moves, result.get()),
+                !isForeign && (isRecognised || havePlans(own.get(), moves)) && dead.isAsItWasLeft(moves, result.get()),
                 !isForeign && !moves.replacesPartitions());
         return Optional.of(new InterruptedRun(dead, moves, result.get(), own.get(), isForeign, isRecognised, facts));
     }
 
+    private static boolean havePlans(Digest own, Moves moves) {
+        return Digest.describesAPlan(own.shape()) && Digest.describesAPlan(moves.shape());
+    }
+
+    /** Whether the rows of the two runs may yet show what their plans do not. */
+    boolean hasRowsToCompare() {
+        return !moves.replacesPartitions() && (isRecognised || havePlans(own, moves));
+    }
+
     /** Decides from the plan, and from what the partitions that this run has replaced hold now. */
     Action judgeBeforeJoin(RerunPolicy policy, Object out) throws IOException {
-        Action action = policy.byPlan(own, facts);
+        Action action = byPlan(policy, out);
         if (action != Action.COMPLETE) {
             return action;
         }
@@ -93,13 +102,15 @@ record InterruptedRun(
      * Decides what to do about this interrupted append: from the plan if possible, or else by comparing its rows with
      * the files that the running job has staged.
      */
-    Action judge(RerunPolicy policy, JobFolder other, List<DataFile> othersFiles) throws IOException {
-        Action action = policy.byPlan(own, facts);
-        if (action != Action.AMBIGUOUS || isForeign || !isRecognised) {
+    Action judge(RerunPolicy policy, JobFolder other, List<DataFile> othersFiles, Object out) throws IOException {
+        Action action = byPlan(policy, out);
+        if (action != Action.AMBIGUOUS || isForeign || !hasRowsToCompare()) {
             return action;
         }
+        // Statements with one identity have the same constants, whatever else has changed their forms.
+        String form = own.hasIdentity(moves.identity()) ? moves.form() : own.form();
         return policy.byRows(
-                own,
+                new Digest(own.shape(), form, own.inputs(), own.text(), own.reads()),
                 facts,
                 new RowComparison.Files(
                         existing(""),
@@ -112,7 +123,7 @@ record InterruptedRun(
     /** Deletes the files that have arrived, and the record. */
     void undo() throws IOException {
         new AppendedFiles(folder.store(), manifest.files()).delete(manifest.jobId());
-        folder.remove();
+        forget();
     }
 
     /** Deletes the record alone. */
@@ -121,6 +132,13 @@ record InterruptedRun(
             folder.store().delete(folder.manifestFile());
             folder.remove();
         }
+    }
+
+    private Action byPlan(RerunPolicy policy, Object out) throws IOException {
+        List<DataFile> lost = facts.canReplace() && !facts.canComplete() ? folder.lost(manifest.files()) : List.of();
+        return lost.isEmpty()
+                ? policy.byPlan(own, facts)
+                : policy.overLostFile(lost.get(0).name(), facts, out);
     }
 
     private List<String> existing(String prefix) throws IOException {

@@ -1,9 +1,9 @@
 package io.evenjoin.storage.commit;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The inputs and options that determine a job's result. Two runs with equal descriptions are the same job. */
 public record JobDescription(InputDescription left, InputDescription right, Map<String, String> options) {
@@ -12,6 +12,12 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
 
     /** The option with which a job is the same as an earlier one, whatever its inputs hold and whenever it runs. */
     public static final String RUN_ID = "run-id";
+
+    /**
+     * Under a run id, the options that the user gave for reading the inputs. They stand for those with which the files
+     * were read, which a late file may change.
+     */
+    public static final String GIVEN_READ_OPTIONS = "given-read-options";
 
     public boolean hasRunId() {
         return options.containsKey(RUN_ID);
@@ -22,7 +28,9 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
      * may still be stale: see {@link #conditionDiffersFrom}.
      */
     public Optional<String> differenceFrom(JobDescription earlier) {
-        if (!asGiven().equals(earlier.asGiven())) {
+        boolean byGivenOptions =
+                options.containsKey(GIVEN_READ_OPTIONS) && earlier.options.containsKey(GIVEN_READ_OPTIONS);
+        if (!asGiven(byGivenOptions).equals(earlier.asGiven(byGivenOptions))) {
             return Optional.of("a join with other options, " + earlier.options);
         }
         if (hasRunId()) {
@@ -39,11 +47,11 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
         return Optional.empty();
     }
 
-    /** The same for a committed result. It is empty only if that can stand for this job's. */
+    /** The same for a committed result. It is empty only if that can stand for this job's. A run id takes effect once, whichever version has committed it. */
     public Optional<String> differenceFromResult(Manifest result) {
         return differenceFrom(result.job())
                 .or(() -> Optional.of("this join by an older evenjoin, whose rows may be wrong")
-                        .filter(any -> result.revision() < Manifest.REVISION));
+                        .filter(any -> !hasRunId() && result.revision() < Manifest.REVISION));
     }
 
     /** Whether {@code now()} and the like had other values in the earlier run, which makes its result stale. */
@@ -60,9 +68,20 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
                 .toList();
     }
 
-    private Map<String, String> asGiven() {
-        Map<String, String> given = new HashMap<>(options);
+    /** All that a job with a run id says, and nothing that it finds. */
+    String command() {
+        return List.of(left.table(), right.table(), asGiven(true)).toString();
+    }
+
+    /** @param byGivenOptions false for a result of version 0.3, which lacks {@link #GIVEN_READ_OPTIONS} */
+    private Map<String, String> asGiven(boolean byGivenOptions) {
+        Map<String, String> given = new TreeMap<>(options);
         given.keySet().removeIf(name -> name.endsWith(AS_RUN));
+        if (hasRunId()) {
+            String found =
+                    byGivenOptions ? "(left|right)-option\\..*" : "(left|right)-option\\.columns|" + GIVEN_READ_OPTIONS;
+            given.keySet().removeIf(name -> name.matches(found));
+        }
         return given;
     }
 }

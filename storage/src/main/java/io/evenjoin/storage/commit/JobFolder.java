@@ -2,7 +2,11 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Store;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +30,7 @@ import java.util.stream.Collectors;
  *              |                 aside/      receives what an overwrite replaces: OUT as previous/, or partitions
  *              |                 gap/        marker: the job found no OUT, and is in a swap window
  *              |                 moves.json  an {@link InPlaceCommit} has begun to move files out of result/
+ *              |                 discarded/  marker: a statement was about to delete the rows that have moved
  *              v
  *            .fenced/            no rename of the job can succeed any more. If result/ is still here, previous/
  *              |                 goes back to OUT. An interrupted commit, or unfinished work, stays in this state
@@ -49,6 +54,7 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
     private static final String PREVIOUS = ASIDE + "/previous";
     private static final String SWAP_WINDOW = "/gap";
     private static final String MOVES = "/moves.json";
+    private static final String DISCARDED = "/discarded";
 
     JobFolder(Store store, String out, String jobId) {
         this(store, out, jobId, true);
@@ -212,22 +218,57 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         store.force(staging());
     }
 
-    /** Whether the job is fenced, has moved files into OUT that are still there, and has not completed its commit. */
+    /**
+     * Whether the job is fenced, has moved files into OUT, and has not completed its commit. Those files may be gone while
+     * their rows are not, as after a compaction. So their absence ends only a commit whose rerun need not be recognised.
+     */
     boolean isInterrupted() throws IOException {
         Optional<Moves> moves = Moves.read(store, fenced() + MOVES);
         Optional<Manifest> manifest = moves.isPresent() ? manifest() : Optional.empty();
-        return manifest.isPresent() && new AppendedFiles(store, manifest.get().files()).anyIsInPlace();
+        if (manifest.isEmpty()) {
+            return false;
+        }
+        List<DataFile> files = manifest.get().files();
+        return new AppendedFiles(store, files).anyIsInPlace()
+                || (!moves.get().statement().isEmpty()
+                        && !store.exists(fenced() + DISCARDED)
+                        && stillStaged(files).size() < files.size());
+    }
+
+    /** Lets this interrupted commit end once none of its files is in place, because their rows are about to be deleted. */
+    void noteDiscarded() throws IOException {
+        try {
+            store.makeFolder(fenced() + DISCARDED);
+            store.force(fenced());
+        } catch (NoSuchFileException | FileNotFoundException | FileAlreadyExistsException needless) {
+            // Another job has taken it over, or has noted the same.
+        }
+    }
+
+    /** Those of the files that a fenced job has not moved. */
+    List<DataFile> stillStaged(List<DataFile> files) throws IOException {
+        Set<String> staged = stagedFiles();
+        return files.stream().filter(file -> staged.contains(file.name())).toList();
+    }
+
+    /** Those of a fenced job's files that are neither staged nor in place. */
+    List<DataFile> lost(List<DataFile> files) throws IOException {
+        Set<String> staged = stagedFiles();
+        List<DataFile> lost = new ArrayList<>();
+        for (DataFile file : files) {
+            if (!staged.contains(file.name()) && !store.exists(file.name())) {
+                lost.add(file);
+            }
+        }
+        return lost;
     }
 
     /**
      * Whether the files that this interrupted commit has moved in are there, and those that it replaces are unchanged.
      */
     boolean isAsItWasLeft(Moves moves, Manifest manifest) throws IOException {
-        Set<String> staged = stagedFiles();
-        for (DataFile file : manifest.files()) {
-            if (!staged.contains(file.name()) && !store.exists(file.name())) {
-                return false;
-            }
+        if (!lost(manifest.files()).isEmpty()) {
+            return false;
         }
         ReplacedPartitions partitions = new ReplacedPartitions(store, fenced(), moves.replaced());
         return partitions.areAllReplaced() || partitions.oldContent().equals(moves.replacedContent());

@@ -43,21 +43,25 @@ public record Manifest(
     public static final String FILE_NAME = "_manifest.json";
 
     /** Raise it in each release that mends a wrong result, so that a repeated job computes its rows again. */
-    static final int REVISION = 2;
+    static final int REVISION = 3;
 
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     /** Throws {@link ErrorCode#MISSING_INPUT} if the folder holds no committed result. */
     public static Manifest read(Configuration hadoop, Path resultDir) {
-        Optional<Manifest> found = ObjectStoreOutput.holds(resultDir.toString())
+        return find(hadoop, resultDir)
+                .orElseThrow(
+                        () -> new EvenJoinException(
+                                ErrorCode.MISSING_INPUT,
+                                resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
+                                "Give the folder of a join's --out. In Spark SQL, only a whole folder that EvenJoinWrite wrote has one."));
+    }
+
+    static Optional<Manifest> find(Configuration hadoop, Path resultDir) {
+        return ObjectStoreOutput.holds(resultDir.toString())
                 ? new ObjectStoreOutput(hadoop, resultDir).manifest()
                 : FolderOutput.of(hadoop, resultDir.toString()).manifest();
-        return found.orElseThrow(
-                () -> new EvenJoinException(
-                        ErrorCode.MISSING_INPUT,
-                        resultDir + " is not a committed result: it has no readable " + FILE_NAME + ".",
-                        "Give the folder of a join's --out. In Spark SQL, only a whole folder that EvenJoinWrite wrote has one."));
     }
 
     /** Reads a folder's manifest. Empty if it is missing or damaged. */

@@ -15,7 +15,7 @@ import java.util.Optional;
  * What an {@link InPlaceCommit} is about to do. It is written to the {@link JobFolder} before the first move, for the
  * job that may have to clean up after this one.
  *
- * @param statement the text of the statement's {@link Digest}. It is empty if there is none, as are the next three.
+ * @param statement the text of the statement's {@link Digest}. It is empty if there is none, as are the next four.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
  * @param table the table whose catalog must be told of them; see {@link PendingCatalog}. Empty if there is none.
@@ -25,6 +25,7 @@ record Moves(
         String shape,
         String form,
         String inputs,
+        String identity,
         List<String> replaced,
         String replacedContent,
         String table) {
@@ -32,13 +33,20 @@ record Moves(
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     static Moves of(Optional<Digest> digest, List<String> replaced, String table) {
-        return digest.map(known ->
-                        new Moves(known.text(), known.shape(), known.form(), known.inputs(), replaced, "", table))
-                .orElse(new Moves("", "", "", "", replaced, "", table));
+        return digest.map(known -> new Moves(
+                        known.text(),
+                        known.shape(),
+                        known.form(),
+                        known.inputs(),
+                        known.identity(),
+                        replaced,
+                        "",
+                        table))
+                .orElse(new Moves("", "", "", "", "", replaced, "", table));
     }
 
     Moves replacing(String content) {
-        return new Moves(statement, shape, form, inputs, replaced, content, table);
+        return new Moves(statement, shape, form, inputs, identity, replaced, content, table);
     }
 
     /**

@@ -83,15 +83,18 @@ public record RerunPolicy(
             boolean canReplace) {}
 
     /**
-     * Whether this run may repeat an interrupted one although their digests differ. They say nothing if either run is a
-     * batch's line, which may come again with another checkpoint or text or in Spark SQL, or if version 0.2 wrote the record.
-     * Such a run is never compared or completed, since it may be any other statement.
+     * Whether this run may repeat an interrupted one although their digests differ. A new column or another version of
+     * Spark changes a plan, so only another run id or line of a batch proves another statement. An overwrite that has a
+     * plan is harmless unless it reads what the other has replaced.
      */
-    boolean cannotTellFrom(Digest own, String shape, String text, boolean replacesPartitions) {
-        return appends != replacesPartitions
+    boolean cannotTellFrom(Digest own, String shape, String text, List<String> replaced) {
+        return appends == replaced.isEmpty()
                 && !text.isEmpty()
-                && !(Digest.describesAPlan(own.shape()) && Digest.describesAPlan(shape))
-                && !isOtherLine.test(text);
+                && !isOtherLine.test(text)
+                && (appends
+                        || !Digest.describesAPlan(own.shape())
+                        || !Digest.describesAPlan(shape)
+                        || mayRead.test(replaced));
     }
 
     /** Decides without a join, from the two runs' digests. */
@@ -128,6 +131,27 @@ public record RerunPolicy(
                 "Run it once with " + SETTING
                         + " set to complete, to finish that run and keep the added rows as they are; "
                         + "or to keep, to run this one on the folder as it is now and replace them.");
+    }
+
+    /**
+     * Decides about an append of which a file is neither staged nor in place. A compaction removes files and keeps their
+     * rows, so only the user knows whether those are gone.
+     */
+    Action overLostFile(String file, Interrupted run, Object out) {
+        return switch (choice) {
+            case COMPLETE -> Action.COMPLETE;
+            case REPLACE -> Action.REPLACE;
+            case KEEP -> Action.KEEP;
+            case FAIL ->
+                throw new EvenJoinException(
+                        ErrorCode.AMBIGUOUS_RERUN,
+                        ("An append like this one was interrupted at %s, and its file %s in %s has since been removed, so its rows "
+                                        + "may or may not be there. %s lists its files. This run has written nothing.")
+                                .formatted(run.at(), file, out, run.list()),
+                        "If this is its rerun, run it once with " + SETTING
+                                + " set to complete, if those rows are still there, as after a compaction; or to replace, if they were"
+                                + " deleted. If it is a new load, set that to keep.");
+        };
     }
 
     /** Decides by comparing the rows that this run has staged with those of the interrupted one. */

@@ -187,8 +187,12 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
-    /** Writes a file with one retry, so that a data node that fails just now does not fail the whole job. */
     void write(String file, byte[] content) throws IOException {
+        write(store, file, content);
+    }
+
+    /** Writes a file with one retry, so that a data node that fails just now does not fail the whole job. */
+    static void write(Store store, String file, byte[] content) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try (OutputStream stream = store.create(file)) {
                 stream.write(content);

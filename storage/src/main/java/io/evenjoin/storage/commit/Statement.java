@@ -32,25 +32,27 @@ public record Statement(
         return digest.apply(moves.replaced())
                 .filter(own -> own.shape().equals(moves.shape())
                         || own.form().equals(moves.form())
+                        || own.hasIdentity(moves.identity())
                         || own.text().equals(moves.statement()));
     }
 
     /** The same for moves of which the digests cannot tell; see {@link RerunPolicy#cannotTellFrom}. */
     Optional<Digest> digestIfUnclear(Moves moves) {
         return digest.apply(moves.replaced())
-                .filter(own -> reruns.cannotTellFrom(own, moves.shape(), moves.statement(), moves.replacesPartitions()))
+                .filter(own -> reruns.cannotTellFrom(own, moves.shape(), moves.statement(), moves.replaced()))
                 .filter(own -> digestIfSame(moves).isEmpty());
     }
 
     /**
-     * Four hashes of a statement, by which a run recognises an interrupted one.
+     * The hashes of a statement, by which a run recognises an interrupted one.
      *
      * @param shape equal for statements that differ only in constants. A scheduler's rerun may have another id or time.
      * @param form equal for all runs of one statement, whenever they run and whatever its inputs hold
      * @param inputs equal for runs that read the same versions of the same files
      * @param text equal only for runs whose rows can differ in nothing but what {@code reads} allows
+     * @param identity equal for statements that say the same, even if their tables have gained columns. Empty if unknown.
      */
-    public record Digest(String shape, String form, String inputs, String text, Reads reads) {
+    public record Digest(String shape, String form, String inputs, String text, Reads reads, String identity) {
         private static final String LINE = "line";
 
         /** For a line of a batch, which is known by its checkpoint and its text, and not by its plan. */
@@ -63,9 +65,21 @@ public record Statement(
             return shape != null && !shape.startsWith(LINE);
         }
 
+        public Digest(String shape, String form, String inputs, String text, Reads reads) {
+            this(shape, form, inputs, text, reads, "");
+        }
+
         /** For a statement that has the same constants in every run. */
         public Digest(String form, String inputs, String text, Reads reads) {
             this(form, form, inputs, text, reads);
+        }
+
+        public Digest withIdentity(String known) {
+            return new Digest(shape, form, inputs, text, reads, known);
+        }
+
+        boolean hasIdentity(String other) {
+            return !identity.isEmpty() && identity.equals(other);
         }
     }
 

@@ -6,12 +6,14 @@ import java.util.List;
  * {@link Moves} as JSON, under the rules of {@link StoredManifest}.
  *
  * @param shape null in a record of 0.2, as is the table
+ * @param identity null before 0.4
  */
 record StoredMoves(
         String statement,
         String shape,
         String form,
         String inputs,
+        String identity,
         List<String> replaced,
         String replacedContent,
         String table) {
@@ -21,12 +23,13 @@ record StoredMoves(
                 moves.shape(),
                 moves.form(),
                 moves.inputs(),
+                moves.identity(),
                 moves.replaced(),
                 moves.replacedContent(),
                 moves.table());
     }
 
     Moves live() {
-        return new Moves(statement, shape, form, inputs, replaced, replacedContent, table);
+        return new Moves(statement, shape, form, inputs, identity, replaced, replacedContent, table);
     }
 }

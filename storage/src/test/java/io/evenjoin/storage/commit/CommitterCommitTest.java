@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -23,6 +24,8 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits through Hadoop's own committer, to a store that stops answering at each of its changes in turn. */
 class CommitterCommitTest {
@@ -71,6 +74,19 @@ class CommitterCommitTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
+        Configuration hadoop = new Configuration();
+        hadoop.set("fs.bucket.impl", Bucket.class.getName());
+        hadoop.set(CommitterFolder.PATIENCE, "1ms");
+        // A cached file system has the patience of the test that opened it.
+        new Path("bucket:///").getFileSystem(hadoop).close();
+        CHANGES_LEFT.set(Integer.MAX_VALUE);
+        RandomRuns.check(
+                seed, 1, () -> new CommitFixture(hadoop, new Path("bucket://" + scratch + "/" + UUID.randomUUID())));
+    }
+
     @Test
     void anOverwriteKeepsTheOldFilesUntilAllTheNewAreThere() throws IOException {
         Statement statement =
@@ -92,7 +108,12 @@ class CommitterCommitTest {
             List<String> expected = new ArrayList<>(visible());
             expected.add("day=4 other");
 
-            commit(appending("other"), List.of("day=4 other"));
+            Statement other = appending("other");
+            RerunPolicy ofAnotherRun = new RerunPolicy(
+                    RerunPolicy.Choice.FAIL, other.reruns().comparison(), true, text -> true, folders -> false);
+            commit(
+                    new Statement(other.replaced(), other.digest(), other.catalog(), ofAnotherRun),
+                    List.of("day=4 other"));
 
             assertThat(visible()).isEqualTo(expected);
         }

@@ -63,6 +63,12 @@ class HdfsCommitTest extends CommitContract {
         return new CommitFixture(hadoop, new Path(cluster.getURI() + "/" + UUID.randomUUID() + "/a b%20c"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {7, 8})
+    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
+        RandomRuns.check(seed, 12, this::newFixture);
+    }
+
     @Test
     void forcesEveryBlockOnEveryDataNode() throws ReflectiveOperationException {
         int blocks = 4;

@@ -22,6 +22,8 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalCommitTest extends CommitContract {
     private static final Configuration HADOOP = new Configuration();
@@ -47,6 +49,12 @@ class LocalCommitTest extends CommitContract {
     @Override
     String delayedCalls() {
         return "(rename|gather|delete|makeFolder).*";
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
+        RandomRuns.check(seed, 2, this::newFixture);
     }
 
     @Test

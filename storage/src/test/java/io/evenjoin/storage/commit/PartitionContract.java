@@ -201,10 +201,10 @@ abstract class PartitionContract extends CommitFaultContract {
         CommitFixture fixture = fixtureWithOld();
         dieHalfwayThroughAnAppend(fixture).dropLeases();
 
-        appendCalmly(fixture, NEW.subList(0, 1));
+        appendAsAnotherRun(fixture, NEW.subList(0, 1));
         assertThat(visible(fixture, "out")).isEqualTo(ALL);
 
-        appendCalmly(fixture, List.of("day=4/at=1 next"));
+        appendAsAnotherRun(fixture, List.of("day=4/at=1 next"));
         assertThat(visible(fixture, "out")).containsAll(ALL).hasSize(ALL.size() + 1);
     }
 
@@ -212,7 +212,7 @@ abstract class PartitionContract extends CommitFaultContract {
     void aRerunReplacesAnInterruptedAppendAfterOthersToo() throws IOException {
         CommitFixture fixture = fixtureWithOld();
         dieHalfwayThroughAnAppend(fixture).dropLeases();
-        appendCalmly(fixture, List.of("day=4/at=1 next"));
+        appendAsAnotherRun(fixture, List.of("day=4/at=1 next"));
 
         assertThat(append(fixture, FaultInjector.none())).isNull();
 
@@ -642,6 +642,16 @@ abstract class PartitionContract extends CommitFaultContract {
 
     private static void appendCalmly(CommitFixture fixture, List<String> contents) {
         commit(inPlace(fixture, FaultInjector.none(), appending(contents)), KEEP, contents);
+    }
+
+    /** Another plan alone does not prove that it is no rerun, as another run id does. */
+    private void appendAsAnotherRun(CommitFixture fixture, List<String> contents) throws IOException {
+        assertThat(catchThrowable(() -> appendCalmly(fixture, contents))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        Statement plain = appending(contents);
+        RerunPolicy ofAnotherRun = new RerunPolicy(
+                RerunPolicy.Choice.FAIL, plain.reruns().comparison(), true, text -> true, folders -> false);
+        Statement statement = new Statement(plain.replaced(), plain.digest(), plain.catalog(), ofAnotherRun);
+        commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, contents);
     }
 
     private static Statement appending(List<String> contents) {

@@ -101,11 +101,25 @@ class StoredFormatTest {
     }
 
     @Test
+    void anEntryOfARun() throws IOException {
+        StatementKey key = new StatementKey("n", "d", "s", "o", "i");
+        RunEntry entry = new RunEntry("job", 7, key, List.of("day=1/f"), List.of("day=1"), "8 old", true, false);
+        String json = """
+                {"revision": %d, "sequence": 7, "id": "n", "identity": "d", "shape": "s", "outline": "o", "inputs": "i",
+                 "files": ["day=1/f"], "replaced": ["day=1"], "witness": "8 old"}
+                """.formatted(Manifest.REVISION);
+
+        assertThat(new String(StoredRunEntry.toJson(entry), UTF_8)).isEqualToIgnoringWhitespace(json);
+        assertThat(StoredRunEntry.parse(json.getBytes(UTF_8)).orElseThrow().live("job", true, false))
+                .isEqualTo(entry);
+    }
+
+    @Test
     void theMovesOfACommit() throws IOException {
-        Moves moves = new Moves("t", "s", "f", "i", List.of("day=1"), "c", "db.t");
+        Moves moves = new Moves("t", "s", "f", "i", "d", List.of("day=1"), "c", "db.t");
 
         assertThat(new String(moves.toJson(), UTF_8)).isEqualToIgnoringWhitespace("""
-                {"statement": "t", "shape": "s", "form": "f", "inputs": "i", "replaced": ["day=1"],
+                {"statement": "t", "shape": "s", "form": "f", "inputs": "i", "identity": "d", "replaced": ["day=1"],
                  "replacedContent": "c", "table": "db.t"}
                 """);
     }

@@ -1,0 +1,276 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs of several statements that a scheduler tries again under the same run id, each time in a new session. */
+class RetriedJobTest {
+    /** 100 rows, in each of which v is 1. */
+    private static final String ROWS = " SELECT id AS k, 1L AS v FROM range(100) JOIN r ON id = b";
+
+    private static final String CREATE = "CREATE TABLE IF NOT EXISTS $t (k LONG, v LONG) USING parquet";
+    private static final String BY_DAY = CREATE + " PARTITIONED BY (day INT)";
+    private static final AtomicReference<Runnable> MEANWHILE = new AtomicReference<>();
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final String table = "t" + UUID.randomUUID().toString().replace("-", "");
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1), INTO",
+        "true, ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1), OVERWRITE",
+        "true, DROP TABLE $t, OVERWRITE",
+        "false, ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1), INTO",
+        "false, TRUNCATE TABLE $t, INTO",
+        "false, DROP TABLE $t, INTO"
+    })
+    void aJobThatFirstDropsItsRowsHasThemOnce(boolean isExternal, String drop, String mode) {
+        String create = BY_DAY + (isExternal ? " LOCATION '$f/t'" : "");
+        for (int i = 0; i < 3; i++) {
+            run("monday", create, drop, create, "INSERT " + mode + " $t PARTITION (day = 1)" + ROWS);
+
+            assertThat(total()).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void rowsThatAnotherRunHasTruncatedDoNotComeBack() {
+        run("monday", CREATE, "INSERT INTO $t" + ROWS, "EXPLAIN TRUNCATE TABLE $t");
+        run("tuesday", "TRUNCATE TABLE $t");
+
+        assertAsks("INSERT INTO $t" + ROWS);
+    }
+
+    @Test
+    void anOverwriteLeavesALaterLoad() {
+        run("monday", CREATE, "INSERT OVERWRITE $t" + ROWS + " WHERE b > -1");
+        run("tuesday", "INSERT INTO $t" + ROWS);
+
+        run("monday", "INSERT OVERWRITE $t" + ROWS + " WHERE b > -1");
+
+        assertThat(total()).isEqualTo(200);
+        assertAsks("INSERT OVERWRITE $t" + ROWS + " WHERE b > -2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"$t", "$t_input"})
+    void anAppendIsSkippedAfterATableHasGainedAColumn(String changed) {
+        String append = "INSERT INTO $t (k, v) SELECT i.k, v FROM (SELECT * FROM $t_input) i JOIN r ON i.k = b";
+        run("", CREATE, "CREATE TABLE $t_input USING parquet AS" + ROWS);
+        run("monday", append);
+        run("", "ALTER TABLE " + changed + " ADD COLUMNS (note STRING)");
+
+        run("monday", append);
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    /** Spark 3.5 gives such aliases another order in each plan. */
+    @Test
+    void anAppendThatUsesItsOwnAliasesIsSkipped() {
+        for (int i = 0; i < 4; i++) {
+            run("monday", CREATE, """
+                    INSERT INTO $t SELECT total, v FROM (
+                      SELECT id + 1 AS p, id * 2 AS q, id % 7 AS s, abs(id) AS u, p + q + s + u AS total, 1L AS v
+                      FROM range(100) JOIN r ON id = b)""");
+        }
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    /** The two use the same columns in the same operators. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT b, %s FROM (SELECT b, b AS x, b AS y FROM r UNION ALL SELECT a, k, day FROM l); x; y
+            SELECT b, %s FROM (SELECT b, null AS x, null AS y FROM r UNION ALL SELECT a, k, day FROM l); x; y
+            SELECT a, %s FROM l LEFT JOIN (SELECT b, 1L AS x FROM r) ON a = b + 9; x; 1L
+            SELECT a, %s.k FROM l JOIN r ON a = b; l; r
+            SELECT x.b, %s.b FROM r x JOIN r y ON x.b = y.b + 1; x; y
+            SELECT 1, count(*) FROM (SELECT DISTINCT %s FROM l); a; day
+            SELECT a, 1 FROM l WHERE a IN (SELECT %s FROM r); b; k
+            WITH w AS (SELECT %s AS x FROM r) SELECT 1, x FROM w; b; k
+            """)
+    void anotherStatementIsNotSkipped(String query, String one, String other) {
+        run("monday", CREATE, "INSERT INTO $t " + query.formatted(one));
+        long first = total();
+
+        assertAsks("INSERT INTO $t " + query.formatted(other));
+        run("monday", "INSERT INTO $t " + query.formatted(one));
+
+        assertThat(total()).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"complete, 100", "keep, 200"})
+    void aStatementWithAnotherPlanAsks(String answer, long total) {
+        run("monday", CREATE, "INSERT INTO $t" + ROWS);
+        String changed = "INSERT INTO $t" + ROWS + " WHERE b >= 0";
+
+        assertAsks(changed);
+        run("monday", "SET " + Setting.AMBIGUOUS_RERUN.key() + "=" + answer, changed);
+
+        assertThat(total()).isEqualTo(total);
+    }
+
+    @Test
+    void aRetryGoesOnWhereTheFirstTryHasStopped() {
+        String[] job = {CREATE, "INSERT OVERWRITE $t" + ROWS, "INSERT INTO $t" + ROWS, "INSERT INTO $t VALUES (1, 7)"};
+        run("monday", job[0], job[1], job[2]);
+
+        run("monday", job);
+        run("monday", job);
+
+        assertThat(total()).isEqualTo(207);
+    }
+
+    @Test
+    void updatesThroughOneScratchTableApplyOnce() {
+        run(
+                "",
+                Stream.of("$t", "$t_other", "$t_scratch")
+                        .map(name -> "CREATE TABLE " + name + " USING parquet AS" + ROWS)
+                        .toArray(String[]::new));
+        for (int i = 0; i < 2; i++) {
+            run(
+                    "monday",
+                    copy("$t", "v + 1", "$t_scratch"),
+                    copy("$t_scratch", "v", "$t"),
+                    copy("$t_other", "v + 1", "$t_scratch"),
+                    copy("$t_scratch", "v", "$t_other"));
+        }
+
+        assertThat(total()).isEqualTo(200);
+    }
+
+    @Test
+    void aJobThatAppendsAndCompactsAddsItsRowsOnce() {
+        run("", CREATE, CREATE.replace("$t", "$t_scratch"));
+        for (int i = 0; i < 2; i++) {
+            run("monday", "INSERT INTO $t" + ROWS, copy("$t", "v", "$t_scratch"), copy("$t_scratch", "v", "$t"));
+        }
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
+    void anAppendAsksAfterAnotherJobHasCompactedItsTable() {
+        run("monday", CREATE, "INSERT INTO $t" + ROWS);
+        run("", "CREATE TABLE $t_copy USING parquet AS SELECT * FROM $t", "INSERT OVERWRITE $t SELECT * FROM $t_copy");
+
+        assertAsks("INSERT INTO $t" + ROWS);
+    }
+
+    @Test
+    void soDoesOneThatWasInterrupted() throws IOException {
+        String append = "INSERT INTO $t SELECT *, k % 3 FROM (" + ROWS + ")";
+        Path obstacle =
+                Files.createFile(Files.createDirectory(folder.resolve("t")).resolve("day=2"));
+        assertThatThrownBy(() -> run("monday", BY_DAY + " LOCATION '$f/t'", append))
+                .hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+        run(
+                "",
+                "SET " + Setting.READ_INCOMPLETE.key() + "=true",
+                "MSCK REPAIR TABLE $t",
+                "CREATE TABLE $t_copy USING parquet AS SELECT * FROM $t",
+                "INSERT OVERWRITE $t SELECT * FROM $t_copy");
+
+        assertAsks(append);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b > -2", "b + 1 > 0"})
+    void aDriverThatWakesAfterItsChangedRetryAddsNothing(String ofRetry) {
+        String append = "INSERT INTO $t SELECT pausing(id), 1 FROM range(100) JOIN r ON id = b WHERE ";
+        MEANWHILE.set(() -> run("monday", append + ofRetry));
+
+        assertThatThrownBy(() -> run("monday", CREATE, append + "b > -1")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
+    void aSubqueryUnderOrDoesNotFailTheWrite() {
+        run(
+                "",
+                "SET " + Setting.MODE.key() + "=always",
+                CREATE,
+                "INSERT INTO $t" + ROWS + " WHERE id = 99 OR id IN (SELECT day FROM l)");
+
+        assertThat(total()).isEqualTo(4);
+    }
+
+    @Test
+    void aGlobOverTheTargetsParentDoesNotReadTheRecord() {
+        run("monday", CREATE + " LOCATION '$f/t'", "INSERT INTO $t" + ROWS);
+
+        assertThat(folder.toFile().list()).hasSize(2);
+        for (String glob : new String[] {"/*", "/*/*"}) {
+            assertThat(sessions.newSession().read().parquet(folder + glob).count())
+                    .isEqualTo(100);
+        }
+    }
+
+    private static String copy(String from, String value, String to) {
+        return "INSERT OVERWRITE %s SELECT s.k, %s FROM %s s JOIN r ON s.k = b".formatted(to, value, from);
+    }
+
+    private void assertAsks(String statement) {
+        long before = total();
+        assertThatThrownBy(() -> run("monday", statement)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(total()).isEqualTo(before);
+    }
+
+    private void run(String id, String... statements) {
+        SparkSession spark = sessions.newSession();
+        spark.conf().set(Setting.RUN_ID.key(), id);
+        spark.udf().register("pausing", (UDF1<Long, Long>) RetriedJobTest::pausing, DataTypes.LongType);
+        for (String statement : statements) {
+            spark.sql(statement.replace("$t", table).replace("$f", folder.toString()));
+        }
+    }
+
+    private static Long pausing(Long value) {
+        Stream.ofNullable(MEANWHILE.getAndSet(null))
+                .forEach(retry -> CompletableFuture.runAsync(
+                                retry, task -> new Thread(null, task, "retry", 0, false).start())
+                        .join());
+        return value;
+    }
+
+    private long total() {
+        return sessions.newSession()
+                .sql("SELECT coalesce(sum(v), 0) FROM " + table)
+                .first()
+                .getLong(0);
+    }
+}

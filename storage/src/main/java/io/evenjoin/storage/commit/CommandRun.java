@@ -1,0 +1,50 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.storage.commit.RerunPolicy.Choice;
+import io.evenjoin.storage.parquet.DataFile;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+
+/** The run id of a command that writes a whole folder, and is known by its {@link JobDescription} rather than by a plan. */
+public record CommandRun(Configuration hadoop, String out, Choice choice) {
+    private static final String SHAPE = "command";
+
+    /** The folder, in which each job takes effect once for its run id. */
+    public Output output() {
+        Output folder = Output.folder(hadoop, out);
+        return new RecordedOutput(folder, (job, ifExists) -> begin(folder, job, ifExists));
+    }
+
+    private BeginResult begin(Output folder, JobDescription job, IfExists ifExists) {
+        RunRecord record = new RunRecord(hadoop, new Path(out), job.options().get(JobDescription.RUN_ID));
+        String identity = RunRecord.hash(job.command());
+        String inputs = job.left().digest() + job.right().digest();
+        RunWrite run = new RunWrite(
+                record,
+                new RunAttempt(),
+                new StatementKey(identity, identity, SHAPE, SHAPE, inputs),
+                new RunWrite.Effect(false, files -> List.of(""), () -> false, "", Optional.empty(), choice));
+        // A folder that the command may not replace gets that error, and not a question about the run.
+        folder.preview(job, ifExists);
+        Optional<Committed> earlier = earlierResult(record, run);
+        return earlier.isPresent()
+                ? earlier.get()
+                : run.recording(folder.begin(job, ifExists), () -> earlierResult(record, run));
+    }
+
+    /** A command reports its result's manifest, so it cannot succeed once that is gone. */
+    private Optional<Committed> earlierResult(RunRecord record, RunWrite run) {
+        return run.decide()
+                .map(files -> Manifest.find(hadoop, new Path(out))
+                        .filter(result -> result.files().stream()
+                                .map(DataFile::name)
+                                .toList()
+                                .equals(files))
+                        .map(result -> new Committed(result, true))
+                        .orElseThrow(() -> record.ambiguous(
+                                "and another write has replaced its result",
+                                "Leave the command out. To replace what is there now, give it a run id of its own.")));
+    }
+}

@@ -1,0 +1,225 @@
+package io.evenjoin.storage.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.store.Location;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
+
+/**
+ * The writes that one run id has made to one folder. It is found by those two alone, and lies beside the folder, so
+ * that it outlives any rewrite of it. That of a partition lies beside the partition's table.
+ *
+ * <pre>
+ *   .NAME.evenjoin-runs/_RUN/_JOB.begun     a {@link RunEntry}, written before its commit changes anything
+ *                            _JOB.done      the same file, renamed once all its files are in place
+ *                            _JOB.cleared   marker: the run itself was about to delete those files
+ * </pre>
+ *
+ * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
+ * these names, even if a glob has matched them.
+ */
+public final class RunRecord {
+    private static final String SUFFIX = ".evenjoin-runs";
+    private static final String BEGUN = "begun";
+    private static final String DONE = "done";
+    private static final String CLEARED = "cleared";
+    private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
+
+    private final String runId;
+    private final RunTarget target;
+    private final RunFolder beside;
+    private final RunFolder inside;
+
+    public RunRecord(Configuration hadoop, Path folder, String runId) {
+        this.runId = runId;
+        try {
+            Path root = Location.of(folder, hadoop).path();
+            Path table = root;
+            while (PartitionFolders.isPartition(table.getName())
+                    && !table.getParent().isRoot()) {
+                table = table.getParent();
+            }
+            String partition = root.toString().substring(table.toString().length());
+            String run = "_" + hash(partition + "//" + runId);
+            target = new RunTarget(hadoop, root);
+            inside = RunFolder.at(hadoop, root, SUFFIX, run);
+            beside = table.isRoot()
+                    ? inside
+                    : RunFolder.at(hadoop, table.getParent(), "." + table.getName() + SUFFIX, run);
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
+    /** Whether a folder of this name holds such records. */
+    static boolean isFolderOfRuns(String name) {
+        return name.startsWith(".") && name.endsWith(SUFFIX);
+    }
+
+    static String hash(String text) {
+        return HexFormat.of().formatHex(InputDescription.sha256().digest(text.getBytes(UTF_8)), 0, 16);
+    }
+
+    /**
+     * Call it before a statement of the run deletes rows, as TRUNCATE does. A write that loses all its files in this way
+     * runs again in a retry.
+     *
+     * @param isDeleted gets the path of a file within the folder
+     */
+    public void noteDeletionOf(Predicate<String> isDeleted) {
+        try {
+            for (RunEntry entry : entries()) {
+                boolean isWithin = entry.files().stream().allMatch(isDeleted)
+                        && (!entry.files().isEmpty()
+                                || entry.replaced().stream().allMatch(folder -> isDeleted.test(folder + "/")));
+                if (isWithin && !entry.isCleared()) {
+                    write(name(entry.job(), CLEARED), new byte[0]);
+                }
+            }
+        } catch (IOException e) {
+            throw StorageFailure.opening(this, e);
+        }
+    }
+
+    /** Equal for all names of one folder under one run id. */
+    @Override
+    public String toString() {
+        return beside.path().toString();
+    }
+
+    RunTarget target() {
+        return target;
+    }
+
+    /** The entries, oldest first. An incomplete one is left out, since its commit has not begun. */
+    List<RunEntry> entries() throws IOException {
+        List<RunEntry> found = new ArrayList<>();
+        for (RunFolder folder : folders()) {
+            List<String> names = namesIn(folder);
+            List<String> jobs = names.stream()
+                    .map(ENTRY::matcher)
+                    .filter(Matcher::matches)
+                    .map(name -> name.group(1))
+                    .distinct()
+                    .toList();
+            for (String job : jobs) {
+                read(folder, job, names.contains(name(job, CLEARED))).ifPresent(found::add);
+            }
+        }
+        found.sort(Comparator.comparingInt(RunEntry::sequence));
+        return found;
+    }
+
+    void add(RunEntry entry) throws IOException {
+        write(name(entry.job(), BEGUN), StoredRunEntry.toJson(entry));
+    }
+
+    /** Adds the entry first if the record lacks it. */
+    void markDone(RunEntry entry) throws IOException {
+        if (holder(entry, BEGUN).isEmpty() && holder(entry, DONE).isEmpty()) {
+            add(entry);
+        }
+        Optional<RunFolder> folder = holder(entry, BEGUN);
+        if (folder.isPresent()) {
+            folder.get().rename(name(entry.job(), BEGUN), name(entry.job(), DONE));
+        }
+    }
+
+    void remove(RunEntry entry) throws IOException {
+        for (String state : List.of(BEGUN, DONE, CLEARED)) {
+            Optional<RunFolder> folder = holder(entry, state);
+            if (folder.isPresent()) {
+                folder.get().delete(name(entry.job(), state));
+            }
+        }
+    }
+
+    /** The entry's file, unless its state has changed. */
+    Optional<Path> fileOf(RunEntry entry) throws IOException {
+        String state = entry.isDone() ? DONE : BEGUN;
+        return holder(entry, state).map(folder -> Location.child(folder.path(), name(entry.job(), state)));
+    }
+
+    EvenJoinException ambiguous(String how, String remedy) {
+        return new EvenJoinException(
+                ErrorCode.AMBIGUOUS_RERUN,
+                "The run '%s' has already written to %s, %s. This statement has written nothing."
+                        .formatted(runId, target.root(), how),
+                remedy);
+    }
+
+    /** Reads the two states in the order in which an entry has them, since it may be renamed meanwhile. */
+    private Optional<RunEntry> read(RunFolder folder, String job, boolean isCleared) throws IOException {
+        Optional<byte[]> begun = folder.read(name(job, BEGUN));
+        Optional<byte[]> done = folder.read(name(job, DONE));
+        Optional<StoredRunEntry> stored =
+                StoredRunEntry.parse(begun.or(() -> done).orElse(new byte[0]));
+        if (stored.isEmpty() && done.isPresent()) {
+            stored = StoredRunEntry.parse(done.get());
+            if (stored.isEmpty()) {
+                throw ambiguous(
+                        "and its record " + Location.child(folder.path(), name(job, DONE)) + " is damaged",
+                        "Delete that file, and leave out the statements whose rows are there.");
+            }
+        }
+        return stored.map(entry -> entry.live(job, done.isPresent(), isCleared));
+    }
+
+    private void write(String name, byte[] content) throws IOException {
+        try {
+            beside.write(name, content);
+        } catch (IOException e) {
+            if (!isDenied(e) && !String.valueOf(e.getMessage()).contains("Read-only file system")) {
+                throw e;
+            }
+            inside.write(name, content);
+        }
+    }
+
+    private Optional<RunFolder> holder(RunEntry entry, String state) throws IOException {
+        for (RunFolder folder : folders()) {
+            if (namesIn(folder).contains(name(entry.job(), state))) {
+                return Optional.of(folder);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A bucket's policy may deny all outside the target, whether it exists or not. A file system denies only what exists. */
+    private List<String> namesIn(RunFolder folder) throws IOException {
+        try {
+            return folder.names();
+        } catch (IOException e) {
+            if (isDenied(e) && folder instanceof RunFolder.OnObjectStore && !folder.equals(inside)) {
+                return List.of();
+            }
+            throw e;
+        }
+    }
+
+    private List<RunFolder> folders() {
+        return beside.equals(inside) ? List.of(inside) : List.of(beside, inside);
+    }
+
+    private static String name(String job, String state) {
+        return "_" + job + "." + state;
+    }
+
+    private static boolean isDenied(IOException failure) {
+        return failure instanceof AccessDeniedException || failure instanceof AccessControlException;
+    }
+}

@@ -1,0 +1,308 @@
+package io.evenjoin.storage.commit;
+
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.RerunPolicy.Choice;
+import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Polling;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes one statement take effect once for its run id. It keeps the run's {@link RunRecord} in step with the commit, and
+ * makes the {@link RunDecision} before the work and again in the commit.
+ *
+ * <pre>
+ *   decide --> stage --> add the entry --> look again --> commit --> mark the entry as done
+ *                             ^                | another driver has added one
+ *                             `--- decide &lt;--- take the entry back
+ * </pre>
+ *
+ * <p>Each driver looks after it has written, so of two that commit at once, at most one goes on. An entry that is not done
+ * counts only once its job is fenced, since the folder then shows for good whether that job has committed.
+ */
+public final class RunWrite {
+    /**
+     * What the statement does.
+     *
+     * @param replaced gives the folders that these files replace, of which the whole target is ""
+     * @param rows equal for two runs of the statement only if they would give the same rows
+     * @param unknownPart what keeps the statement from being compared with others
+     */
+    public record Effect(
+            boolean appends,
+            Function<List<DataFile>, List<String>> replaced,
+            BooleanSupplier mayReadTarget,
+            String rows,
+            Optional<String> unknownPart,
+            Choice choice) {}
+
+    private final RunRecord record;
+    private final RunTarget target;
+    private final RunAttempt attempt;
+    private final StatementKey key;
+    private final Effect effect;
+
+    /** The entries on which the last decision rests. */
+    private List<RunEntry> seen = List.of();
+    /** Those that stand for nothing once this statement has committed, unless their commit is still interrupted. */
+    private final List<RunEntry> superseded = new ArrayList<>();
+
+    private Optional<RunEntry> resumed = Optional.empty();
+    private Optional<RunEntry> begun = Optional.empty();
+
+    public RunWrite(RunRecord record, RunAttempt attempt, StatementKey key, Effect effect) {
+        this.record = record;
+        this.target = record.target();
+        this.attempt = attempt;
+        this.key = key;
+        this.effect = effect;
+    }
+
+    /** The statement's id, which is that of the interrupted write that it resumes. */
+    public String id() {
+        return resumed.map(entry -> entry.statement().id()).orElse(key.id());
+    }
+
+    /** Whether the last decision has found an interrupted commit of this statement, for the caller to finish. */
+    public boolean resumes() {
+        return resumed.isPresent();
+    }
+
+    /** Whether a statement with this id is known to be of the same run. */
+    public boolean isOfThisRun(String id) {
+        return id.startsWith(key.shape())
+                || seen.stream().anyMatch(entry -> entry.statement().id().equals(id) && !attempt.hasClaimed(entry));
+    }
+
+    /** Whether the run has recorded a write that may be this statement's. Changes nothing. */
+    public boolean mayHaveHappened() {
+        try {
+            return !target.entriesOfVersion03(key.shape()).isEmpty()
+                    || record.entries().stream()
+                            .anyMatch(entry -> key.isSame(entry.statement())
+                                    || (key.resembles(entry.statement()) && !attempt.hasClaimed(entry)));
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
+    }
+
+    /**
+     * Returns the files that the statement has written if it has taken effect, and is empty if it must run.
+     *
+     * @throws EvenJoinException AMBIGUOUS_RERUN if neither is certain
+     */
+    public Optional<List<String>> decide() {
+        try {
+            return committedRun().map(RunEntry::files);
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
+    }
+
+    /** The same output, whose commits are recorded. Call {@link #decide} before one begins. */
+    public Output recording(Output output) {
+        return new RecordedOutput(output, (job, ifExists) -> recording(output.begin(job, ifExists), Optional::empty));
+    }
+
+    BeginResult recording(BeginResult result, Supplier<Optional<Committed>> winner) {
+        return result instanceof PendingCommit commit ? new RecordedCommit(commit, this, winner) : result;
+    }
+
+    /**
+     * Records that these files are all in place. A commit of many steps must call it before its last step, since it may
+     * be completing another job's write.
+     */
+    public void finish(List<DataFile> files) throws IOException {
+        RunEntry own = entryFor(JobFolder.newJobId(), files, "");
+        RunEntry written = Stream.concat(begun.stream(), superseded.stream())
+                .filter(entry -> entry.files().equals(own.files()))
+                .findFirst()
+                .orElse(own);
+        if (!written.isDone()) {
+            record.markDone(written);
+        }
+        attempt.claim(written, effect.rows());
+        begun = begun.filter(entry -> !entry.equals(written));
+        superseded.remove(written);
+    }
+
+    /** The step behind the fence: the job's files are staged, and it has changed nothing that a reader sees. */
+    void begin(String job, List<DataFile> files) throws IOException {
+        attempt.beginCommit(job);
+        withdraw();
+        while (true) {
+            RunEntry entry = entryFor(job, files, target.witness());
+            decision().requireNoRepeat(entry.replaced());
+            begun = Optional.of(entry);
+            record.add(entry);
+            if (record.entries().stream()
+                    .allMatch(other -> other.equals(entry) || seen.contains(other) || isAlongside(other))) {
+                return;
+            }
+            withdraw();
+            Polling.pauseAtRandom();
+            if (earlierRun().isPresent()) {
+                throw new EvenJoinException(
+                        ErrorCode.OUTPUT_EXISTS,
+                        "Another driver with the same run id has begun its commit to " + target.root()
+                                + ". This one has written nothing.",
+                        "Run the statement again with that id.");
+            }
+        }
+    }
+
+    /** Call it once the commit has returned. */
+    void committed(Committed result) {
+        try {
+            if (begun.isPresent() && !result.alreadyThere()) {
+                finish(result.manifest().files());
+            }
+            withdraw();
+            for (RunEntry entry : superseded) {
+                if (!target.isInterrupted(entry)) {
+                    record.remove(entry);
+                }
+            }
+        } catch (IOException e) {
+            throw StorageFailure.unknown(target.root(), e);
+        }
+    }
+
+    /** Call it if the commit has failed, and can never take effect. */
+    void failed() {
+        try {
+            withdraw();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(RunWrite.class).info("The next try removes an entry of {}", record, e);
+        }
+    }
+
+    void ended(String job) {
+        attempt.endCommit(job);
+    }
+
+    @Override
+    public String toString() {
+        return target.root().toString();
+    }
+
+    private Optional<RunEntry> committedRun() throws IOException {
+        Optional<RunEntry> earlier = earlierRun();
+        resumed = Optional.empty();
+        superseded.clear();
+        if (earlier.isEmpty()) {
+            decision().requireNoRepeat(effect.replaced().apply(List.of()));
+            decision().repeatedOverwrite().ifPresent(superseded::add);
+            for (RunEntry entry : seen) {
+                if (!entry.isDone() && target.isInterrupted(entry)) {
+                    superseded.add(entry);
+                }
+            }
+            return earlier;
+        }
+        RunEntry entry = earlier.get();
+        if (target.isInterrupted(entry) || (!entry.isDone() && effect.choice() == Choice.KEEP)) {
+            if (entry.isDone() && target.isOnObjectStore()) {
+                // There the statement runs again, and deletes the entry's files.
+                requireNoneMissing(entry);
+            }
+            resumed = earlier;
+            superseded.add(entry);
+            return Optional.empty();
+        }
+        decision().requireStanding(entry);
+        attempt.claim(entry, effect.rows());
+        return earlier;
+    }
+
+    private void requireNoneMissing(RunEntry entry) throws IOException {
+        List<String> gone = target.missingFiles(entry);
+        if (!gone.isEmpty() && effect.choice() != Choice.REPLACE) {
+            throw record.ambiguous(
+                    "but its file " + gone.get(0) + " has since been removed",
+                    "If the rows are there, as after a compaction, leave the statement out. If they are not, run it once with "
+                            + RerunPolicy.SETTING + " set to replace.");
+        }
+    }
+
+    private Optional<RunEntry> earlierRun() throws IOException {
+        List<RunEntry> entries = new ArrayList<>(target.entriesOfVersion03(key.shape()));
+        for (RunEntry entry : fencedEntries()) {
+            settle(entry).ifPresent(entries::add);
+        }
+        seen = entries;
+        return decision().earlierRun();
+    }
+
+    /** The entries, once none of their jobs can change the target any more. */
+    private List<RunEntry> fencedEntries() throws IOException {
+        List<String> fenced = new ArrayList<>();
+        while (true) {
+            List<RunEntry> entries = record.entries().stream()
+                    .filter(entry -> !isAlongside(entry))
+                    .toList();
+            List<RunEntry> open = entries.stream()
+                    .filter(entry -> !entry.isDone() && !fenced.contains(entry.job()))
+                    .toList();
+            if (open.isEmpty()) {
+                return entries;
+            }
+            for (RunEntry entry : open) {
+                target.outlast(entry, record, key.isSame(entry.statement()));
+                fenced.add(entry.job());
+            }
+        }
+    }
+
+    /** Brings an entry up to date. Removes it if its commit never happened, or the folder or the run itself has dropped its rows. */
+    private Optional<RunEntry> settle(RunEntry entry) throws IOException {
+        boolean isVoid = target.isMissing();
+        if (!isVoid && (entry.isCleared() || !entry.isDone())) {
+            int missing = target.missingFiles(entry).size();
+            boolean isOver = !entry.isDone() && !target.isInterrupted(entry);
+            isVoid = missing == entry.files().size()
+                    && (entry.isCleared() || (isOver && target.cannotHoldRowsOf(entry)));
+            if (!isVoid && isOver && missing == 0) {
+                target.force();
+                record.markDone(entry);
+                return Optional.of(entry.done());
+            }
+        }
+        if (isVoid) {
+            record.remove(entry);
+            attempt.forget(entry);
+        }
+        return isVoid ? Optional.empty() : Optional.of(entry);
+    }
+
+    /** Whether it is that of another statement which this try is committing just now, in another thread. */
+    private boolean isAlongside(RunEntry entry) {
+        return attempt.isCommitting(entry) && !key.resembles(entry.statement());
+    }
+
+    private RunDecision decision() {
+        return new RunDecision(record, attempt, key, effect, seen);
+    }
+
+    private RunEntry entryFor(String job, List<DataFile> files, String witness) {
+        int sequence = seen.stream().mapToInt(RunEntry::sequence).max().orElse(0) + 1;
+        List<String> names = files.stream().map(DataFile::name).toList();
+        return new RunEntry(
+                job, sequence, key.withId(id()), names, effect.replaced().apply(files), witness, false, false);
+    }
+
+    private void withdraw() throws IOException {
+        if (begun.isPresent()) {
+            record.remove(begun.get());
+            begun = Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.evenjoin.storage.commit;
+
+/**
+ * The hashes by which a statement is compared with those that its run has recorded. None of them finds the record, so one
+ * that differs between two tries can cost an error, but no row.
+ *
+ * @param id names the statement in the record of an interrupted commit
+ * @param identity equal only for statements that say the same
+ * @param shape equal for statements with the same operators and columns, whatever their constants and tables
+ * @param outline the identity without constants and functions
+ * @param inputs equal for statements that read the same versions of the same files
+ */
+public record StatementKey(String id, String identity, String shape, String outline, String inputs) {
+    boolean isSame(StatementKey other) {
+        return id.equals(other.id) || identity.equals(other.identity);
+    }
+
+    /** Whether the other may be the same statement with another time or id in it. */
+    boolean resembles(StatementKey other) {
+        return isSame(other) || shape.equals(other.shape) || outline.equals(other.outline);
+    }
+
+    StatementKey withId(String other) {
+        return new StatementKey(other, identity, shape, outline, inputs);
+    }
+}
