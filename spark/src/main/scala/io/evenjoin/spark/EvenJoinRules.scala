@@ -66,11 +66,8 @@ import org.apache.spark.sql.SparkSessionExtensions
  */
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
-    // An extension gets its session only when a rule is built. This one is built before the first query, and checks nothing.
-    extensions.injectCheckRule { session =>
-      VectoredReads.turnOffByDefault(session.sparkContext)
-      _ => ()
-    }
+    // It checks nothing, but runs before each query.
+    extensions.injectCheckRule(session => _ => VectoredReads.turnOff(session))
 
     RerunRules.replanCaches(extensions) // 1
     SqlRules.restoreOutput(extensions)

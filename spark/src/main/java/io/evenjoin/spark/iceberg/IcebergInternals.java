@@ -3,6 +3,7 @@ package io.evenjoin.spark.iceberg;
 import java.util.List;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.BaseMetadataTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.BatchScan;
 import org.apache.iceberg.DataFile;
@@ -50,6 +51,11 @@ final class IcebergInternals {
         return scan.getClass().getName().equals(SOURCE + "SparkBatchQueryScan");
     }
 
+    /** Also that of a copy-on-write statement, which writes all the rows of the files that it reads. */
+    static boolean isScanOfFiles(Scan scan) {
+        return isTableScan(scan) || scan.getClass().getName().equals(SOURCE + "SparkCopyOnWriteScan");
+    }
+
     static PlannedWrite planned(Write write) {
         return new PlannedWrite(field(write, "table"), field(write, "writeSchema"), field(write, "writeConf"));
     }
@@ -67,6 +73,7 @@ final class IcebergInternals {
         PlannedScan planned = planned(scan);
         if (DynFields.builder().hiddenImpl(owner, "scan").build(scan).get() instanceof BatchScan batch
                 && batch.snapshot() != null
+                && !(planned.table() instanceof BaseMetadataTable)
                 && planned.tasks().stream().allMatch(task -> task.isFileScanTask() && !task.isDataTask())) {
             List<FileScanTask> tasks =
                     planned.tasks().stream().map(ScanTask::asFileScanTask).toList();

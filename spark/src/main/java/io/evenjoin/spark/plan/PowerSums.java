@@ -131,9 +131,7 @@ public final class PowerSums {
 
     /** Divides by a power of the count. */
     private double perRow(Dyadic value, int power) {
-        return notFinite == 0
-                ? value.dividedBy(BigInteger.valueOf(Math.max(count, 1)).pow(power))
-                : Double.NaN;
+        return value.dividedBy(BigInteger.valueOf(Math.max(count, 1)).pow(power));
     }
 
     private static Map.Entry<String, Field> field(String name, int lastSum, Function<PowerSums, Object> value) {

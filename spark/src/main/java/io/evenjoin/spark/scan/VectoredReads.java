@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan;
 
-import org.apache.spark.SparkContext;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.sql.SparkSession;
 
 /**
  * Parquet's vectored reads, its default since 1.16, give pages as slices of a larger buffer. Spark's decoder of
@@ -12,10 +13,16 @@ public final class VectoredReads {
     private VectoredReads() {}
 
     /**
-     * Restores the earlier default for the whole application, because any of its scans may fill a cache or a shuffle
+     * Turns them off for the whole application, whatever its settings, because any of its scans may fill a cache or a shuffle
      * that a join then reads. See journal/bug-new-sparks-reader-and-sliced-pages.md.
      */
-    public static void turnOffByDefault(SparkContext context) {
-        context.hadoopConfiguration().setBooleanIfUnset(ENABLED, false);
+    public static void turnOff(SparkSession spark) {
+        Configuration hadoop = spark.sparkContext().hadoopConfiguration();
+        if (hadoop.getBoolean(ENABLED, true)) {
+            hadoop.setBoolean(ENABLED, false);
+        }
+        if (spark.conf().contains(ENABLED)) {
+            spark.conf().set(ENABLED, false);
+        }
     }
 }

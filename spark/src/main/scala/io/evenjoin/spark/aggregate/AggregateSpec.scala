@@ -51,10 +51,10 @@ private final case class AggregateSpec(
     copy(groups.map(change), aggregates.map(_.map(change)), filters.map(change))
 
   private def ofPacked(table: LogicalRelation): Option[PartialResult] = table.relation match {
-    case packed: PackedRelation if packed.mayReorder(filters) =>
-      val unfiltered = copy(filters = Nil)
-      val flat = unfiltered.rowByRow(packed.flatRows(table.output, filters))
-      unfiltered.pushedDown(packed.products(table.output, filters)).map(flat.union)
+    case packed: PackedRelation =>
+      val flat = copy(filters = Nil).rowByRow(packed.flatRows(table.output, filters))
+      val (products, checks) = packed.productsToAggregate(table.output, filters)
+      copy(filters = checks).pushedDown(products).map(flat.union)
     case _ => None
   }
 }

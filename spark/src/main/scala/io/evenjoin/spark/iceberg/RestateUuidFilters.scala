@@ -17,7 +17,9 @@ final class RestateUuidFilters extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case filter: Filter =>
       val sources = filter.collect { case source: DataSourceV2Relation if source.table.isInstanceOf[SparkTable] => source }
-      filter.mapExpressions(SafeFilters.hideAll(_, column => sources.exists(isUuid(column, _))))
+      filter.mapExpressions { condition =>
+        SafeFilters.withNullTests(condition, SafeFilters.hideAll(condition, column => sources.exists(isUuid(column, _))))
+      }
   }
 
   /** An older snapshot is read by an older schema. */

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation
 private object RestoreDeletes extends Rule[LogicalPlan] {
   override def apply(query: LogicalPlan): LogicalPlan = {
     query.collectWithSubqueries { case source: DataSourceV2ScanRelation => source.scan }
-      .filter(IcebergInternals.isTableScan(_) && IcebergInternals.isTestedVersion)
+      .filter(IcebergInternals.isScanOfFiles(_) && IcebergInternals.isTestedVersion)
       .foreach(IcebergInternals.addUnboundedDeletes)
     query
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.core.report.{JoinProgress, Units}
 import io.evenjoin.core.size.SizeForecast
+import io.evenjoin.spark.aggregate.AggregateBeforeJoin
 import io.evenjoin.spark.operator.{ForcedJoin, PlannedJoin}
 import io.evenjoin.spark.plan.JoinTypes
 import io.evenjoin.spark.report.{HotKeyTable, ReportPage}
@@ -12,7 +13,8 @@ import io.evenjoin.storage.table.TableFiles
 import java.util.Locale
 import org.apache.spark.sql.{Dataset, SparkSession}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
-import org.apache.spark.sql.catalyst.plans.logical.Join
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.internal.SQLConf
 
 /**
  * The Python package's `explain` and `report`. Both return text, which is all that passes well between the languages.
@@ -24,12 +26,15 @@ object Notebook {
    * JSON.
    */
   def explain(query: Dataset[_]): String = {
-    val join = query.queryExecution.optimizedPlan
+    val join = withoutEagerAggregation(query)
       .collectFirst { case join: Join if ExtractEquiJoinKeys.unapply(join).nonEmpty && JoinTypes.of(join.joinType).nonEmpty => join }
       .getOrElse(throw new EvenJoinException(
         ErrorCode.BAD_QUERY,
         "The query has no join with an equality between its sides.",
         "Give the DataFrame of one, and not a cached one."))
+    if (join.subqueries.nonEmpty) {
+      throw new EvenJoinException(ErrorCode.BAD_QUERY, "The join's condition has a subquery, which explain cannot run.", "Put its value in its place.")
+    }
     val forced = ForcedJoin.of(query.sparkSession.sessionState.executePlan(join))
     json(forced.whenReady(PlannedJoin.of(join.schema, forced).predict(JoinProgress.NONE)))
   }
@@ -38,6 +43,14 @@ object Notebook {
     val hadoop = spark.sessionState.newHadoopConf()
     val path = TableFiles.qualified(hadoop, folder)
     new ReportPage(path.getName, Manifest.read(hadoop, path), redact).html
+  }
+
+  /** The optimized plan, in which no side of a join has become an aggregate. */
+  private def withoutEagerAggregation(query: Dataset[_]): LogicalPlan = {
+    val state = query.sparkSession.sessionState
+    val conf = state.conf.clone()
+    conf.setConfString(SQLConf.OPTIMIZER_EXCLUDED_RULES.key, (conf.optimizerExcludedRules.toSeq :+ AggregateBeforeJoin.ruleName).mkString(","))
+    SQLConf.withExistingConf(conf)(state.executePlan(query.queryExecution.commandExecuted).optimizedPlan)
   }
 
   private def json(size: SizeForecast): String = {

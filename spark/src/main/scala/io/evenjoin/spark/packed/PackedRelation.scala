@@ -60,9 +60,20 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
     Join(left, right, Inner, Some(ofPairs.foldLeft(sameProduct)(And)), JoinHint(Some(EvenJoinHint.Enable), None))
   }
 
-  /** Whether Spark's optimizer may see the products, and so push any filter of one side down to its chunks. */
-  def mayReorder(filters: Seq[Expression]): Boolean =
-    Side.values.forall(side => filters.filter(reads(side)).forall(ofChunks(side, filters).contains))
+  /**
+   * The same for an aggregate, with every filter of one side on its chunks, where Spark's optimizer would put it. One that may
+   * fail is only tried there, so this also returns the filters that raise such errors above the join.
+   */
+  def productsToAggregate(columns: Seq[Attribute], filters: Seq[Expression]): (Join, Seq[Expression]) = {
+    val early = Side.values.toSeq.flatMap(ofChunks(_, filters))
+    val late = Side.values.toSeq.map(side => filters.filter(reads(side)).filterNot(early.contains))
+    val join = products(columns, filters.filterNot(late.flatten.contains))
+    val outcomes = late.map(own => Seq(own).filter(_.nonEmpty).map(some => Alias(TriedFilter(some), "tried")()))
+    val sides = join.children.zip(outcomes).map { case (chunks, own) =>
+      own.foldLeft(chunks)((rows, outcome) => Filter(IsNotNull(outcome.toAttribute), Project(rows.output :+ outcome, rows)))
+    }
+    (join.copy(left = sides.head, right = sides.last), outcomes.flatten.map(outcome => RaiseIfFailed(outcome.toAttribute)))
+  }
 
   override def buildScan(columns: Seq[Attribute], filters: Seq[Expression]): RDD[Row] = {
     // A session without the extension has not checked yet.

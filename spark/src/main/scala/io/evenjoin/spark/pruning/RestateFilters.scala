@@ -18,7 +18,7 @@ import org.apache.spark.sql.sources.CatalystScan
  */
 object RestateFilters extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = withHiddenLists(plan).transformUp {
-    case filter: Filter => filter.mapExpressions(restate(_, filter))
+    case filter: Filter => filter.mapExpressions(condition => SafeFilters.withNullTests(condition, restate(condition, filter)))
     case join: Join => join.mapExpressions(restate(_, join))
     // Delta and Iceberg would answer these from their bounds.
     case total: Aggregate if total.groupingExpressions.isEmpty && !total.containsPattern(JOIN) =>

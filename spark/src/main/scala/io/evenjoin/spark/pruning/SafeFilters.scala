@@ -1,6 +1,8 @@
 package io.evenjoin.spark.pruning
 
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.ConstraintHelper
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
@@ -18,7 +20,7 @@ import org.apache.spark.unsafe.types.UTF8String
  *   NOT (x <=> 1)                               parquet-java takes a missing count of nulls for none
  * }}}
  */
-private[spark] object SafeFilters extends PredicateHelper {
+private[spark] object SafeFilters extends PredicateHelper with ConstraintHelper {
   private val MicrosPerMilli = 1000
 
   /** Which values pass a comparison: those below its constants, those equal to one, and those above. */
@@ -70,6 +72,17 @@ private[spark] object SafeFilters extends PredicateHelper {
   def hideAll(condition: Expression, isHidden: Expression => Boolean): Expression = condition.transformUp { case predicate: Predicate =>
     comparison(predicate).map(_.column).filter(isHidden).fold[Expression](predicate)(hide(_, predicate))
   }
+
+  /**
+   * Puts first the tests for null that Spark derives from a filter's condition, and cannot derive from a hidden column. They keep
+   * rows from conjuncts that may fail, and decide which columns are nullable, also in a stream's state.
+   */
+  def withNullTests(condition: Expression, restated: Expression): Expression =
+    if (restated.fastEquals(condition) || !SQLConf.get.constraintPropagationEnabled) restated
+    else {
+      def derived(from: Expression) = constructIsNotNullConstraints(ExpressionSet(splitConjunctivePredicates(from)), Nil)
+      ((derived(condition) -- derived(restated)).toSeq :+ restated).reduce(And(_, _))
+    }
 
   def hidden(column: Expression): Expression = Greatest(Seq(column, column))
 

@@ -3,6 +3,7 @@ package io.evenjoin.spark.rerun
 import io.evenjoin.spark.shim.{BlockFiles, CachedBlocks, MapOutputs}
 import org.apache.spark.SparkContext
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.storage.{BlockManagerId, RDDBlockId}
 import org.slf4j.LoggerFactory
 import scala.annotation.tailrec
@@ -28,6 +29,15 @@ private object BlocksUnderShuffles {
     }
   }
 
+  /** The same check for caches that another extension may scan, with no operator of ours in its tasks. */
+  def requireWhole(caches: Seq[InMemoryRelation]): Unit = {
+    val filled = caches.filter(BlockFiles.mayHold).map(_.cacheBuilder).filter(_.isCachedColumnBuffersLoaded).map(_.cachedColumnBuffers)
+    for (spark <- filled.headOption.map(_.context)) {
+      BlockFiles.answerTasks(spark)
+      findTruncated(spark, filled, Set.empty, Rounds).foreach(block => throw CheckCachedBlocksExec.truncated(block))
+    }
+  }
+
   @tailrec
   private def findTruncated(spark: SparkContext, caches: Seq[RDD[_]], asked: Set[BlockManagerId], rounds: Int): Option[RDDBlockId] = {
     val copies = for {
@@ -35,20 +45,21 @@ private object BlocksUnderShuffles {
       (holders, partition) <- CachedBlocks.places(cache).asScala.zipWithIndex
       holder <- holders.asScala if !asked(holder)
     } yield (holder, RDDBlockId(cache.id, partition))
-    val questions = copies.groupBy(_._1).toList.map { case (holder, own) =>
-      ((holder, own.map(_._2).toArray), Seq(s"executor_${holder.host}_${holder.executorId}"))
-    }
+    val questions = copies.groupBy(_._1).toArray.map { case (holder, own) => (holder, own.map(_._2).toArray) }
     if (questions.isEmpty) None
     else if (rounds == 0) {
       LoggerFactory.getLogger(getClass).warn(s"${copies.size} cached blocks were not checked for truncation, since their hosts ran no task.")
       None
     } else {
-      val answers = spark.makeRDD[(BlockManagerId, Array[RDDBlockId])](questions)
-        .filter(_._1.host == BlockFiles.host)
-        .map(question => (question._1, question._2.find(BlockFiles.isTruncated)))
-        .collect()
-      val found = answers.flatMap(_._2).headOption
-      if (found.nonEmpty) found else findTruncated(spark, caches, asked ++ answers.map(_._1), rounds - 1)
+      val places = questions.toList.zipWithIndex.map { case ((holder, _), number) => (number.toString, Seq(s"executor_${holder.host}_${holder.executorId}")) }
+      // Only text and numbers pass through the user's serializer, which may refuse other classes.
+      val answers = spark.makeRDD[String](places)
+        .map(_.toInt)
+        .filter(questions(_)._1.host == BlockFiles.host)
+        .flatMap(number => Seq(number, questions(number)._2.indexWhere(BlockFiles.isTruncated)))
+        .collect().grouped(2).map(answer => (questions(answer(0)), answer(1))).toList
+      val found = answers.flatMap { case ((_, blocks), truncated) => blocks.lift(truncated) }.headOption
+      if (found.nonEmpty) found else findTruncated(spark, caches, asked ++ answers.map { case ((holder, _), _) => holder }, rounds - 1)
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.plan.TagSharedSides
+import io.evenjoin.spark.plan.{OtherExtensions, TagSharedSides}
+import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeLike
 
 /**
@@ -23,6 +25,8 @@ private[spark] final class SideReruns(join: JoinOperator) {
       throw MapChecksums.changed()
     if (alsoCollected.exists(_.freeze())) throw StaleBroadcasts.lossUnderResult
     StaleBroadcasts.nodes(join).collect { case scan: CheckCachedBlocksExec => scan }.foreach(_.checkUnderShuffles())
+    for (query <- join.logicalLink if OtherExtensions.areIn(join.session))
+      BlocksUnderShuffles.requireWhole(ScannedFiles.withoutStages(query).collectWithSubqueries { case cache: InMemoryRelation => cache })
     StaleBroadcasts.requireNoUnseenLoss(join)
   }
 

@@ -9,6 +9,7 @@ import io.evenjoin.spark.UnfinishedWrite;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
+import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,6 +215,30 @@ final class Sessions {
         events.clear();
         planText = "";
         return attempt(() -> reading.apply(ours.sql(query)));
+    }
+
+    /** What a stream appends. Its query reads the table's rows as "events", with a watermark on the column "at". */
+    Outcome ofStream(String table, String query, boolean withExtension) {
+        SparkSession session = withExtension ? ours : stock;
+        Dataset<Row> rows = session.table(table);
+        session.readStream()
+                .schema(rows.schema())
+                .parquet(Path.of(URI.create(rows.inputFiles()[0])).getParent().toString())
+                .withWatermark("at", "1 minute")
+                .createOrReplaceTempView("events");
+        String out = newPath().toString();
+        return attempt(() -> assertDoesNotThrow(() -> {
+            var stream = session.sql(query)
+                    .writeStream()
+                    .option("checkpointLocation", newPath().toString())
+                    .start(out);
+            try {
+                stream.processAllAvailable();
+            } finally {
+                stream.stop();
+            }
+            return stock.read().parquet(out).collectAsList();
+        }));
     }
 
     /** Of the last query that the extension ran to its end. */

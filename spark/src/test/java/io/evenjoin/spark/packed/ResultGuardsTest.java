@@ -135,6 +135,22 @@ class ResultGuardsTest {
         }
     }
 
+    @Test
+    void aCountUnderFiltersOfSingleSidesMakesNoPairsAndFailsOnlyForOne() {
+        commit(folder.resolve("result"), true, SIDE_ROWS);
+        String count = "SELECT count(*) FROM joined WHERE ";
+        String fallible = " AND if(b = 0, raise_error('zero'), b) > 0";
+
+        for (String filter : List.of("a >= 100 AND b % 2 = 1", "b >= 0 AND a DIV 100 > 0 AND b % 2 = 1" + fallible)) {
+            Dataset<Row> counted = extended.sql(count + filter);
+            assertThat(counted.collectAsList()).hasToString("[[550000]]");
+            assertThat(counted.queryExecution().executedPlan().toString()).doesNotContain("packed result");
+        }
+        assertThat(extended.sql(count + "a % 2 = 2" + fallible).collectAsList()).hasToString("[[0]]");
+        assertThatThrownBy(() -> extended.sql(count + "a = 2" + fallible).collectAsList())
+                .hasStackTraceContaining("zero");
+    }
+
     /** Commits the product of two sides, and makes it the view "joined" of both sessions. */
     private static Path commit(Path out, boolean packed, int sideRows) {
         String join =

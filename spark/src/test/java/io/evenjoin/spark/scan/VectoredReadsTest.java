@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VectoredReadsTest {
     private static final int ROWS = 300;
@@ -30,8 +31,13 @@ class VectoredReadsTest {
     }
 
     /** Spark reads the list alone, and under ignoreMissingFiles the whole table. */
-    @Test
-    void sparksReaderGivesAJoinTheTextOfUncompressedPages(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sparksReaderGivesAJoinTheTextOfUncompressedPages(boolean isAskedFor, @TempDir Path folder) {
+        if (isAskedFor) {
+            spark.sparkContext().hadoopConfiguration().setBoolean("parquet.hadoop.vectored.io.enabled", true);
+            spark.conf().set("parquet.hadoop.vectored.io.enabled", true);
+        }
         String table = folder.resolve("table").toString();
         spark.range(0, ROWS, 1, 1)
                 .selectExpr("id", "concat('a', id) AS text", "array(concat('b', id)) AS list")

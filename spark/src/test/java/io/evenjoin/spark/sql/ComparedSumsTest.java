@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,7 +86,9 @@ class ComparedSumsTest {
         String all = IntStream.range(0, FUNCTIONS.size())
                 .mapToObj(i -> FUNCTIONS.get(i) + " f" + i)
                 .collect(joining(", ", "SELECT ", ", k FROM t GROUP BY k"));
-        List<Row> sparks = spark.sql(all + " ORDER BY k").collectAsList();
+        // Spark's covariance is infinite if an infinity is the last row, and NaN in any other order.
+        List<Row> sparks = spark.sql(all.replace("FROM t", "FROM (SELECT * FROM t SORT BY x DESC)") + " ORDER BY k")
+                .collectAsList();
 
         List<Row> exact =
                 spark.sql("(%s) INTERSECT (%1$s) ORDER BY k".formatted(all)).collectAsList();
@@ -153,6 +156,36 @@ class ComparedSumsTest {
                         "NaN NaN",
                         "NaN NaN",
                         "0.30000000000000004 0.1");
+    }
+
+    /** Spark's own result over an infinity may depend on the order of the rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"(1D, 2D); (double('inf'), 1D)", "(1D, double('NaN')); (1D, 2D)", "(double('NaN'), 1D); (2D, 1D)"
+            })
+    void aFunctionOverValuesThatAreNotFiniteHasSparksResultForSomeOrder(String rows) {
+        spark.conf().set("spark.sql.ansi.enabled", false);
+        String query =
+                "SELECT covar_pop(x, y), corr(x, y), regr_r2(y, x), regr_slope(y, x) FROM (SELECT /*+ COALESCE(1) */ * FROM VALUES %s, %s v(x, y))";
+        String[] each = rows.split(";", -1);
+        String forward = query.formatted(each[0], each[1]);
+        Row one = spark.sql(forward).head();
+        Row other = spark.sql(query.formatted(each[1], each[0])).head();
+
+        Row exact = spark.sql(forward + " INTERSECT " + forward).collectAsList().get(0);
+
+        for (int i = 0; i < exact.size(); i++) {
+            assertThat(exact.get(i)).as("function %d", i).isIn(one.get(i), other.get(i));
+        }
+    }
+
+    @Test
+    @KnownBug("K10")
+    void noGroupIsLostBesideAFunctionThatPicksRows() {
+        String query =
+                "WITH c AS (SELECT k, sum(y) s, first(y) f FROM t GROUP BY k) SELECT c.f FROM c JOIN c d USING (k, s)";
+
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
     /** The first has a value in another unit, and the second more groups than an object aggregate holds. */

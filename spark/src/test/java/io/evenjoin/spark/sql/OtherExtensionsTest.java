@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.RDDBlockId;
+import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +70,38 @@ class OtherExtensionsTest {
 
             assertThat(out.resolve("_manifest.json")).exists();
             assertRowsOf(query, stock.read().parquet(out.toString()));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "true, false"})
+    void aTruncatedBlockOfACacheIsFound(boolean isNamedFirst, boolean isAdaptive) throws Exception {
+        SparkSession spark = session(isNamedFirst);
+        spark.conf().set("spark.sql.adaptive.enabled", isAdaptive);
+        Dataset<Row> side = spark.range(0, 20, 1, 2).toDF().persist(StorageLevel.DISK_ONLY());
+        try {
+            assertThat(side.join(spark.table("r"), "id").collectAsList()).hasSize(20);
+            int cache = spark.sparkContext()
+                    .getPersistentRDDs()
+                    .values()
+                    .find(rdd -> String.valueOf(rdd.name()).contains("Range (0, 20"))
+                    .get()
+                    .id();
+            Path block = SparkEnv.get()
+                    .blockManager()
+                    .diskBlockManager()
+                    .getFile(new RDDBlockId(cache, 0))
+                    .toPath();
+            // Only the stream's header is left.
+            Files.write(block, Arrays.copyOf(Files.readAllBytes(block), 4));
+
+            assertThatThrownBy(() -> side.join(spark.table("r"), "id")
+                            .write()
+                            .parquet(
+                                    folder.resolve(UUID.randomUUID().toString()).toString()))
+                    .hasStackTraceContaining("shorter on disk");
+        } finally {
+            side.unpersist(true);
         }
     }
 

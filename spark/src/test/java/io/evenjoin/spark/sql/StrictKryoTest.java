@@ -6,7 +6,9 @@ import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import org.apache.spark.serializer.KryoSerializer;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +23,16 @@ class StrictKryoTest {
             .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
             .config(Setting.MODE.key(), "always")
             .getOrCreate();
+
+    @Test
+    void theCheckOfCachedBlocksNeedsNoRegistration() {
+        var numbers = spark.range(0, 100, 1, 2).javaRDD().persist(StorageLevel.DISK_ONLY());
+        assertThat(numbers.count()).isEqualTo(100);
+
+        assertThat(spark.createDataset(numbers.distinct().rdd(), Encoders.LONG())
+                        .collectAsList())
+                .hasSize(100);
+    }
 
     @Test
     void aJoinStaysSparksIfKryoTakesOnlyRegisteredClasses(@TempDir Path folder) {

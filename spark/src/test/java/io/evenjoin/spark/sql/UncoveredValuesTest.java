@@ -209,6 +209,19 @@ class UncoveredValuesTest {
         assertThat(TestSessions.explain(spark, query + "x > 1")).contains("GreaterThan(x,1.0)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"x > 4 AND 10 / (id - 28) < 0", "10 / coalesce(x + 1, 0) > 0 AND x > 4"})
+    void aRestatedFilterStillDropsNullsFirst(String filter) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+        spark.conf().set("spark.sql.codegen.wholeStage", false);
+
+        Dataset<Row> rows = spark.read().parquet(fileOf("pyarrow")).where(filter);
+
+        assertThat(rows.collectAsList()).hasSize(12);
+        assertThat(rows.queryExecution().executedPlan().schema().apply("x").nullable())
+                .isFalse();
+    }
+
     /** A union is a side that Spark computes. */
     private void assertSparkFinds(Dataset<Row> table, List<String> filters) {
         table.createOrReplaceTempView("t");

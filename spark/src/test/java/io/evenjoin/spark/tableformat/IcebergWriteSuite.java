@@ -291,6 +291,29 @@ class IcebergWriteSuite extends WriteContract {
                         .join(lake.ours.table("l"), "a")
                         .count())
                 .isZero();
+
+        // It copies the file's other rows.
+        lake.ours.sql(table.text("UPDATE $t SET a = 20 WHERE a = 2"));
+        assertThat(Lake.sorted(lake.ours.sql(table.text("SELECT a FROM $t WHERE a > 13"))))
+                .containsExactly("{\"a\":15}", "{\"a\":20}");
+    }
+
+    @Test
+    void aFilterMayMatchNoManifestOfATableWithDeletes() throws Exception {
+        Lake.Table table = lake.table("no_manifest")
+                .prepare(
+                        "CREATE TABLE $t (a BIGINT, cost DOUBLE, day INT) $using TBLPROPERTIES (write.delete.mode = 'merge-on-read')");
+        Spark3Util.loadIcebergTable(lake.stock, table.name)
+                .updateSpec()
+                .addField("day")
+                .commit();
+        lake.stock.sql(table.text("INSERT INTO $t SELECT id, id, id % 3 FROM range(100)"));
+        lake.stock.sql(table.text("DELETE FROM $t WHERE a % 7 = 0"));
+
+        assertThat(lake.ours
+                        .sql(table.text("SELECT * FROM $t.files WHERE partition.day = 9"))
+                        .collectAsList())
+                .isEmpty();
     }
 
     /** Gives a file the bounds that Parquet's format asks for, and that Arrow's writer stores. */

@@ -1,0 +1,13 @@
+# K17: a site's setting brought back Spark's wrong text
+
+**How it showed.** With `parquet.hadoop.vectored.io.enabled=true`, [Spark's reader](bug-new-sparks-reader-and-sliced-pages.md) gave a join wrong text in 3,000 of 3,000 rows.
+
+**Cause.** The extension changed only the default.
+
+**Fix.** Before each query it turns the setting off in the application's Hadoop configuration and in the session. An option on a single reader or table still turns it on.
+
+**Test.** `VectoredReadsTest`.
+
+**Cost.** Such a site's own scans of an object store send more requests.
+
+**Found by** a review of the known issues.

@@ -1,0 +1,127 @@
+package io.evenjoin.spark.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.property.Dice;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The rules that rewrite Spark's own operators change no row and add no error, in queries and in streams. The values are
+ * multiples of a power of two, so that no sum rounds, and each table is one file, so that its rows have an order.
+ */
+class RulesFuzzTest {
+    private static final int CASES = 8;
+    private static final List<String> REWRITES =
+            List.of("greatest(", "exact_", "fixed_point_sums", "EvenJoinAggregate");
+
+    private final Set<String> reached = ConcurrentHashMap.newKeySet();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void agreesWithStockSpark() {
+        SparkSession context = Sessions.start();
+        try {
+            Dice.check(CASES, Sessions.THREADS, this::runCase);
+        } finally {
+            context.stop();
+        }
+        if (Dice.runsAllCases()) {
+            assertThat(reached).containsAll(REWRITES);
+        }
+    }
+
+    private void runCase(Dice dice) {
+        Sessions sessions = new Sessions(folder);
+        if (dice.oneIn(2)) {
+            Sessions.FORCED.keySet().forEach(sessions::unset);
+        }
+        sessions.set(Setting.CORES.key(), "2");
+        sessions.set("spark.sql.ansi.enabled", "true");
+        sessions.set("spark.sql.adaptive.enabled", dice.pick("true", "false"));
+        sessions.set("spark.sql.codegen.wholeStage", dice.pick("true", "false"));
+        String rows = """
+                SELECT id, id %% %d g, if(h = 0, 0, h %% 3 + 1) n, timestamp_seconds(id) at,
+                  CASE h WHEN 0 THEN NULL WHEN 1 THEN pow(2, -30) ELSE h / 2D END x
+                FROM (SELECT id, pmod(hash(id, %dL), 12) h FROM range(0, 900, 1, 1))""".formatted(dice.pick(3, 40, 300), dice.number());
+        sessions.table("t", rows);
+        sessions.table("u", "SELECT g, x y FROM (%s)".formatted(rows));
+
+        for (String query : List.of(
+                guarded(dice), guarded(dice), guarded(dice), comparedSums(dice), comparedSums(dice), overJoin(dice))) {
+            Outcome stock = sessions.ofStock(query);
+            Outcome ours = sessions.ofOurs(query, dice.oneIn(4));
+            REWRITES.stream().filter(sessions.plan()::contains).forEach(reached::add);
+            if (!stock.failedOnData()) {
+                assertSame(query, stock, ours);
+            }
+        }
+        String stream = stream(dice);
+        sessions.set("spark.sql.shuffle.partitions", "1");
+        assertSame(stream, sessions.ofStream("t", stream, false), sessions.ofStream("t", stream, true));
+    }
+
+    private static void assertSame(String query, Outcome stock, Outcome ours) {
+        assertThat(stock.failure()).as(query).isNull();
+        assertThat(ours.lines()).as(query).isEqualTo(stock.lines());
+    }
+
+    /** Only the rows without an x divide by zero. */
+    private static String guarded(Dice dice) {
+        String guard =
+                dice.pick("x > 2", "x <> 1", "2 <= x", "NOT x < 2", "x > (SELECT min(y) FROM u)", "x NOT IN (1, 2)");
+        String division = dice.pick("2 / n > 1", "9 / coalesce(x, 0) > 2");
+        String filter = dice.oneIn(2) ? guard + " AND " + division : division + " AND " + guard;
+        return dice.pick(
+                        "SELECT id FROM t WHERE %s",
+                        "SELECT max(x) top FROM t WHERE %s",
+                        "SELECT id, y FROM t JOIN u ON id = u.g WHERE %s",
+                        "SELECT id, y FROM u LEFT JOIN t ON id = u.g AND %s",
+                        "SELECT y FROM u WHERE y = 1 OR g IN (SELECT id FROM t WHERE %s)",
+                        "SELECT y FROM u WHERE EXISTS (SELECT 1 FROM t WHERE id = u.g AND %s)")
+                .formatted(filter);
+    }
+
+    private static String comparedSums(Dice dice) {
+        String neighbour = dice.oneIn(2)
+                ? dice.pick("count(x)", "min(id)", "max(string(id))", "count(DISTINCT n)")
+                : dice.pick(
+                        "first(id)",
+                        "last(x, true)",
+                        "first(string(id))",
+                        "max_by(id, n)",
+                        "any_value(id)",
+                        "collect_list(id)");
+        String use = dice.pick(
+                "a JOIN a again USING (g, s)",
+                "a WHERE s = (SELECT max(s) FROM a)",
+                "a WHERE g = 1 OR s IN (SELECT s FROM a WHERE g < 9)",
+                "a JOIN b USING (g, s) WHERE s <= (SELECT max(s) FROM a)");
+        return "WITH a AS (SELECT g, sum(x) s, %s beside FROM t GROUP BY g), b AS (SELECT g, sum(y) s FROM u GROUP BY g) SELECT a.g, a.s, a.beside FROM %s"
+                .formatted(neighbour, use);
+    }
+
+    private static String overJoin(Dice dice) {
+        return "SELECT %s total FROM t %s JOIN u USING (g) WHERE %s GROUP BY %s"
+                .formatted(
+                        dice.pick("count(*)", "sum(n)", "max(y)"),
+                        dice.pick("", "LEFT", "FULL"),
+                        dice.pick("x > 2", "y <> 1", "true"),
+                        dice.pick("g", "n"));
+    }
+
+    private static String stream(Dice dice) {
+        return """
+                SELECT cost, capped, cost > capped FROM (
+                  SELECT %s(x) cost, %1$s(low) capped FROM (SELECT *, least(x, 3) low FROM events WHERE %s) e
+                  JOIN range(300) r ON e.g = r.id GROUP BY window(at, '1 minute'))""".formatted(dice.pick("sum", "avg", "var_pop"), dice.pick("x > 1", "true"));
+    }
+}

@@ -1,0 +1,38 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.notebook.Notebook;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NotebookTest {
+    @AutoClose
+    private static TestSessions sessions;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @Test
+    void explainDescribesTheUsersJoinUnderAnAggregate() {
+        assertThat(explain(
+                        "SELECT /*+ EVENJOIN */ a > 7, b > 5, count(*) FROM l FULL JOIN r ON l.k = r.k GROUP BY 1, 2"))
+                .contains("\"left_rows\":2000,\"right_rows\":2000,");
+    }
+
+    @Test
+    void explainSaysThatItCannotRunASubqueryOfTheCondition() {
+        assertThatThrownBy(() -> explain("SELECT * FROM l LEFT JOIN r ON l.k = r.k AND a > (SELECT avg(a) FROM l)"))
+                .hasMessageContaining("has a subquery");
+    }
+
+    private static String explain(String query) {
+        return Notebook.explain(sessions.newSession().sql(query));
+    }
+}
