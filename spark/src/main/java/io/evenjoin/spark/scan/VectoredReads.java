@@ -21,7 +21,7 @@ public final class VectoredReads {
         if (hadoop.getBoolean(ENABLED, true)) {
             hadoop.setBoolean(ENABLED, false);
         }
-        if (spark.conf().contains(ENABLED)) {
+        if (spark.conf().getOption(ENABLED).isDefined()) {
             spark.conf().set(ENABLED, false);
         }
     }

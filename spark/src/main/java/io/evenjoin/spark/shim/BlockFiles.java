@@ -8,7 +8,9 @@ import java.util.WeakHashMap;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.network.shuffle.ExecutorDiskUtils;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.security.CryptoStreamUtils;
+import org.apache.spark.sql.columnar.CachedBatch;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManager;
@@ -33,6 +35,11 @@ public final class BlockFiles {
 
     public static boolean mayHold(InMemoryRelation cache) {
         return cache.cacheBuilder().storageLevel().useDisk();
+    }
+
+    public static Option<RDD<CachedBatch>> rddIfFilled(InMemoryRelation cache) {
+        var builder = cache.cacheBuilder();
+        return builder.isCachedColumnBuffersLoaded() ? Option.apply(builder.cachedColumnBuffers()) : Option.empty();
     }
 
     /** The host whose files this executor can see. */

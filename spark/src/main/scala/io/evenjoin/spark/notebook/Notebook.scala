@@ -49,7 +49,7 @@ object Notebook {
   private def withoutEagerAggregation(query: Dataset[_]): LogicalPlan = {
     val state = query.sparkSession.sessionState
     val conf = state.conf.clone()
-    conf.setConfString(SQLConf.OPTIMIZER_EXCLUDED_RULES.key, (conf.optimizerExcludedRules.toSeq :+ AggregateBeforeJoin.ruleName).mkString(","))
+    conf.setConfString("spark.sql.optimizer.excludedRules", (conf.optimizerExcludedRules.toSeq :+ AggregateBeforeJoin.ruleName).mkString(","))
     SQLConf.withExistingConf(conf)(state.executePlan(query.queryExecution.commandExecuted).optimizedPlan)
   }
 

@@ -1,9 +1,8 @@
 package io.evenjoin.spark.packed
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.shim.WriteCommands
-import io.evenjoin.spark.sql.RealPaths
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, ExternalCatalogUtils}

@@ -7,6 +7,7 @@ import io.evenjoin.spark.execution.ClusterSize
 import io.evenjoin.spark.operator.ForcedJoin
 import io.evenjoin.spark.plan.EvenJoinHint
 import io.evenjoin.spark.rows.Infallible
+import io.evenjoin.spark.scan.RelationOfFiles
 import io.evenjoin.spark.shim.Sessions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.RunningStatement
@@ -18,8 +19,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, JoinHint, LogicalPlan, Project}
 import org.apache.spark.sql.execution.ProjectExec
-import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
-import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.execution.datasources.{FileIndex, HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.sources.{BaseRelation, CatalystScan}
 import org.apache.spark.sql.types.StructType
 
@@ -35,8 +35,10 @@ import org.apache.spark.sql.types.StructType
  */
 final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRelation])(rows: BigInteger)
     extends BaseRelation
-    with CatalystScan {
+    with CatalystScan
+    with RelationOfFiles {
 
+  override def location: FileIndex = flat.location
   override def sqlContext: SQLContext = flat.sqlContext
   override def schema: StructType = flat.schema
   override def needConversion: Boolean = false
@@ -97,8 +99,8 @@ final case class PackedRelation(flat: HadoopFsRelation, chunks: Both[HadoopFsRel
   /** Spark would divide the files among the cores of the moment. */
   private def withFixedSplits: PackedRelation = {
     val splits = flat.sparkSession.sessionState.conf.filesMinPartitionNum
-      .getOrElse(ClusterSize.firstSeen(sqlContext.sparkContext, flat.location.rootPaths).cores)
-    val spark = Sessions.withSetting(flat.sparkSession, SQLConf.FILES_MIN_PARTITION_NUM.key, splits.max(1).toString)
+      .getOrElse(ClusterSize.firstSeen(sqlContext.sparkContext, location.rootPaths).cores)
+    val spark = Sessions.withSetting(flat.sparkSession, "spark.sql.files.minPartitionNum", splits.max(1).toString)
     PackedRelation(flat.copy()(spark), chunks.map[HadoopFsRelation](_.copy()(spark)))(rows)
   }
 

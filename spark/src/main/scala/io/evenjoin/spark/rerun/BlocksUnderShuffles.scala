@@ -31,7 +31,7 @@ private object BlocksUnderShuffles {
 
   /** The same check for caches that another extension may scan, with no operator of ours in its tasks. */
   def requireWhole(caches: Seq[InMemoryRelation]): Unit = {
-    val filled = caches.filter(BlockFiles.mayHold).map(_.cacheBuilder).filter(_.isCachedColumnBuffersLoaded).map(_.cachedColumnBuffers)
+    val filled = caches.filter(BlockFiles.mayHold).flatMap(BlockFiles.rddIfFilled(_))
     for (spark <- filled.headOption.map(_.context)) {
       BlockFiles.answerTasks(spark)
       findTruncated(spark, filled, Set.empty, Rounds).foreach(block => throw CheckCachedBlocksExec.truncated(block))

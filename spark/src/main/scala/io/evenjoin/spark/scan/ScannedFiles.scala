@@ -1,6 +1,5 @@
 package io.evenjoin.spark.scan
 
-import io.evenjoin.spark.packed.PackedRelation
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.storage.scan.FooterCache
 import io.evenjoin.storage.version.FileVersions
@@ -110,7 +109,7 @@ object ScannedFiles extends PredicateHelper {
   def indexes(plan: LogicalPlan): Seq[FileIndex] =
     withoutStages(plan).collectWithSubqueries { case table: LogicalRelation => table.relation }.collect {
       case files: HadoopFsRelation => files.location
-      case packed: PackedRelation => packed.flat.location
+      case files: RelationOfFiles => files.location
     }
 
   /** The plan as it was before adaptive execution ran parts of it. */

@@ -6,7 +6,7 @@ import io.evenjoin.spark.catalog.{CatalogPartitions, PartitionSpellings}
 import io.evenjoin.spark.execution.JoinOutcome
 import io.evenjoin.spark.guard.{ReadWholeCommits, RestoreTables}
 import io.evenjoin.spark.plan.Fallback
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, RunStatement, StatementDigest, StatementIdentity}

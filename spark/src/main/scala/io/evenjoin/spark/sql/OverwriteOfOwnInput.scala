@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql
 
+import io.evenjoin.spark.scan.RealPaths
 import io.evenjoin.spark.shim.CachedPlans
 import io.evenjoin.spark.statement.RunningStatement
 import org.apache.hadoop.fs.Path

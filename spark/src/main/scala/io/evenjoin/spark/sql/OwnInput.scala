@@ -1,6 +1,6 @@
 package io.evenjoin.spark.sql
 
-import io.evenjoin.spark.scan.ScannedFiles
+import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.shim.CachedPlans
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession

@@ -1,4 +1,4 @@
-package io.evenjoin.spark.sql
+package io.evenjoin.spark.scan
 
 import java.io.File
 import org.apache.hadoop.conf.Configuration
@@ -21,7 +21,7 @@ private[spark] final class RealPaths(hadoop: => Configuration) {
     else mounted.getOrElseUpdate(folder, Try(folder.getFileSystem(hadoop).resolvePath(folder)).getOrElse(folder))
 }
 
-private object RealPaths {
+private[spark] object RealPaths {
   def withoutLinks(path: Path): Path =
     if (path.toUri.getScheme != "file") path else Try(new Path("file", null, new File(path.toUri.getPath).getCanonicalPath)).getOrElse(path)
 
