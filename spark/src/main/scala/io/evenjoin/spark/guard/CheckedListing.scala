@@ -3,6 +3,7 @@ package io.evenjoin.spark.guard
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.commit.{MissingFileSearch, WholeListing}
 import io.evenjoin.storage.commit.WholeListing.{Listing, Part}
+import io.evenjoin.storage.table.LocalListing
 import java.net.URI
 import java.util.Collections
 import java.util.concurrent.ConcurrentHashMap
@@ -39,6 +40,7 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
     if (whole.contains(fingerprint(listing()))) None
     else {
       val incomplete = WholeListing.settle(hadoop, last, this).toScala
+      LocalListing.requireNoneSkipped(last.roots, last.files)
       if (incomplete.isEmpty) whole.add(fingerprint(last))
       incomplete
     }

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.table;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.MissingFileSearch;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.version.FileVersion;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FileStatus;
@@ -127,14 +130,23 @@ public final class TreeListing {
     private List<FileStatus> listLocal(Path folder) throws IOException {
         SymbolicLinks.requireValidIn(folder.toUri().getPath(), TableFiles::isVisible);
         for (int attempt = 1; ; attempt++) {
-            String[] before = new File(folder.toUri().getPath()).list();
+            File[] before = new File(folder.toUri().getPath()).listFiles();
             List<FileStatus> children = List.of(fileSystem.listStatus(folder));
             Set<String> found =
                     children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
-            if (before == null
-                    || attempt == LocalListing.ATTEMPTS
-                    || Arrays.stream(before).filter(TableFiles::isVisible).allMatch(found::contains)) {
+            List<File> skipped = Stream.ofNullable(before)
+                    .flatMap(Arrays::stream)
+                    .filter(entry -> TableFiles.isVisible(entry.getName()) && !found.contains(entry.getName()))
+                    .toList();
+            if (skipped.isEmpty()) {
                 return children;
+            }
+            skipped.forEach(LocalListing::lookAt);
+            if (attempt == LocalListing.ATTEMPTS) {
+                throw new EvenJoinException(
+                        ErrorCode.INPUT_CHANGED,
+                        "Files such as " + skipped.get(0) + " kept vanishing while their folder was listed.",
+                        "Run it again when nothing moves or deletes them.");
             }
         }
     }
