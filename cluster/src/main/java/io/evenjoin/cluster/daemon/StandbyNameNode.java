@@ -3,6 +3,7 @@ package io.evenjoin.cluster.daemon;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.net.URI;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSConfigKeys;
@@ -31,7 +32,10 @@ public final class StandbyNameNode extends NameNode {
 
     public static void main(String[] args) throws IOException {
         DefaultMetricsSystem.initialize("NameNode");
-        NameNode nameNode = new StandbyNameNode(new HdfsConfiguration());
+        Configuration conf = new HdfsConfiguration();
+        JournalNames.of(URI.create(conf.get(DFSConfigKeys.DFS_NAMENODE_SHARED_EDITS_DIR_KEY)))
+                .watch();
+        NameNode nameNode = new StandbyNameNode(conf);
         CopyCount.publish(nameNode, RaisedCopies.watch(nameNode));
         nameNode.join();
     }
