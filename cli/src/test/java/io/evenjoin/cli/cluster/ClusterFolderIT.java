@@ -11,6 +11,7 @@ import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.layout.Leaders;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.NodeFolder;
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -176,6 +177,40 @@ class ClusterFolderIT {
         assertThat(cluster.status().get("blocks_lacking_copies")).hasToString("null");
         cluster.assertHolds("/old");
         cluster.run("cluster", "put", store, "/more").failed(2, "BAD_OPTION", "older than the workers'");
+    }
+
+    @Test
+    @KnownBug("O2")
+    void aBackupThatLacksOnlyARenameIsRefused() throws Exception {
+        up(1);
+        cluster.save("/staged");
+        backUp(COORDINATOR, "backup");
+        cluster.runHadoop(COORDINATOR, "org.apache.hadoop.fs.FsShell", "-mv", "/staged", "/committed");
+        down();
+        restore(COORDINATOR, "backup");
+
+        cluster.run("cluster", "up").failed(2, "BAD_OPTION", "older than the workers'");
+    }
+
+    /** HDFS does that by itself after its disk was nearly full. */
+    @Test
+    void aCoordinatorFromABackupHarmsNoBlockIfItIsTakenOutOfSafeMode() throws Exception {
+        up(1);
+        cluster.save("/old");
+        backUp(COORDINATOR, "backup");
+        cluster.save("/new");
+        down();
+        restore(COORDINATOR, "backup");
+        assertTakesNoWrites();
+
+        assertThat(cluster.runHadoop(COORDINATOR, "org.apache.hadoop.hdfs.tools.DFSAdmin", "-safemode", "leave")
+                        .exitCode())
+                .isZero();
+
+        assertThat(cluster.run("cluster", "put", cluster.folder().resolve("cluster.json"), "/more")
+                        .exitCode())
+                .isNotZero();
+        assertThat(holds(storeOf(WORKER), "/new")).isTrue();
     }
 
     /** HDFS leaves safe mode at once if it knows no block, and later takes the old ones for its own. */

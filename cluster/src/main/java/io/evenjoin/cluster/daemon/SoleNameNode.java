@@ -4,12 +4,14 @@ import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.lang3.stream.Streams;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.AddBlockFlag;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.protocol.BlockListAsLongs.BlockReportReplica;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -20,9 +22,11 @@ import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNodeRpcServer;
+import org.apache.hadoop.hdfs.server.protocol.BlockCommand;
 import org.apache.hadoop.hdfs.server.protocol.BlockRecoveryCommand;
 import org.apache.hadoop.hdfs.server.protocol.BlockReportContext;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeCommand;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeProtocol;
 import org.apache.hadoop.hdfs.server.protocol.DatanodeRegistration;
 import org.apache.hadoop.hdfs.server.protocol.HeartbeatResponse;
 import org.apache.hadoop.hdfs.server.protocol.SlowDiskReports;
@@ -96,6 +100,7 @@ public final class SoleNameNode extends NameNode {
                 String[] favored,
                 EnumSet<AddBlockFlag> flags)
                 throws IOException {
+            stayInSafeModeIfOld();
             LocatedBlock block = super.addBlock(file, client, previous, excluded, fileId, favored, flags);
             fsync(file, fileId, client, /* lastBlockLength= */ -1);
             return block;
@@ -116,6 +121,7 @@ public final class SoleNameNode extends NameNode {
                 SlowPeerReports slowPeers,
                 SlowDiskReports slowDisks)
                 throws IOException {
+            stayInSafeModeIfOld();
             HeartbeatResponse response = super.sendHeartbeat(
                     node,
                     reports,
@@ -128,6 +134,9 @@ public final class SoleNameNode extends NameNode {
                     wantsLease,
                     slowPeers,
                     slowDisks);
+            if (foreignBytes.get() > 0) {
+                Arrays.setAll(response.getCommands(), i -> unlessItDeletes(response.getCommands()[i]));
+            }
             if (Streams.of(response.getCommands()).anyMatch(Calls::makesABlock)) {
                 FSEditLog log = namesystem.getEditLog();
                 long written = log.getLastWrittenTxId();
@@ -139,6 +148,19 @@ public final class SoleNameNode extends NameNode {
                 }
             }
             return response;
+        }
+
+        /** HDFS leaves any safe mode when its disk was nearly full, and has space again. */
+        private void stayInSafeModeIfOld() throws IOException {
+            if (foreignBytes.get() > 0 && !namesystem.isInSafeMode()) {
+                setSafeMode(SafeModeAction.SAFEMODE_ENTER, /* isChecked= */ false);
+            }
+        }
+
+        private static DatanodeCommand unlessItDeletes(DatanodeCommand command) {
+            return command instanceof BlockCommand blocks && command.getAction() == DatanodeProtocol.DNA_INVALIDATE
+                    ? new BlockCommand(command.getAction(), blocks.getBlockPoolId(), new Block[0])
+                    : command;
         }
 
         private static boolean makesABlock(DatanodeCommand command) {
