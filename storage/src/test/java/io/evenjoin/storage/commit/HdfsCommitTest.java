@@ -1,13 +1,16 @@
 package io.evenjoin.storage.commit;
 
 import static io.evenjoin.storage.commit.IfExists.KEEP;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
 import io.evenjoin.storage.store.ReplicaCheck;
 import io.evenjoin.storage.store.Store;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -19,6 +22,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.SafeModeAction;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.datanode.metrics.DataNodeMetrics;
@@ -128,6 +132,49 @@ class HdfsCommitTest extends CommitContract {
             assertThat(firstBlock("out", files.get(0)).getBlock()).isNotEqualTo(block.getBlock());
         }
         assertThat(fixture.read()).isEqualTo("first");
+    }
+
+    /** The holder's client is gone and a process with its id runs, as in a container that has restarted. */
+    @Test
+    void aLeaseExpiresAlthoughAnotherProcessHasItsHoldersId() throws Exception {
+        DistributedFileSystem hdfs = cluster.getFileSystem();
+        Store store = Store.at(hdfs.getUri().resolve("/"), hdfs::getConf);
+        Path lease = new Path(fixture.root(), "lease");
+        Path own = lease.suffix("-own");
+        hdfs.mkdirs(lease.getParent());
+        store.lease(own.toUri().getPath()).close();
+        String holder = new String(hdfs.getXAttr(own, "user.evenjoin.holder"), UTF_8);
+        cluster.getNewFileSystemInstance(0).create(lease);
+        hdfs.setXAttr(
+                lease,
+                "user.evenjoin.holder",
+                holder.replaceFirst("^[0-9]+", "1").getBytes(UTF_8));
+        cluster.setLeasePeriod(-1, Long.MAX_VALUE);
+        try {
+            assertThat(store.deleteIfExpired(lease.toUri().getPath())).isTrue();
+        } finally {
+            cluster.setLeasePeriod(60_000, Long.MAX_VALUE);
+        }
+    }
+
+    @Test
+    void aLeaseEndsAlthoughTheNameNodeCouldNotCloseIt() throws Exception {
+        DistributedFileSystem hdfs = cluster.getFileSystem();
+        Store store = Store.at(hdfs.getUri().resolve("/"), hdfs::getConf);
+        String lease = "/" + UUID.randomUUID();
+        Closeable held = store.lease(lease);
+
+        hdfs.getClient().setSafeMode(SafeModeAction.SAFEMODE_ENTER, false);
+        try {
+            assertThatThrownBy(held::close).isInstanceOf(IOException.class);
+        } finally {
+            hdfs.getClient().setSafeMode(SafeModeAction.SAFEMODE_LEAVE, false);
+        }
+
+        Polling polling = new Polling(Duration.ofMinutes(1));
+        while (!store.deleteIfExpired(lease)) {
+            assertThat(polling.pause()).isTrue();
+        }
     }
 
     @Test
