@@ -1,0 +1,77 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** fastparquet wrote the table t, with each hour from 0 to 23 once, and the false bounds 9 and 14. */
+class ForeignFilesTest {
+    private static final String QUERY = "SELECT /*+ EVENJOIN(r) */ * FROM t JOIN r ON hour = b WHERE hour = 20";
+
+    private static TestSessions sessions;
+    private final SparkSession spark = sessions.newSession();
+
+    ForeignFilesTest() {
+        // Only Spark's scan has this option.
+        spark.read()
+                .option("ignoreMissingFiles", true)
+                .parquet(getClass().getResource("bounds-of-fastparquet.parquet").getPath())
+                .createOrReplaceTempView("t");
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @AfterAll
+    static void stop() {
+        sessions.close();
+    }
+
+    @Test
+    void sparksScanUnderAWriteIgnoresFalseBounds(@TempDir Path folder) {
+        spark.sql(QUERY).write().parquet(folder + "/out");
+
+        assertThat(spark.read().parquet(folder + "/out").count()).isOne();
+    }
+
+    @Test
+    @KnownBug("K8")
+    void sparksScanInAQueryIgnoresFalseBounds() {
+        assertThat(spark.sql(QUERY).collectAsList()).hasSize(1);
+    }
+
+    @Test
+    @KnownBug("A9")
+    void sparkReadsASmallRowGroupThatWasCopiedFromDuckDb(@TempDir Path folder) throws SQLException {
+        assumeFalse(SparkLine.isAtLeast("4.0"), "Only Spark 3.5 is known to refuse DuckDB's padded runs");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute(
+                    "COPY (SELECT i AS id, i % 5 AS kind FROM range(200) t(i)) TO '" + folder + "/in.parquet'");
+        }
+        spark.conf().set(Setting.COPY_CHUNKS.key(), "always");
+        spark.conf().set(Setting.SHARED_TABLE.key(), "right");
+        spark.conf().set(Setting.MIN_TASK_ROWS.key(), 1 << 20);
+        spark.sql("SELECT /*+ EVENJOIN(r) */ * FROM parquet.`" + folder + "/in.parquet` LEFT JOIN r ON id = b")
+                .write()
+                .parquet(folder + "/out");
+
+        assertThatNoException().isThrownBy(spark.read().parquet(folder + "/out")::collectAsList);
+    }
+}
