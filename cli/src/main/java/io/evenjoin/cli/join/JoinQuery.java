@@ -98,11 +98,10 @@ final class JoinQuery {
 
     private Column selected(OutputColumn column, Dataset<Row> join) {
         if (column instanceof OutputColumn.Plain plain) {
-            Column source = column(plain.side(), plain.source());
-            StructField field = table(plain.side()).schema().apply(plain.source());
-            return NumbersAsText.isOne(field) || EmptyColumns.isOne(field)
-                    ? source.as(plain.name(), Metadata.empty())
-                    : source.as(plain.name());
+            return unmarked(
+                    column(plain.side(), plain.source()),
+                    table(plain.side()).schema().apply(plain.source()),
+                    plain.name());
         }
         String expression = ((OutputColumn.Computed) column).expression();
         Dataset<Row> alone = analysed("--select", expression, tables(), value -> join.select(value.as(column.name())));
@@ -119,7 +118,16 @@ final class JoinQuery {
                     "--select \"" + expression + "\" has the type " + type.sql() + ", which Parquet lacks.",
                     "Cast it to another type.");
         }
-        return FixedQuery.parsed(expression, left).as(column.name());
+        return unmarked(FixedQuery.parsed(expression, left), alone.schema().fields()[0], column.name());
+    }
+
+    /** Spark copies the marks of inferred text to an alias and to a struct's field, and the result would store them. */
+    private static Column unmarked(Column value, StructField field, String name) {
+        DataType type = NumbersAsText.withoutMarks(field.dataType());
+        Column plain = type.equals(field.dataType()) ? value : value.cast(type);
+        return NumbersAsText.isOne(field) || EmptyColumns.isOne(field)
+                ? plain.as(name, Metadata.empty())
+                : plain.as(name);
     }
 
     private Column keyCondition() {

@@ -143,6 +143,11 @@ public final class NumbersAsText {
         return field.metadata().contains(MARK);
     }
 
+    /** The type without the marks of its nested fields. */
+    public static DataType withoutMarks(DataType type) {
+        return type.json().contains(MARK) ? DataType.fromDDL(type.sql()) : type;
+    }
+
     /** @param operators all of one plan and its subqueries: analysed, and not yet optimized */
     static void requireUnorderedIn(List<LogicalPlan> operators) {
         NumbersAsText columns = new NumbersAsText();

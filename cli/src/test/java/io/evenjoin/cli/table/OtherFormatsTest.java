@@ -157,6 +157,21 @@ class OtherFormatsTest {
     }
 
     @Test
+    void aResultsTextMayBeOrdered() throws Exception {
+        Files.writeString(work.path("left/day=1/1.csv"), "k,zip\n1,007\n");
+        work.write("right/1.parquet", "SELECT 1 k");
+
+        work.join("--on=k", "--select=zip, zip AS renamed, struct(zip) AS s").succeeded();
+
+        Run.of(
+                        "sql",
+                        "--master=local[1]",
+                        "--table=t=" + work.out(),
+                        "SELECT zip, renamed, s.zip z FROM t ORDER BY ALL")
+                .succeeded();
+    }
+
+    @Test
     void doesNotCutTheNanosecondsOfOrc() throws Exception {
         TypeDescription schema = TypeDescription.fromString(
                 "struct<k:int,s:array<string>,t:string,d:decimal(5,2),fine:timestamp,coarse:timestamp>");
