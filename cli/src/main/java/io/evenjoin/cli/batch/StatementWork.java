@@ -113,6 +113,7 @@ final class StatementWork implements Work {
     @Override
     public Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
         if (isDone) {
+            statement.endCommit(session.hadoop());
             return new Outcome(Optional.empty(), true);
         }
         if (join.isEmpty()) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +74,46 @@ class InterruptedLineTest {
         night.run(lines).succeeded();
 
         assertThat(night.rows(SUMS)).isEqualTo("200 9900");
+    }
+
+    /** The first run's rows differ from the rerun's, as if its version had a bug. */
+    @Test
+    void otherRowsOfAnOlderRevisionAreNotCompleted() throws Exception {
+        Path manifest = staged("_manifest.json");
+        Files.writeString(manifest, Files.readString(manifest).replaceFirst("(\"revision\" : )\\d+", "$12"));
+        try (Stream<Path> files = Files.list(staged("day=2"))) {
+            Path file = files.findFirst().orElseThrow();
+            night.work().write("wrong.parquet", "SELECT 777::BIGINT v");
+            Files.move(night.work().path("wrong.parquet"), file, StandardCopyOption.REPLACE_EXISTING);
+        }
+        String arrived = night.rows(SUMS);
+
+        assertThat(all(night.run(TABLES + APPEND), "error")).isEqualTo("AMBIGUOUS_RERUN");
+
+        assertThat(night.rows(SUMS)).isEqualTo(arrived);
+    }
+
+    @Test
+    void aLineThatDiedAfterItsMarkDoesNotBlockTheNextNight() throws Exception {
+        Path manifest = staged("_manifest.json");
+        Path moves = staged("moves.json");
+        List<String> contents = List.of(Files.readString(manifest), Files.readString(moves));
+        night.run(TABLES + APPEND).succeeded();
+        Files.createDirectories(manifest.getParent());
+        Files.writeString(manifest, contents.get(0));
+        Files.writeString(moves, contents.get(1));
+
+        night.run(TABLES + APPEND).succeeded();
+        night.runWithoutCheckpoint(TABLES + APPEND, "--checkpoint=file:DIR/next")
+                .succeeded();
+
+        assertThat(night.rows(SUMS)).isEqualTo("200 9900");
+    }
+
+    private Path staged(String name) throws Exception {
+        try (Stream<Path> all = Files.walk(night.work().path("t"))) {
+            return all.filter(path -> path.endsWith(name)).findAny().orElseThrow();
+        }
     }
 
     @Test

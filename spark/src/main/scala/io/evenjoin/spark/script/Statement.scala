@@ -1,6 +1,8 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import io.evenjoin.storage.commit.InPlaceOutput
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -53,6 +55,10 @@ final class Statement private[script] (
 
   /** Parses it anew: a plan remembers the rules that did nothing for it, such as the one that found no table. */
   private[script] def parsedIn(spark: ClassicSession): LogicalPlan = spark.withActive(spark.sessionState.sqlParser.parsePlan(text))
+
+  /** For a statement that is done. It was marked as done before its commit's last step, which a crash may have left out. */
+  def endCommit(hadoop: Configuration): Unit =
+    for (root <- folder if kind == Statement.Insert && table.nonEmpty) InPlaceOutput.endCommitOf(hadoop, root, record.identity)
 
   /** Analyses it in a session of its own, on the tables as they are now. It changes nothing. */
   def plan(): StatementRun = new StatementRun(this)

@@ -236,7 +236,8 @@ final class FolderTarget private (
   private def statement: Statement = {
     val register: Consumer[java.util.List[DataFile]] = files => spark.withActive(announce(files))
     val appends = write.mode != SaveMode.Overwrite
-    val reruns = new RerunPolicy(choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_), mayReadPartitions(_))
+    val reruns = new RerunPolicy(
+      choiceOnRerun, new AppendComparison(spark, root, write), appends, isOtherLine(_), mayReadPartitions(_), () => ownInputs.nonEmpty)
     new Statement(
       files => {
         if (effect == ReplaceDynamic) requireOneSpelling(foldersOf(files))
@@ -261,12 +262,12 @@ final class FolderTarget private (
       .requireNoOther(replaced, catalog)
   }
 
-  /**
-   * The digest by which a rerun is recognised. An overwrite that cannot have read its own folder needs none, since it can
-   * simply run again.
-   */
+  /** Whether it is an overwrite that can simply run again, as far as its plan shows. */
+  private def isRepeatable = effect.overwrites && !(runId.nonEmpty && isResumable) && !mayReadItsFolder
+
+  /** The digest by which a rerun is recognised. A line of a batch has no program that could hide a read of its folder. */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
-    if (effect.overwrites && !(runId.nonEmpty && isResumable) && !mayReadItsFolder) None
+    if (isRepeatable && (once.nonEmpty || !effect.isInPlace)) None
     else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
@@ -278,7 +279,9 @@ final class FolderTarget private (
       val isInDoubt = effect.overwrites && ownInputs.isEmpty && written.exists(OwnInput.hasRowsOfAProgram)
       val layout = Seq(effect.description, write.partitionColumns.map(_.name))
       val identity = written.filter(_ => !isInDoubt).flatMap(StatementIdentity.of(_, write.outputColumnNames, layout).toOption)
-      Some(StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt).withIdentity(identity.getOrElse("")))
+      val digest = StatementDigest.of(spark, query, written, change, ignored = isReplaced, isInDoubt)
+      if (!isRepeatable) Some(digest.withIdentity(identity.getOrElse("")))
+      else written.map(plan => digest.withoutText.withIdentity(identity.filter(_ => !OwnInput.hasFunctions(plan)).getOrElse("")))
     }
 
   /** A commit of many steps calls this before its last step, so that a crash here still counts as an interruption. */

@@ -5,7 +5,8 @@ import io.evenjoin.spark.shim.CachedPlans
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition, HiveTableRelation}
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
+import org.apache.spark.sql.catalyst.expressions.UserDefinedExpression
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan, ScriptTransformation}
 import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{CatalogFileIndex, FileIndex, InMemoryFileIndex, LogicalRelation}
@@ -56,6 +57,11 @@ private object OwnInput {
   /** By name, since they differ between lines of Spark. */
   private val Generators = Set("MapPartitions", "MapInPandas", "MapInArrow", "PythonMapInArrow", "PythonUDTF", "PythonTable") ++
     Set("MapGroups", "CoGroup", "FlatMapGroupsInPandas", "FlatMapGroupsInArrow", "FlatMapCoGroupsInPandas", "FlatMapCoGroupsInArrow")
+
+  /** A user's function may read any folder. */
+  def hasFunctions(written: LogicalPlan): Boolean = written.collectWithSubqueries { case node => node }.exists { node =>
+    node.isInstanceOf[ScriptTransformation] || node.expressions.exists(_.exists(_.isInstanceOf[UserDefinedExpression]))
+  }
 
   /**
    * Whether a query has rows that the user's program has made, and may have read from anywhere. Those of a VALUES clause

@@ -5,7 +5,6 @@ import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -18,6 +17,8 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -266,9 +267,7 @@ class HiddenOwnInputTest {
         assertThat(counts()).isEqualTo("[[1,40]]");
     }
 
-    /** To the writer it is the same as the next test. */
     @Test
-    @KnownBug("own-input-under-another-name")
     void soDoesOneWhoseConstantAnotherReaderHasTakenFromThePart() throws IOException {
         interrupt(rowsWithTheGreatestValue());
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
@@ -279,14 +278,29 @@ class HiddenOwnInputTest {
     }
 
     @Test
-    void anOverwriteFromTheValuesOfAStatementSimplyRunsAgain() throws IOException {
+    void anOverwriteWithOtherValuesAsksAndCanRunAgain() throws IOException {
         String query =
                 "SELECT id AS k, v, int(id %% 2) AS day, 0 AS hour FROM range(0, 40, 1, 1), VALUES (%dL) AS t(v)";
         interrupt(spark.sql(query.formatted(0)));
 
+        assertThatThrownBy(() -> addOne(spark.sql(query.formatted(5)))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "keep");
         addOne(spark.sql(query.formatted(5)));
 
         assertThat(counts()).isEqualTo("[[6,40]]");
+    }
+
+    @Test
+    void anOverwriteWithAFunctionAsks() throws IOException {
+        spark.udf().register("lookup", (UDF1<Long, Long>) key -> 0L, DataTypes.LongType);
+        Dataset<Row> input = rows().selectExpr("k", "lookup(k) AS v", "day", "hour");
+        interrupt(input);
+
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        spark.conf().set(Setting.AMBIGUOUS_RERUN.key(), "complete");
+        addOne(input);
+
+        assertThat(counts()).isEqualTo("[[1,40]]");
     }
 
     @Test

@@ -90,6 +90,33 @@ class InterruptedAppendTest {
         assertThat(sorted(part().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"complete", "replace"})
+    void noChoiceDoublesTheRowsOfARepair(String answer) throws IOException {
+        interrupt(JOIN + " WHERE a >= 0");
+        append(JOIN + " WHERE day = 2");
+        choice = answer;
+
+        assertThatThrownBy(() -> append(JOIN + " WHERE a >= -1"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]")
+                .hasMessageNotContaining(answer);
+
+        assertThat(sorted(part())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void aRunThatHasReadTheArrivedRowsDoesNotReplaceThem() throws IOException {
+        List<String> seen = interrupt(JOIN);
+        choice = "replace";
+
+        assertThatThrownBy(() -> append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out()
+                        + "` USING (a, b) WHERE a IN (SELECT * FROM ids)"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]")
+                .hasMessageNotContaining("replace");
+
+        assertThat(sorted(part())).isEqualTo(seen);
+    }
+
     @Test
     void theSameStatementOnOtherInputLeavesTheRows() throws IOException {
         String input = folder.resolve("input").toString();

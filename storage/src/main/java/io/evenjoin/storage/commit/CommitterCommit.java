@@ -99,7 +99,7 @@ final class CommitterCommit implements PendingCommit {
                 if (unfinished.isPresent()) {
                     unfinished.get().abandon();
                 }
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("Unfinished files remain under {}", output, e);
             }
         });

@@ -145,7 +145,7 @@ public final class FolderCommit implements PendingCommit {
             }
             staged.outcomeKnown();
             return published;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             throw StorageFailure.unknown(output, e);
         }
     }

@@ -204,6 +204,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
                 throw failure;
             }
             throw InPlaceOutput.unknown(output, failure);
+        } catch (RuntimeException failure) {
+            throw InPlaceOutput.unknown(output, failure);
         }
         try {
             staged.deleteSpareFiles();
@@ -242,7 +244,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             }
             ReplacedPartitions partitions = new ReplacedPartitions(folder.store(), folder.fenced(), moves.replaced());
             return partitions.putBack() && !partitions.haveChanged();
-        } catch (IOException unreachable) {
+        } catch (IOException | RuntimeException unreachable) {
             failure.addSuppressed(unreachable);
             return false;
         }
@@ -258,7 +260,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
                         output,
                         dead.fenced());
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("Could not look for interrupted writes to {}", output, e);
         }
     }

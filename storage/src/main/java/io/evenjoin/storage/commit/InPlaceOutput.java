@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
 /** A folder that stays, while an {@link InPlaceCommit} adds files to it or replaces some of its partitions. */
@@ -155,6 +156,30 @@ public final class InPlaceOutput implements Output {
     }
 
     /**
+     * Deletes the record of a commit that has made all its moves, for a caller that has noted its success elsewhere. Its
+     * job may have died in between.
+     *
+     * @param id see {@link Statement.Digest#ofLine}
+     */
+    public static void endCommitOf(Configuration hadoop, Path out, String id) throws IOException {
+        if (!FolderOutput.supports(hadoop, out)) {
+            CommitterFolder folder = new CommitterFolder(out.getFileSystem(hadoop), out);
+            folder.delete(folder.records(CommitterAppend.RECORD + id + "-").stream()
+                    .map(FileStatus::getPath)
+                    .toList());
+            return;
+        }
+        FolderOutput inside = withoutStatement(hadoop, out.toString()).stagingOutput;
+        inside.writers().outlastMoves(moves -> moves.statement().equals(id));
+        for (JobFolder dead : inside.writers().trusted(JobFolder::isInterrupted)) {
+            if (dead.moves().map(Moves::statement).equals(Optional.of(id))
+                    && dead.stillStaged(filesOf(dead)).isEmpty()) {
+                dead.forget();
+            }
+        }
+    }
+
+    /**
      * Throws if the statement may have read a part of an interrupted commit. Call it once the statement has turned out
      * not to be that commit's rerun.
      */
@@ -195,7 +220,8 @@ public final class InPlaceOutput implements Output {
 
     public boolean hasInterruptedRun() {
         try {
-            return !InterruptedRun.of(statement, stagingOutput.writers()).isEmpty();
+            return !InterruptedRun.of(statement, stagingOutput.writers()).stream()
+                    .allMatch(InterruptedRun::simplyRunsAgain);
         } catch (IOException e) {
             throw StorageFailure.opening(folder, e);
         }

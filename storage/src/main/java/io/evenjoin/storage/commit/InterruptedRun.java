@@ -81,6 +81,11 @@ record InterruptedRun(
         return Digest.describesAPlan(own.shape()) && Digest.describesAPlan(moves.shape());
     }
 
+    /** See {@link Digest#withoutText}. */
+    boolean simplyRunsAgain() {
+        return moves.statement().isEmpty() && own.text().isEmpty() && own.hasIdentity(moves.identity());
+    }
+
     /** Whether the rows of the two runs may yet show what their plans do not. */
     boolean hasRowsToCompare() {
         return !moves.replacesPartitions() && (isRecognised || havePlans(own, moves));
@@ -110,14 +115,15 @@ record InterruptedRun(
         // Statements with one identity have the same constants, whatever else has changed their forms.
         String form = own.hasIdentity(moves.identity()) ? moves.form() : own.form();
         return policy.byRows(
-                new Digest(own.shape(), form, own.inputs(), own.text(), own.reads()),
+                new Digest(own.shape(), form, isOfOldRevision() ? "" : own.inputs(), own.text(), own.reads()),
                 facts,
                 new RowComparison.Files(
                         existing(""),
                         existing(folder.fenced() + JobFolder.RESULT + "/"),
                         othersFiles.stream()
                                 .map(file -> other.result() + "/" + file.name())
-                                .toList()));
+                                .toList()),
+                out);
     }
 
     /** Deletes the files that have arrived, and the record. */
@@ -129,16 +135,24 @@ record InterruptedRun(
     /** Deletes the record alone. */
     void forget() throws IOException {
         if (!isForeign) {
-            folder.store().delete(folder.manifestFile());
-            folder.remove();
+            folder.forget();
         }
     }
 
     private Action byPlan(RerunPolicy policy, Object out) throws IOException {
         List<DataFile> lost = facts.canReplace() && !facts.canComplete() ? folder.lost(manifest.files()) : List.of();
-        return lost.isEmpty()
-                ? policy.byPlan(own, facts)
-                : policy.overLostFile(lost.get(0).name(), facts, out);
+        if (!lost.isEmpty()) {
+            return policy.overLostFile(lost.get(0).name(), facts, out);
+        }
+        if (moves.statement().isEmpty()) {
+            return simplyRunsAgain() ? Action.LEAVE : Action.AMBIGUOUS;
+        }
+        return isOfOldRevision() ? Action.AMBIGUOUS : policy.byPlan(own, facts);
+    }
+
+    /** An older version may have made wrong rows of the same plan. */
+    private boolean isOfOldRevision() {
+        return manifest.revision() < Manifest.REVISION;
     }
 
     private List<String> existing(String prefix) throws IOException {

@@ -330,6 +330,12 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         store.delete(named("trash"));
     }
 
+    /** Deletes the record of an interrupted commit, and leaves the files that it has moved. */
+    void forget() throws IOException {
+        store.delete(manifestFile());
+        remove();
+    }
+
     /** Whether the job is fenced, and has recorded work that is still worth keeping. */
     boolean hasUnfinishedWork() throws IOException {
         if (!nested || ProgressEntry.in(store, fenced()).stream().noneMatch(ProgressEntry::isRecent)) {

@@ -15,7 +15,7 @@ import java.util.Optional;
  * What an {@link InPlaceCommit} is about to do. It is written to the {@link JobFolder} before the first move, for the
  * job that may have to clean up after this one.
  *
- * @param statement the text of the statement's {@link Digest}. It is empty if there is none, as are the next four.
+ * @param statement the text of the statement's {@link Digest}. It is empty if no rerun need complete these moves.
  * @param replaced the partition folders to replace; none for an append
  * @param replacedContent a digest of what these hold, if the statement has a digest
  * @param table the table whose catalog must be told of them; see {@link PendingCatalog}. Empty if there is none.

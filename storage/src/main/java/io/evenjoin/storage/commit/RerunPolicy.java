@@ -7,6 +7,7 @@ import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.commit.Statement.Reads;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -28,13 +29,15 @@ import java.util.function.Predicate;
  * @param appends whether this run only adds rows
  * @param isOtherLine gets an interrupted run's {@link Digest#text}, and says whether it is another line of this run's batch
  * @param mayRead gets some partition folders, and says whether this run's rows may come from one of them
+ * @param scansFolder whether its query reads the folder. Its rows then rest on the interrupted run's, and cannot replace them.
  */
 public record RerunPolicy(
         Choice choice,
         RowComparison comparison,
         boolean appends,
         Predicate<String> isOtherLine,
-        Predicate<List<String>> mayRead) {
+        Predicate<List<String>> mayRead,
+        BooleanSupplier scansFolder) {
     public static final String SETTING = "spark.evenjoin.ambiguousRerun";
 
     /** For a write that has no digest, or whose rows cannot be compared. */
@@ -43,6 +46,15 @@ public record RerunPolicy(
 
     RerunPolicy(Choice choice, RowComparison comparison) {
         this(choice, comparison, true, text -> false, folders -> true);
+    }
+
+    RerunPolicy(
+            Choice choice,
+            RowComparison comparison,
+            boolean appends,
+            Predicate<String> isOtherLine,
+            Predicate<List<String>> mayRead) {
+        this(choice, comparison, appends, isOtherLine, mayRead, () -> false);
     }
 
     /** The values of {@link #SETTING}. */
@@ -103,7 +115,7 @@ public record RerunPolicy(
         if (sameRows && run.canComplete()) {
             return Action.COMPLETE;
         }
-        return sameRows && run.canReplace() ? Action.REPLACE : Action.AMBIGUOUS;
+        return sameRows && mayReplace(run) ? Action.REPLACE : Action.AMBIGUOUS;
     }
 
     /**
@@ -138,7 +150,7 @@ public record RerunPolicy(
      * rows, so only the user knows whether those are gone.
      */
     Action overLostFile(String file, Interrupted run, Object out) {
-        return switch (choice) {
+        return switch (choice == Choice.REPLACE && !mayReplace(run) ? Choice.FAIL : choice) {
             case COMPLETE -> Action.COMPLETE;
             case REPLACE -> Action.REPLACE;
             case KEEP -> Action.KEEP;
@@ -149,13 +161,14 @@ public record RerunPolicy(
                                         + "may or may not be there. %s lists its files. This run has written nothing.")
                                 .formatted(run.at(), file, out, run.list()),
                         "If this is its rerun, run it once with " + SETTING
-                                + " set to complete, if those rows are still there, as after a compaction; or to replace, if they were"
-                                + " deleted. If it is a new load, set that to keep.");
+                                + " set to complete, if those rows are still there, as after a compaction; or to "
+                                + (mayReplace(run) ? "replace" : "keep")
+                                + ", if they were deleted. If it is a new load, set that to keep.");
         };
     }
 
     /** Decides by comparing the rows that this run has staged with those of the interrupted one. */
-    Action byRows(Digest own, Interrupted run, RowComparison.Files files) {
+    Action byRows(Digest own, Interrupted run, RowComparison.Files files, Object out) {
         // A source without versions may hold anything, such as the same rows with a newer time.
         boolean versioned = own.reads() != Reads.UNVERSIONED;
         boolean sameInputs = versioned && own.inputs().equals(run.inputs());
@@ -169,7 +182,21 @@ public record RerunPolicy(
                 || overlap.repeatsArrived()
                 || !versioned
                 || (overlap.mended() && overlap.repeatsPending());
+        if (mayRepeat && overlap.mended() && choice != Choice.KEEP) {
+            // To complete or replace that run would add the mended rows a second time.
+            throw new EvenJoinException(
+                    ErrorCode.AMBIGUOUS_RERUN,
+                    ("An append was interrupted at %s, and later writes have added rows like those that it had left. %s in %s "
+                                    + "lists its files. This run could be its rerun or a new load. It has written nothing.")
+                            .formatted(run.at(), run.list(), out),
+                    "If this is a new load, run it once with " + SETTING + " set to keep, or delete that list. "
+                            + "If it is the rerun, append only the rows that the folder lacks.");
+        }
         return mayRepeat ? Action.AMBIGUOUS : Action.LEAVE;
+    }
+
+    private boolean mayReplace(Interrupted run) {
+        return run.canReplace() && !scansFolder.getAsBoolean();
     }
 
     /** Replaces {@link Action#AMBIGUOUS} by the user's choice, or throws. */
@@ -183,7 +210,7 @@ public record RerunPolicy(
         if (choice == Choice.COMPLETE && run.canComplete()) {
             return Action.COMPLETE;
         }
-        if (choice == Choice.REPLACE && run.canReplace()) {
+        if (choice == Choice.REPLACE && mayReplace(run)) {
             return Action.REPLACE;
         }
         throw new EvenJoinException(
@@ -196,7 +223,7 @@ public record RerunPolicy(
                         + (run.canComplete()
                                 ? "complete, to finish that run in place of this one (a new load must then run again); or to "
                                 : "")
-                        + (run.canReplace() ? "replace, to delete that run's rows and add this one's; or to " : "")
+                        + (mayReplace(run) ? "replace, to delete that run's rows and add this one's; or to " : "")
                         + "keep, to leave that run's rows as they are and go on.");
     }
 }

@@ -31,7 +31,7 @@ public interface RowComparison {
             boolean mended) {}
 
     /** The overlap of rows that cannot be read. */
-    Overlap UNKNOWN = new Overlap(true, true, true, true, true);
+    Overlap UNKNOWN = new Overlap(true, true, true, true, false);
 
     /**
      * Compares the files' rows. Random values never make two rows differ, unless they are mixed with inputs that have

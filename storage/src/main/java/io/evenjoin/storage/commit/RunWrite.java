@@ -171,7 +171,7 @@ public final class RunWrite {
                     record.remove(entry);
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             throw StorageFailure.unknown(target.root(), e);
         }
     }

@@ -172,7 +172,8 @@ final class StagedResult implements AutoCloseable {
                     new UnfinishedJobs(folder).discardRunsOf(work);
                 }
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
+            // The job may have committed, and a failure here would make its caller run it again.
             LoggerFactory.getLogger(StagedResult.class).warn("The next job removes " + folder.staging(), e);
         }
     }

@@ -33,12 +33,13 @@ public record Statement(
                 .filter(own -> own.shape().equals(moves.shape())
                         || own.form().equals(moves.form())
                         || own.hasIdentity(moves.identity())
-                        || own.text().equals(moves.statement()));
+                        || (!own.text().isEmpty() && own.text().equals(moves.statement())));
     }
 
     /** The same for moves of which the digests cannot tell; see {@link RerunPolicy#cannotTellFrom}. */
     Optional<Digest> digestIfUnclear(Moves moves) {
         return digest.apply(moves.replaced())
+                .filter(own -> !own.text().isEmpty())
                 .filter(own -> reruns.cannotTellFrom(own, moves.shape(), moves.statement(), moves.replaced()))
                 .filter(own -> digestIfSame(moves).isEmpty());
     }
@@ -76,6 +77,14 @@ public record Statement(
 
         public Digest withIdentity(String known) {
             return new Digest(shape, form, inputs, text, reads, known);
+        }
+
+        /**
+         * For an overwrite whose plan does not read its folder. It is never completed unasked, but runs again if it has
+         * the same identity. Other constants may have been computed from the half-replaced folder.
+         */
+        public Digest withoutText() {
+            return new Digest(shape, form, inputs, "", reads, identity);
         }
 
         boolean hasIdentity(String other) {

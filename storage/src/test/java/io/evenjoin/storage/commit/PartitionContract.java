@@ -208,6 +208,22 @@ abstract class PartitionContract extends CommitFaultContract {
         assertThat(visible(fixture, "out")).containsAll(ALL).hasSize(ALL.size() + 1);
     }
 
+    /** A caller runs a write again after any error but COMMIT_UNKNOWN. */
+    @Test
+    void anUncheckedFailureAfterTheFirstMoveIsNotReportedAsAFailedWrite() throws IOException {
+        List<String> calls = callsOfAnAppend();
+        for (int call = calls.indexOf("exists[day=3]"); call < calls.size(); call++) {
+            CommitFixture fixture = fixtureWithOld();
+            Throwable failure = append(fixture, FaultInjector.pausing(call, () -> {
+                throw new IllegalStateException("Input/output error");
+            }));
+
+            if (!isUnknown(failure)) {
+                assertThat(visible(fixture, "out")).as(calls.get(call)).isEqualTo(failure == null ? ALL : OLD);
+            }
+        }
+    }
+
     @Test
     void aRerunReplacesAnInterruptedAppendAfterOthersToo() throws IOException {
         CommitFixture fixture = fixtureWithOld();
