@@ -9,6 +9,6 @@ The search for the same mistake found three more places: Spark's reader under `e
 
 **Fix.** [One list of trusted writers](whose-statistics.md). Copied chunks get computed statistics, and `verify` uses none.
 
-**Tests.** `FalseStatisticsTest`, of which eight cases fail without the fix, and `CopyingWriterTest.copiedChunksGetTheStatisticsOfTheirValues`. The latter replaces two tests that expected copied floats to have no bounds.
+**Tests.** `FalseStatisticsTest`, of which eight cases fail without the fix, `ForeignFilesTest`, and `CopyingWriterTest.copiedChunksGetTheStatisticsOfTheirValues`. The latter replaces two tests that expected copied floats to have no bounds.
 
 **Cost.** Files of untrusted writers are read whole. Copying decodes the key columns twice, and finds the bounds of each flat column.

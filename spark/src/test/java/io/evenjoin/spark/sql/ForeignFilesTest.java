@@ -18,9 +18,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** fastparquet wrote the table t, with each hour from 0 to 23 once, and the false bounds 9 and 14. */
+/** pyarrow 10 wrote the table t, with the sites a, b, y and z, and the false bounds a and b. */
 class ForeignFilesTest {
-    private static final String QUERY = "SELECT /*+ EVENJOIN(r) */ * FROM t JOIN r ON hour = b WHERE hour = 20";
+    private static final String QUERY = "SELECT /*+ EVENJOIN(r) */ * FROM t JOIN r ON id = b WHERE site = 'z'";
 
     private static TestSessions sessions;
     private final SparkSession spark = sessions.newSession();
@@ -29,7 +29,7 @@ class ForeignFilesTest {
         // Only Spark's scan has this option.
         spark.read()
                 .option("ignoreMissingFiles", true)
-                .parquet(getClass().getResource("bounds-of-fastparquet.parquet").getPath())
+                .parquet(getClass().getResource("bounds-of-pyarrow-10.parquet").getPath())
                 .createOrReplaceTempView("t");
     }
 
