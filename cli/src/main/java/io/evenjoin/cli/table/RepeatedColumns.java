@@ -8,11 +8,13 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.table.TableFiles;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.fs.FileStatus;
@@ -54,7 +56,8 @@ final class RepeatedColumns {
             for (int level = 0; level < columns.length; level++) {
                 StructField column = columns[level];
                 if (stored.contains(column) && !UnreadableColumns.isOne(column)) {
-                    columns[level] = contradiction(partitions, level, reader(column, spark, stored, format, options))
+                    columns[level] = contradiction(
+                                    partitions, level, () -> reader(column, spark, stored, format, options))
                             .map(file -> unreadable(column, file))
                             .orElse(column);
                 }
@@ -64,18 +67,29 @@ final class RepeatedColumns {
     }
 
     private Optional<Path> contradiction(
-            PartitionSpec partitions, int level, Function1<PartitionedFile, Iterator<InternalRow>> reader) {
+            PartitionSpec partitions, int level, Supplier<Function1<PartitionedFile, Iterator<InternalRow>>> readers) {
         StructField column = partitions.partitionColumns().fields()[level];
         Map<Path, InternalRow> folders = asJava(partitions.partitions()).stream()
                 .collect(Collectors.toMap(PartitionPath::path, PartitionPath::values));
-        List<Boolean> agrees = Uncheck.get(() -> Concurrently.map(
-                table.files(),
-                Runtime.getRuntime().availableProcessors(),
-                file -> hasOnly(
-                        folders.get(file.getPath().getParent()).get(level, column.dataType()), column, file, reader)));
-        return Optional.of(agrees.indexOf(false))
-                .filter(index -> index >= 0)
-                .map(index -> table.files().get(index).getPath());
+        int filesPerThread = 1 + table.files().size() / Runtime.getRuntime().availableProcessors();
+        // A reader reuses its row, so each thread needs its own.
+        List<Supplier<Optional<FileStatus>>> searches = new ArrayList<>();
+        for (int from = 0; from < table.files().size(); from += filesPerThread) {
+            List<FileStatus> files = table.files()
+                    .subList(from, Math.min(from + filesPerThread, table.files().size()));
+            Function1<PartitionedFile, Iterator<InternalRow>> reader = readers.get();
+            searches.add(() -> files.stream()
+                    .filter(file -> !hasOnly(
+                            folders.get(file.getPath().getParent()).get(level, column.dataType()),
+                            column,
+                            file,
+                            reader))
+                    .findFirst());
+        }
+        return Uncheck.get(() -> Concurrently.map(searches, searches.size(), Supplier::get)).stream()
+                .flatMap(Optional::stream)
+                .map(FileStatus::getPath)
+                .findFirst();
     }
 
     /** A null contradicts nothing, since a file may lack the column. Reading to the end closes the file. */
