@@ -5,9 +5,7 @@ public enum FallbackCode {
     HINT("The join has `NO_EVENJOIN` or one of Spark's join hints.", "Remove the hint."),
     MODE_NEVER("`spark.evenjoin.mode` is `never`.", "Unset it, or add the hint `EVENJOIN`."),
 
-    SMALL_JOIN(
-            "The sides have under `spark.evenjoin.minJoinBytes` together.",
-            "For the atomic commit alone, set `spark.evenjoin.onWriteFallback=fail`."),
+    SMALL_JOIN("The sides have under `spark.evenjoin.minJoinBytes` together.", "Nothing is needed."),
     BROADCAST(
             "A side is small enough for Spark to broadcast, and nothing shows a large product.",
             "If a key does have a large product, add the hint `EVENJOIN`."),
@@ -71,7 +69,8 @@ public enum FallbackCode {
             "The target has its own writer and commit, as JDBC and a Hive table's SerDe do. Spark also uses the SerDe for"
                     + " `CREATE TABLE ... AS` of a partitioned Hive table.",
             "For such a Hive table, create it first, and insert into it."),
-    FILE_FORMAT("The files are not Parquet.", "Write Parquet."),
+    FILE_FORMAT(
+            "The files are not Parquet. A format that is not Spark's own also keeps Spark's commit.", "Write Parquet."),
     FILE_OPTIONS(
             "An option or setting shapes the files in a way that evenjoin's writer lacks, such as gzip, encryption, the old"
                     + " calendar or timestamps in milliseconds.",
@@ -87,8 +86,8 @@ public enum FallbackCode {
             "See [the supported tables](table-formats.md)."),
     TARGET(
             "evenjoin cannot commit to that place. Examples are a partition with a location of its own, a symbolic link, a"
-                    + " local partition on another device, and on an object store the query's own input or a committer of"
-                    + " the site's own.",
+                    + " local partition on another device, a committer of the site's own, and on an object store the"
+                    + " query's own input or any files that Spark writes.",
             "Write to a plain folder, or to a table format."),
     NOTHING_TO_WRITE("The save mode ignores or refuses a target that exists.", "Nothing is needed."),
     DROPS_FIRST(

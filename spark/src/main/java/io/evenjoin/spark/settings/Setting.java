@@ -26,7 +26,7 @@ public enum Setting {
     WHOLE_STATEMENTS(
             "wholeStatements",
             "true",
-            "Whether a write uses evenjoin's writer and commit even if aggregates, windows, sorts"
+            "Whether a write uses evenjoin's writer even if aggregates, windows, sorts"
                     + " or other operators follow its large join, and evenjoin runs every large join under a write."),
     MERGE_FILES(
             "mergeFiles",
@@ -60,7 +60,7 @@ public enum Setting {
             "onWriteFallback",
             "warn",
             "What a statement does if it writes a query with a join, and cannot use evenjoin's"
-                    + " writer and commit: warn in the log if the join is large, or fail before it runs."),
+                    + " commit: warn in the log if the join is large, or fail before it runs."),
     SHOWN_KEYS(
             "shownKeys",
             "5",

@@ -1,29 +1,29 @@
 package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.core.report.JoinProgress
-import io.evenjoin.spark.failure.JobMonitor
+import io.evenjoin.spark.plan.FallbackCode.COLUMNS
 import io.evenjoin.spark.settings.Setting
-import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
-import io.evenjoin.spark.sql.{DirectWrite, FolderTarget, OverwriteOfOwnInput, WritePolicy}
+import io.evenjoin.spark.sql.{CommittedInsert, OverwriteOfOwnInput, ReplaceTableStrategy, WritePolicy}
+import io.evenjoin.spark.sql.DroppedTable.isBeingRecreated
 import io.evenjoin.spark.statement.RunningStatement
-import io.evenjoin.storage.commit.{Baseline, FolderOutput}
-import org.apache.spark.sql.{Row, SaveMode, SparkSession}
+import io.evenjoin.storage.commit.FolderOutput
+import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.SQLConfHelper
 import org.apache.spark.sql.catalyst.plans.logical.{AppendData, LogicalPlan, RowLevelWrite, V2CreateTableAsSelectPlan}
 import org.apache.spark.sql.connector.write.RowLevelOperation
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectCommand, ExecutedCommandExec, LeafRunnableCommand, LoadDataCommand}
+import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectCommand, LoadDataCommand}
 import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, InsertIntoHadoopFsRelationCommand, SaveIntoDataSourceCommand}
 
 /**
- * Plans the writes under a run id that evenjoin's writer does not take, so that no retry adds their rows again.
+ * Refuses the writes under a run id that can leave no record of it, and that a retry would apply again. It plans nothing.
  *
  * {{{
- *   an append to a folder or a table of files    Spark's writer makes the files, and our commit keeps the id
- *   any other append, MERGE or UPDATE            is refused, since its commit cannot keep the id
- *   an overwrite or DELETE that reads its table  likewise
- *   any other of those, or CREATE TABLE          stays as it is, and runs again in a retry
+ *   a write of files that gets our commit           keeps the id there, whichever writer makes the files
+ *   any other append, MERGE or UPDATE               is refused
+ *   any other overwrite or DELETE whose rows may    is refused
+ *   come from its own table
+ *   the rest of those, and CREATE TABLE             run again in a retry
  * }}}
  */
 object RunIdStrategy extends SparkStrategy with SQLConfHelper {
@@ -33,8 +33,11 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case _ if Setting.RUN_ID.text(conf).isEmpty => Nil
-    case write: InsertIntoHadoopFsRelationCommand if write.mode == SaveMode.Append && !isOurs(write) =>
-      Seq(ExecutedCommandExec(AppendOnce(write)))
+    case write: InsertIntoHadoopFsRelationCommand if write.mode == SaveMode.Append =>
+      if (isOneOfSeveral(SparkSession.active, write)) throw refusal("it inserts twice into one target")
+      // Spark has its own error for columns that it cannot write.
+      for (why <- CommittedInsert.of(write).flatMap(_.left.toOption) if why.code != COLUMNS && !WritePolicy.hasOurCommit(write)) throw refusal(why.why)
+      Nil
     // Its retry would find the table, and be another statement.
     case create: CreateDataSourceTableAsSelectCommand
         if create.mode == SaveMode.Append && !SparkSession.active.sessionState.catalog.tableExists(create.table.identifier) =>
@@ -43,18 +46,24 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
       throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format")
     case _ =>
       val spark = SparkSession.active
-      for (reading <- new OverwriteOfOwnInput(spark).in(plan) if !keepsId(spark, plan) && !RunningStatement.outermost(spark).exists(hasBegun(_, plan))) {
+      def isTooLate = isBeingRecreated || RunningStatement.outermost(spark).exists(hasBegun(_, plan))
+      for (reading <- new OverwriteOfOwnInput(spark).in(plan) if !keepsId(spark, plan) && !isTooLate) {
         throw refusal(s"$reading, and its commit cannot keep the id")
       }
       Nil
   }
 
-  private def isOurs(write: LogicalPlan): Boolean = DirectWrite.wasOurs(write) || WritePolicy.plan(write).exists(_.isRight)
+  /** Its inserts could not be told apart in a retry. */
+  private def isOneOfSeveral(spark: SparkSession, write: InsertIntoHadoopFsRelationCommand): Boolean =
+    RunningStatement.query(spark).nonEmpty && RunningStatement.asAnalysed(spark, write).isEmpty
 
-  private def keepsId(spark: SparkSession, overwrite: LogicalPlan): Boolean = overwrite match {
-    case write: InsertIntoHadoopFsRelationCommand =>
-      isOurs(write) && FolderOutput.supports(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath)
-    case _ => false
+  private def keepsId(spark: SparkSession, overwrite: LogicalPlan): Boolean = {
+    def hasRenames(write: InsertIntoHadoopFsRelationCommand) =
+      FolderOutput.supports(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath)
+    overwrite match {
+      case write: InsertIntoHadoopFsRelationCommand => hasRenames(write) && WritePolicy.hasOurCommit(write)
+      case _ => ReplaceTableStrategy.commandFor(overwrite).exists(command => hasRenames(command.write))
+    }
   }
 
   /** Whether the write is a step of a command that makes a table. That may have dropped the old one, so a refusal would leave none. */
@@ -77,26 +86,9 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
   private def makesNewTable(command: LogicalPlan): Boolean = command.isInstanceOf[V2CreateTableAsSelectPlan] ||
     (Set("CreateHiveTableAsSelectCommand", "SaveAsV1TableCommand")(command.nodeName) && !command.productIterator.contains(SaveMode.Append))
 
-  private[script] def refusal(reason: String) = new EvenJoinException(
+  private def refusal(reason: String) = new EvenJoinException(
     ErrorCode.UNSUPPORTED_WRITE,
     s"This statement has a run id, but a retry would apply it again: $reason. It has written nothing.",
     s"Unset ${Setting.RUN_ID.key} for this statement, and make it safe to repeat: overwrite its partitions from another table, " +
       "MERGE on a key, or give Delta its options txnAppId and txnVersion.")
-}
-
-/** An append whose files Spark's writer makes, and that takes effect once for its run id. */
-final case class AppendOnce(write: InsertIntoHadoopFsRelationCommand) extends LeafRunnableCommand {
-  override def innerChildren: Seq[LogicalPlan] = Seq(write)
-
-  override def run(spark: SparkSession): Seq[Row] = {
-    val analysed = RunningStatement.asAnalysed(spark, write).getOrElse(throw RunIdStrategy.refusal("it inserts twice into one target"))
-    val target = FolderTarget.ofAnyFormat(write, None)
-    val files = new SparkWrite(spark.asInstanceOf[ClassicSession], analysed, target, target.idOfRun.get, RunIdStrategy.refusal)
-    val manifest =
-      try target.finishInterrupted().map(_.manifest)
-        .getOrElse(files.run(Baseline.NOTHING, new JobMonitor(spark), JoinProgress.NONE, () => target.beforeCommit()))
-      catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
-    target.afterCommit(spark, manifest)
-    Nil
-  }
 }

@@ -6,7 +6,7 @@ import io.evenjoin.spark.failure.JobMonitor
 import io.evenjoin.spark.guard.ReadWholeCommits
 import io.evenjoin.spark.script.Statement._
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
-import io.evenjoin.spark.sql.{FolderTarget, JoinStatement, WriteTarget}
+import io.evenjoin.spark.sql.{FolderTarget, JoinStatement, SparkWrite, WriteTarget}
 import io.evenjoin.spark.write.WriteRequest
 import io.evenjoin.storage.commit.{Baseline, FolderOutput, Manifest}
 import java.io.FileNotFoundException

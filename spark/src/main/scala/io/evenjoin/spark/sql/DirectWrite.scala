@@ -60,18 +60,7 @@ final case class DirectWrite(
   private[sql] def schema = DataTypeUtils.fromAttributes(target.columns.map(_.toAttribute))
 
   private def commit(spark: SparkSession)(run: CommittedJoin => Committed): Committed =
-    try target.finishInterrupted().getOrElse {
-      target.requireNoSecondEffect(isSkipped = job(spark).isCommitted)
-      unlessOvertaken(run(job(spark).notCountingBadValues()))
-    } catch { case failure: EvenJoinException => throw DirectWrite.asReported(target, failure) }
-
-  /** Another driver with the same run id may have committed meanwhile, or have died in its commit. */
-  private def unlessOvertaken(write: => Committed): Committed =
-    try write
-    catch {
-      case failure: EvenJoinException if failure.code == ErrorCode.OUTPUT_EXISTS && target.idOfRun.nonEmpty =>
-        target.finishInterrupted().getOrElse(throw failure)
-    }
+    DirectWrite.once(target)(run(job(spark).notCountingBadValues()))
 
   override def toString: String = target.description
 
@@ -89,13 +78,36 @@ final case class DirectWrite(
     val request = new WriteRequest(
       output.toString, target.overwrites, "", "", options.asJava, SizeLimit.FREE_SPACE, target.partitioning,
       source.fileOptions(target.fileOptions))
-    val write = new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request, () => target.beforeCommit()).withLayout(layout)
+    val precondition = DirectWrite.precondition(spark, target)
+    val write = new CommittedJoin(spark, new InputFiles(source.query, source.join), output, request, () => precondition()).withLayout(layout)
     baseline.fold(write)(write.replacing)
   }
 }
 
 object DirectWrite {
   private val Submitted = TreeNodeTag[Baseline]("evenjoin.baseline")
+
+  /** Runs a write with either writer, unless its target finds that an earlier run has made its change. */
+  private[sql] def once(target: WriteTarget)(write: => Committed): Committed =
+    try target.finishInterrupted().getOrElse(unlessOvertaken(target, write))
+    catch { case failure: EvenJoinException => throw asReported(target, failure) }
+
+  /** Another driver with the same run id may have committed meanwhile, or have died in its commit. */
+  private def unlessOvertaken(target: WriteTarget, write: => Committed): Committed =
+    try write
+    catch {
+      case failure: EvenJoinException if failure.code == ErrorCode.OUTPUT_EXISTS && target.idOfRun.nonEmpty =>
+        target.finishInterrupted().getOrElse(throw failure)
+    }
+
+  /** What the running statement does just before its commit changes what a reader sees. */
+  private[sql] def precondition(spark: SparkSession, target: WriteTarget): () => Unit = {
+    val ofTable = ReplaceTable.stepBeforeCommit(spark)
+    () => {
+      target.beforeCommit()
+      ofTable.foreach(_())
+    }
+  }
 
   private[spark] def asReported(target: WriteTarget, failure: EvenJoinException): Throwable = failure.code match {
     case ErrorCode.COMMIT_UNKNOWN => target.unknownOutcome(failure)

@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
  * Before Spark 4.1, `saveAsTable` drops the old table before any rule sees the statement. To refuse the write that follows would
  * leave no table at all. Spark tells a write only its outermost statement, which may be a stream's, so the command is recorded here.
  */
-private[sql] object DroppedTable {
+private[spark] object DroppedTable {
   private val statement = ThreadLocal.withInitial[Option[Long]](() => None)
 
   /** Spark plans a command on the thread that then runs it and its write. */

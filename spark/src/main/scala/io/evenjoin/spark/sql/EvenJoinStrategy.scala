@@ -31,8 +31,15 @@ object EvenJoinStrategy extends SparkStrategy {
       WritePolicy.plan(other) match {
         case Some(Right(direct)) => Seq(direct.asSubmitted(other).operator)
         case refused =>
-          WriteFallbackReasons.noteIfWrite(other, refused.flatMap(_.left.toOption))
-          Nil
+          val ofWriter = refused.flatMap(_.left.toOption)
+          CommittedInsert.of(other) match {
+            case Some(Right(insert)) =>
+              ofWriter.foreach(WriteFallbackReasons.noteSparksWriter(insert.write, _))
+              Seq(insert.operator)
+            case ofCommit =>
+              WriteFallbackReasons.noteIfWrite(other, ofWriter, ofCommit.flatMap(_.left.toOption))
+              Nil
+          }
       }
   }
 }

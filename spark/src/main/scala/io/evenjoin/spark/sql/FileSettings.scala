@@ -80,6 +80,9 @@ private[spark] object FileSettings extends SQLConfHelper {
     else if (hasCollatedKey(schema)) Some(COLUMNS.because("a map's keys have a collation"))
     else None
 
+  def isRefusedForItsMapKeys(schema: StructType): Boolean =
+    hasCollatedKey(schema) && !conf.getConfString("spark.sql.collation.allowInMapKeys", "false").toBoolean
+
   private def hasCollatedKey(kind: DataType): Boolean = kind match {
     case struct: StructType => struct.exists(field => hasCollatedKey(field.dataType))
     case array: ArrayType => hasCollatedKey(array.elementType)

@@ -131,7 +131,7 @@ final class FolderTarget private (
     val plain =
       if (!isAtomic) throughCommitter
       else if (effect.isInPlace) inPlace
-      else catalog.map(_.id).orElse(write.options.get(ReplaceTable.KeepsRecord)).fold(folder)(folder.withCatalog)
+      else catalog.map(_.id).fold(folder)(folder.withCatalog)
     run.fold[Output](plain)(_.recording(plain))
   }
 

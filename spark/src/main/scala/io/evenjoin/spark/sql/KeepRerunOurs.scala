@@ -20,8 +20,9 @@ object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand
         if LateJoins.mayJoin(write.query) && mayBeSparks(write) && (hasRunId || FolderTarget.hasInterruptedRun(write)) =>
-      // An append with a run id gets our commit with either writer.
-      def isSafe = hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || FolderTarget.hasReceipt(write)))
+      // RunIdStrategy refuses an append that cannot have our commit.
+      def isSafe = CommittedInsert.of(LateJoins.madeIn(write)).exists(_.isRight) ||
+        (hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || FolderTarget.hasReceipt(write))))
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       (hinted.toSeq :+ write).find(isOurs)
         .getOrElse(if (isSafe || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))

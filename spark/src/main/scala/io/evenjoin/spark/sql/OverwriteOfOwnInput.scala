@@ -4,7 +4,6 @@ import io.evenjoin.spark.scan.RealPaths
 import io.evenjoin.spark.shim.CachedPlans
 import io.evenjoin.spark.statement.RunningStatement
 import org.apache.hadoop.fs.Path
-import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
 import org.apache.spark.sql.catalyst.catalog.{CatalogStorageFormat, CatalogTable}
@@ -26,6 +25,7 @@ private[spark] final class OverwriteOfOwnInput(spark: SparkSession) {
     val analysed = RunningStatement.analyzed(spark).toSeq.flatMap(_.collect { case same if same.getClass == command.getClass => same })
     val written = analysed.flatMap(replacement).filter(_._1 == place).flatMap(_._2)
     (written ++ queries).flatMap(sourcesOf).flatMap(reading(place, _)).headOption
+      .orElse(if (written.exists(OwnInput.hasRowsOfAProgram)) unlessEmpty(place, "data of the program's own") else None)
   }
 
   /** Where the command replaces rows, and the queries that decide how. Hive's commands, and one of Spark 4.1, are known by name. */
@@ -58,23 +58,18 @@ private[spark] final class OverwriteOfOwnInput(spark: SparkSession) {
   }
 
   private def reading(place: Path, source: LogicalPlan): Option[String] = source match {
-    case rows: LogicalRDD => readingThrough(place, rows.rdd)
-    case objects: ExternalRDD[_] => readingThrough(place, objects.rdd)
+    case _: LogicalRDD | _: ExternalRDD[_] => unlessEmpty(place, "a checkpoint or an RDD")
     case _ if placeOf(source).contains(place) || new OwnInput(spark, place, new RealPaths(hadoop)).isPossible(source, None) =>
       Some("it reads the table that it changes")
     case _ => None
   }
 
-  private def readingThrough(place: Path, rdd: RDD[_]): Option[String] = {
+  /** @param source hides where its rows came from */
+  private def unlessEmpty(place: Path, source: String): Option[String] = {
     // Iceberg may reach its files without Hadoop.
     def isEmpty = Try(place.getFileSystem(hadoop)).toOption.exists(files => !files.exists(place) || !files.listStatusIterator(place).hasNext)
-    if (isOfDriver(rdd) || isEmpty) None
-    else Some("it reads a checkpoint or an RDD, whose rows may come from the table that it replaces")
+    if (isEmpty) None else Some(s"it reads $source, whose rows may come from the table that it replaces")
   }
-
-  private def isOfDriver(rdd: RDD[_]): Boolean =
-    if (rdd.dependencies.isEmpty) Set("ParallelCollectionRDD", "EmptyRDD")(rdd.getClass.getSimpleName)
-    else rdd.dependencies.forall(parent => isOfDriver(parent.rdd))
 
   private def placeOf(relation: LogicalPlan): Option[Path] = Some(relation).collect { case named: DataSourceV2Relation => named.table }.flatMap(locationOf)
 

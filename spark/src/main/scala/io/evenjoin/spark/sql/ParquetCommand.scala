@@ -123,7 +123,7 @@ private final class ParquetCommand(val write: InsertIntoHadoopFsRelationCommand)
 private object ParquetCommand {
   /** Options that do not shape the files. Spark gives the last three to every table of Hive's. */
   private val HarmlessOptions = Seq(
-    "path", DataSourceUtils.PARTITION_OVERWRITE_MODE, DataSourceUtils.PARTITIONING_COLUMNS_KEY, ReplaceTable.KeepsRecord,
+    "path", DataSourceUtils.PARTITION_OVERWRITE_MODE, DataSourceUtils.PARTITIONING_COLUMNS_KEY,
     "mergeSchema", "serialization.format", BucketingUtils.optionForHiveCompatibleBucketWrite)
 
   private def folderOf(values: Seq[(String, String)]): String =

@@ -31,18 +31,21 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
    * Records the reason if the plan is a write.
    *
    * @param refusal the reason of [[WritePolicy]], if it knows this kind of write
+   * @param ofCommit that of [[CommittedInsert]]
    */
-  def noteIfWrite(plan: LogicalPlan, refusal: Option[Fallback]): Unit = {
+  def noteIfWrite(plan: LogicalPlan, refusal: Option[Fallback], ofCommit: Option[Fallback]): Unit = {
     def ownWriter(query: LogicalPlan, target: String) =
       fallBack(plan, query, refusal.getOrElse(OWN_WRITER.because(s"$target has its own writer and commit")).after(FallsBack))
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
+    val nothingToWrite = (refusal ++ ofCommit).find(_.code == NOTHING_TO_WRITE)
     DroppedTable.noteIfRecreates(plan)
     plan match {
-      case write: InsertIntoHadoopFsRelationCommand if refusal.exists(_.code == NOTHING_TO_WRITE) =>
-        note(plan, write.query, refusal.get.after(s"$FallsBack, and changes nothing"))
+      case write: InsertIntoHadoopFsRelationCommand if nothingToWrite.nonEmpty =>
+        note(plan, write.query, nothingToWrite.get.after(s"$FallsBack, and changes nothing"))
       case write: InsertIntoHadoopFsRelationCommand =>
-        refusal.foreach(why => fallBack(plan, write.query, why.after(s"$FallsBack, and is not atomic")))
+        val also = ofCommit.filterNot(refusal.contains).fold("")(_.after("\nNor can evenjoin commit Spark's files"))
+        refusal.foreach(why => fallBack(plan, write.query, why.after(s"$FallsBack, and is not atomic") + also))
       case write: V2WriteCommand => ownWriter(write.query, write.table.name)
       case write: V2CreateTableAsSelectPlan => ownWriter(write.query, s"the catalog of ${write.tableName}")
       case write: SaveIntoDataSourceCommand => ownWriter(write.query, write.dataSource.getClass.getSimpleName)
@@ -53,6 +56,10 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
       case _ =>
     }
   }
+
+  /** Records why Spark's writer makes the files that our commit publishes. */
+  def noteSparksWriter(write: InsertIntoHadoopFsRelationCommand, why: Fallback): Unit =
+    note(write, write.query, why.after(s"$FallsBack's writer, under evenjoin's commit"))
 
   /** Records why `saveAsTable` does not keep the old table until the new rows are committed. */
   def noteDropsFirst(plan: LogicalPlan, why: String): Unit =

@@ -10,8 +10,8 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 import scala.jdk.CollectionConverters._
 
 /**
- * Decides whether a write uses our writer and commit. It falls back to Spark wherever our files or
- * behaviour would differ.
+ * Decides whether a write uses our writer and commit. Wherever our files would differ, it falls back to Spark's writer,
+ * and [[CommittedInsert]] decides whether the commit is still ours.
  */
 object WritePolicy {
 
@@ -23,6 +23,10 @@ object WritePolicy {
       _ <- unlessRefused(direct.check(SparkSession.active))
     } yield direct
   }
+
+  /** Whether the command gets our commit, with either writer. */
+  def hasOurCommit(command: LogicalPlan): Boolean =
+    DirectWrite.wasOurs(command) || CommittedInsert.of(command).exists(_.isRight) || plan(command).exists(_.isRight)
 
   /** For a target to throw, if it finds a reason to fall back only when it looks at its output. */
   def refusal(reason: String): EvenJoinException = new EvenJoinException(ErrorCode.BAD_OPTION, s"$reason.", "Run the statement again.")

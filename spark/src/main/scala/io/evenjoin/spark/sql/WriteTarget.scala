@@ -47,13 +47,6 @@ trait WriteTarget {
   /** Finishes the commit of an interrupted run of this very statement, if that must take the place of the join. */
   def finishInterrupted(): Option[Committed] = None
 
-  /**
-   * Throws if the statement has taken effect under its run id, and would now do so again.
-   *
-   * @param isSkipped whether the write takes what the output holds for its result
-   */
-  def requireNoSecondEffect(isSkipped: => Boolean): Unit = ()
-
   /** Equal for the runs of which only one may take effect, if the user has given a run id. */
   def idOfRun: Option[String] = None
 

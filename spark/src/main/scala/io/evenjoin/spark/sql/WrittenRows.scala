@@ -9,7 +9,7 @@ import io.evenjoin.spark.rerun.RecordWrittenShuffles
 import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Empty2Null, NamedExpression}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Empty2Null, NamedExpression, SortOrder}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.execution.{PlanLater, SparkPlan, UnaryExecNode}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
@@ -62,6 +62,8 @@ private[sql] object WrittenRows {
   def projection(columns: Seq[NamedExpression], query: LogicalPlan): LogicalPlan =
     Project(columns.map(column => Alias(column.transform { case alias: Alias => alias.child }, column.name)()), query)
 
+  def mayRunAgain(query: LogicalPlan): Boolean = !query.exists(node => !isKnown(node) || node.isInstanceOf[LogicalQueryStage])
+
   /** The policy has judged what is under the join. */
   private def unknownOutside(join: Join, plan: LogicalPlan): Option[LogicalPlan] =
     if (plan eq join) None
@@ -92,6 +94,8 @@ private[sql] final case class RowsToWrite(child: LogicalPlan) extends UnaryNode 
 
 private[sql] final case class RowsToWriteExec(child: SparkPlan) extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
+
+  override def outputOrdering: Seq[SortOrder] = child.outputOrdering
 
   override protected def doExecute(): RDD[InternalRow] = child.execute()
 

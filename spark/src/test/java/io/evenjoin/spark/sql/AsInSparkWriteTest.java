@@ -295,7 +295,8 @@ class AsInSparkWriteTest {
                     "INSERT INTO " + name + " SELECT k FROM (SELECT DISTINCT k, day FROM l)"
                             + " SEMI JOIN (SELECT id k FROM range(9)) USING (k) WHERE day = 1");
             return plan.lines()
-                    .filter(line -> line.contains("+-") && !line.contains(name))
+                    .filter(line -> line.contains("+-") && !line.contains(name) && !line.contains("AdaptiveSparkPlan"))
+                    .map(line -> line.replace("RowsToWrite", "WriteFiles"))
                     .map(line -> line.replaceAll("(#|plan_id=)\\d+", ""))
                     .toList();
         });

@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
@@ -22,11 +23,15 @@ final class CatalogFaults implements AutoCloseable {
     }
 
     void beforeFirst(String name, Runnable event) throws IllegalAccessException {
+        beforeFirst((method, arguments) -> method.equals(name), event);
+    }
+
+    void beforeFirst(BiPredicate<String, Object[]> isCall, Runnable event) throws IllegalAccessException {
         Object faulty = Proxy.newProxyInstance(
                 ExternalCatalog.class.getClassLoader(),
                 new Class<?>[] {ExternalCatalog.class},
                 (proxy, method, arguments) -> {
-                    if (method.getName().equals(name) && !struck.getAndSet(true)) {
+                    if (isCall.test(method.getName(), arguments) && !struck.getAndSet(true)) {
                         event.run();
                     }
                     try {

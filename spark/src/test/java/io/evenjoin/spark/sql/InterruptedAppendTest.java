@@ -539,15 +539,12 @@ class InterruptedAppendTest {
     }
 
     @Test
-    void anAsOfJoinThatWouldBeLeftToSparkFails() throws IOException {
+    void anAsOfJoinThatIsLeftToSparksWriterCompletesIt() throws IOException {
         SparkLine.assumeAtLeast("4.3", "ASOF JOIN");
         String query = "SELECT a, b, day FROM l ASOF JOIN r MATCH_CONDITION (a >= b) ON l.k = r.k";
-        List<String> seen = interrupt(query);
+        interrupt(query);
 
         mode = "auto";
-        assertThatThrownBy(() -> append(query)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThat(sorted(part())).isEqualTo(seen);
-        mode = "always";
         append(query);
 
         assertThat(sorted(table())).isEqualTo(sorted(session().sql(query)));

@@ -31,7 +31,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.apache.commons.io.FileUtils;
@@ -42,7 +41,6 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
-import org.apache.spark.sql.catalyst.catalog.CreateTablePreEvent;
 import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -100,28 +98,26 @@ class InterruptedOverwriteTest {
     }
 
     @Test
-    void aDeadSaveAsTableLeavesAllOfItsRowsInTheOldTablesFolder(@TempDir Path folder) {
+    void aDeadSaveAsTableLeavesAllOfItsRowsInTheOldTablesFolder(@TempDir Path folder) throws IllegalAccessException {
         SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
         spark.sql(OLD)
                 .write()
                 .option("path", folder.toString())
                 .partitionBy("day")
                 .saveAsTable(table);
-        AtomicBoolean dies = new AtomicBoolean(true);
-        // A listener's exceptions are only logged, but not its errors.
-        spark.sharedState().externalCatalog().addListener(event -> {
-            if (event instanceof CreateTablePreEvent && dies.getAndSet(false)) {
-                throw new LinkageError("dead");
-            }
-        });
 
-        assertThatThrownBy(() -> spark.sql(JOIN)
-                        .write()
-                        .option("path", folder.toString())
-                        .mode("overwrite")
-                        .partitionBy("day")
-                        .saveAsTable(table))
-                .hasStackTraceContaining("dead");
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("createPartitions", () -> {
+                throw new LinkageError("dead");
+            });
+            assertThatThrownBy(() -> spark.sql(JOIN)
+                            .write()
+                            .option("path", folder.toString())
+                            .mode("overwrite")
+                            .partitionBy("day")
+                            .saveAsTable(table))
+                    .hasStackTraceContaining("dead");
+        }
 
         assertThat(rows()).isEqualTo(sessions.sparksRows(JOIN));
     }

@@ -89,11 +89,19 @@ class RefusedReplacementTest {
     void theNextWriteIsStillRefused() {
         assertOldTableOrNew(catchThrowable(() -> replaceTable(JOIN)));
 
-        assertThatThrownBy(() -> spark.sql(JOIN).write().json(path("out"))).hasMessageContaining("UNSUPPORTED_WRITE");
+        assertThatThrownBy(() -> spark.sql(JOIN)
+                        .write()
+                        .options(TestSessions.SPARKS_COMMIT)
+                        .parquet(path("out")))
+                .hasMessageContaining("UNSUPPORTED_WRITE");
     }
 
     private void replaceTable(String query) {
-        spark.sql(query).write().mode("overwrite").format("json").saveAsTable(table);
+        spark.sql(query)
+                .write()
+                .mode("overwrite")
+                .options(TestSessions.SPARKS_COMMIT)
+                .saveAsTable(table);
     }
 
     private void assertOldTableOrNew(Throwable refusal) {

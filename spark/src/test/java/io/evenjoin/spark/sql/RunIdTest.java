@@ -205,7 +205,7 @@ class RunIdTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"id, id AS ID; [BAD_OPTION] The write has two columns", "1 / (id - 1) AS v; [DIVIDE_BY_ZERO]"})
+            value = {"id, id AS ID; [COLUMN_ALREADY_EXISTS]", "1 / (id - 1) AS v; [DIVIDE_BY_ZERO]"})
     void anAppendThatSparkWouldFailWritesNothing(String columns, String error) throws IOException {
         Files.createDirectory(out);
         SparkSession spark = session("monday");
@@ -227,9 +227,18 @@ class RunIdTest {
         Function<SparkSession, Dataset<Row>> raised =
                 spark -> spark.read().parquet(out.toString()).selectExpr("a + 1 AS a", "day");
 
-        assertThatThrownBy(() -> write("monday", raised, "dynamic")).hasMessageContaining("[UNSUPPORTED_WRITE]");
-        assertThatThrownBy(() -> write("monday", raised.andThen(Dataset::localCheckpoint), "overwrite"))
-                .hasMessageContaining("[UNSUPPORTED_WRITE]");
+        Function<Dataset<Row>, Dataset<Row>> collected =
+                rows -> rows.sparkSession().createDataFrame(rows.collectAsList(), rows.schema());
+        for (var rows : List.of(raised, raised.andThen(Dataset::localCheckpoint), raised.andThen(collected))) {
+            assertThatThrownBy(() -> rows.apply(session("monday"))
+                            .write()
+                            .mode("overwrite")
+                            .options(TestSessions.SPARKS_COMMIT)
+                            .option("partitionOverwriteMode", "dynamic")
+                            .partitionBy("day")
+                            .parquet(out.toString()))
+                    .hasMessageContaining("[UNSUPPORTED_WRITE]");
+        }
         write("", raised, "dynamic");
 
         assertThat(session("").read().parquet(out.toString()).first().getLong(0))
@@ -244,6 +253,7 @@ class RunIdTest {
                 .localCheckpoint()
                 .write()
                 .mode("overwrite")
+                .options(TestSessions.SPARKS_COMMIT)
                 .option("path", out.toString())
                 .saveAsTable("replaced");
 

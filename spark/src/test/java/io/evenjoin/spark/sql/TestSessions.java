@@ -14,6 +14,9 @@ import org.apache.spark.sql.types.StructType;
 
 /** Creates sessions with the extension and default settings. Their tables l and r are skewed, and count as large. */
 final class TestSessions implements AutoCloseable {
+    /** Options that leave a Parquet write to Spark's writer and Spark's commit. */
+    static final Map<String, String> SPARKS_COMMIT = Map.of("parquet.summary.metadata.level", "COMMON_ONLY");
+
     private final SparkSession spark;
     private final Path folder;
     /** To infer a schema takes a job, and some tests make hundreds of sessions. */

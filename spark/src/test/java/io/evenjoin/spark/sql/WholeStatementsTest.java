@@ -287,7 +287,7 @@ class WholeStatementsTest {
     }
 
     @Test
-    void aSmallJoinHasOurCommitOnlyIfThatIsRequired() {
+    void aSmallJoinHasOurWriterOnlyIfOurCommitIsRequired() {
         spark.conf().set(Setting.MIN_PAIRS.key(), Long.MAX_VALUE);
         spark.conf().set(Setting.MIN_JOIN_BYTES.key(), 1 << 30);
 
@@ -304,14 +304,19 @@ class WholeStatementsTest {
         spark.conf().set(Setting.ON_WRITE_FALLBACK.key(), "fail");
         Path old = Files.writeString(Files.createDirectories(out).resolve("old"), "rows");
 
-        assertThatThrownBy(() -> spark.sql(GROUPS).write().mode("overwrite").csv(out.toString()))
-                .hasMessageContainingAll("UNSUPPORTED_WRITE", "not plain Parquet");
+        assertThatThrownBy(() -> spark.sql(GROUPS)
+                        .write()
+                        .mode("overwrite")
+                        .options(TestSessions.SPARKS_COMMIT)
+                        .parquet(out.toString()))
+                .hasMessageContainingAll("UNSUPPORTED_WRITE", "not atomic", "summaries");
         assertThatThrownBy(() -> spark.sql(GROUPS)
                         .observe("seen", max("n"))
                         .write()
                         .mode("overwrite")
-                        .parquet(out.toString()))
-                .hasMessageContainingAll("UNSUPPORTED_WRITE", "CollectMetrics");
+                        .parquet(Files.createSymbolicLink(out.resolveSibling("link"), out)
+                                .toString()))
+                .hasMessageContainingAll("UNSUPPORTED_WRITE", "CollectMetrics", "symbolic link");
 
         assertThat(old).exists();
         spark.range(3).write().mode("overwrite").csv(out.toString());

@@ -161,7 +161,7 @@ class WritePlanTest {
         String plan = lastPlan();
         cached.unpersist();
 
-        assertThat(plan).contains("not atomic", "not directly over the join");
+        assertThat(plan).contains("under evenjoin's commit", "not directly over the join");
     }
 
     @Test

@@ -90,7 +90,7 @@ class WriteTest {
         SparkLine.assumeAtLeast("4.0", "Adding text to the SQL tab");
         spark.sparkContext().listenerBus().waitUntilEmpty();
         assertThat(spark.sharedState().statusStore().executionsList().last().physicalPlanDescription())
-                .contains("EvenJoin", "not atomic", reason);
+                .contains("EvenJoin", "under evenjoin's commit", reason);
     }
 
     /** Spark's writer then misses the keys, where ours would write in the clear. */
@@ -126,8 +126,8 @@ class WriteTest {
     }
 
     /**
-     * Spark empties the folder before the write's last stage, and by then has shuffled the sides of its own joins. A
-     * codec leaves the write to Spark.
+     * Spark empties the folder before the write's last stage, and by then has shuffled the sides of its own joins. An
+     * option leaves the write to Spark.
      */
     @ParameterizedTest
     @ValueSource(
@@ -144,7 +144,7 @@ class WriteTest {
 
             spark.sql(query.formatted("own"))
                     .write()
-                    .options(sparkWrites ? Map.of("compression", "gzip") : Map.of())
+                    .options(sparkWrites ? TestSessions.SPARKS_COMMIT : Map.of())
                     .mode("overwrite")
                     .parquet(out.toString());
 
@@ -155,8 +155,8 @@ class WriteTest {
 
     /** The other side is estimated large, and comes out of its shuffle small or empty. */
     @ParameterizedTest
-    @CsvSource({"ANTI, 0, snappy", "FULL, 2000, snappy", "ANTI, 2000, gzip", "LEFT, 2000, gzip"})
-    void andMayStillIfAdaptiveExecutionFindsASideSmall(String type, int remainder, String compression) {
+    @CsvSource({"ANTI, 0, false", "FULL, 2000, false", "ANTI, 2000, true", "LEFT, 2000, true"})
+    void andMayStillIfAdaptiveExecutionFindsASideSmall(String type, int remainder, boolean sparkWrites) {
         spark.table("l").write().parquet(out.toString());
         written().createOrReplaceTempView("own");
         spark.conf().set(Setting.MODE.key(), "auto");
@@ -164,13 +164,12 @@ class WriteTest {
         spark.conf().set(Setting.MIN_PAIRS.key(), 1);
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         spark.conf().set("spark.sql.adaptive.autoBroadcastJoinThreshold", "1m");
-        boolean sparkWrites = compression.equals("gzip");
         String query = "SELECT %s * FROM %%s %s JOIN (SELECT DISTINCT k, b FROM r WHERE b %%%% 1000 = %d) s USING (k)"
                 .formatted(sparkWrites ? "/*+ EVENJOIN(s) */" : "", type, remainder);
 
         spark.sql(query.formatted("own"))
                 .write()
-                .options(sparkWrites ? Map.of("compression", compression) : Map.of())
+                .options(sparkWrites ? TestSessions.SPARKS_COMMIT : Map.of())
                 .mode("overwrite")
                 .parquet(out.toString());
 
@@ -327,7 +326,7 @@ class WriteTest {
                 FULL JOIN (SELECT * FROM r WHERE b % 1000 = 2000) USING (k)""");
 
         assertThatThrownBy(() -> failing.write()
-                        .option("compression", "gzip")
+                        .options(TestSessions.SPARKS_COMMIT)
                         .mode("overwrite")
                         .parquet(out.toString()))
                 .hasStackTraceContaining("bad");
@@ -346,7 +345,7 @@ class WriteTest {
                 JOIN r ON x.k = r.k JOIN r s ON s.k = r.k""");
 
         assertThatThrownBy(() -> failing.write()
-                        .option("compression", "gzip")
+                        .options(TestSessions.SPARKS_COMMIT)
                         .mode("overwrite")
                         .parquet(out.toString()))
                 .hasStackTraceContaining("bad");

@@ -115,6 +115,7 @@ public final class FolderOutput implements Output {
     /** Recovers from earlier jobs' crashes, then returns the job's existing result or starts a commit. */
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
+        FoldersAbove.restore(hadoop, path());
         try {
             new DeadJobCleaner(store).recover(name());
             Optional<ExistingOutput> existing = existingOutput();
@@ -132,6 +133,7 @@ public final class FolderOutput implements Output {
     /** A result that another overwrite has set aside still counts, since it comes back if that job fails. */
     @Override
     public Baseline baseline() {
+        FoldersAbove.restore(hadoop, path());
         return new SeenFiles(hadoop, path()).addTo(names());
     }
 
@@ -158,6 +160,7 @@ public final class FolderOutput implements Output {
 
     @Override
     public boolean recover() {
+        FoldersAbove.restore(hadoop, path());
         try {
             boolean missing = isMissingOrEmpty();
             if (missing) {

@@ -2,6 +2,7 @@ package io.evenjoin.storage.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.FoldersAbove;
 import io.evenjoin.storage.commit.MissingFileSearch;
 import io.evenjoin.storage.commit.MissingFiles;
 import io.evenjoin.storage.commit.WholeListing;
@@ -124,10 +125,10 @@ public final class AtomicCopy {
 
     /** Returns the number of bytes copied. */
     public long run() throws IOException {
-        if (!from.exists(source)) {
+        if (!exists(from, source)) {
             throw new EvenJoinException(ErrorCode.MISSING_INPUT, source + " does not exist.", "Check the path.");
         }
-        if (to.exists(target)) {
+        if (exists(to, target)) {
             throw new EvenJoinException(ErrorCode.OUTPUT_EXISTS, target + " already exists.", "Choose another path.");
         }
         Store parent = Store.at(target.getParent().toUri(), to::getConf);
@@ -152,6 +153,15 @@ public final class AtomicCopy {
             parent.delete(name);
             parent.delete(name + LEASE);
         }
+    }
+
+    /** A path may be missing only because an overwrite has set it aside, or a folder above it. */
+    private boolean exists(FileSystem files, Path path) throws IOException {
+        if (!files.exists(path)) {
+            FoldersAbove.restore(configuration, path);
+            MissingFiles.restoreIfAny(configuration, path);
+        }
+        return files.exists(path);
     }
 
     /** Removes what killed copies left. The rename keeps one that was only paused from publishing a part. */

@@ -1,18 +1,19 @@
-package io.evenjoin.spark.script
+package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.rows.JavaSerialized
+import io.evenjoin.spark.shim.TaskCounters
 import io.evenjoin.spark.write.PartitionText
 import io.evenjoin.storage.commit.{FileKind, StagingArea, StagingFolder}
 import io.evenjoin.storage.parquet.{DataFile, NewFile}
 import java.nio.file.NoSuchFileException
+import java.util.Locale
 import org.apache.hadoop.fs.{FSDataOutputStream, Path}
 import org.apache.hadoop.mapreduce.{JobContext, TaskAttemptContext}
 import org.apache.spark.TaskContext
 import org.apache.spark.internal.io.{FileNameSpec, HadoopMapReduceCommitProtocol}
 import org.apache.spark.internal.io.FileCommitProtocol.TaskCommitMessage
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.execution.datasources.{WriteJobStatsTracker, WriteTaskStats, WriteTaskStatsTracker}
+import org.apache.spark.sql.execution.datasources.{BasicWriteTaskStats, WriteJobStatsTracker, WriteTaskStats, WriteTaskStatsTracker}
 import org.apache.spark.sql.types.StructType
 import scala.collection.mutable
 
@@ -30,7 +31,7 @@ private final class StagingProtocol(staging: StagingArea, constantFolder: String
   override def setupJob(job: JobContext): Unit = ()
 
   override def commitJob(job: JobContext, tasks: Seq[TaskCommitMessage]): Unit =
-    winners = tasks.flatMap(_.obj.asInstanceOf[JavaSerialized[Array[DataFile]]].deserialize())
+    winners = tasks.flatMap(_.obj.asInstanceOf[Array[String]]).map(_.split(" ", 3)).map(file => new DataFile(file(2), file(0).toLong, file(1).toLong))
 
   override def abortJob(job: JobContext): Unit = ()
 
@@ -39,15 +40,20 @@ private final class StagingProtocol(staging: StagingArea, constantFolder: String
   override def newTaskTempFile(task: TaskAttemptContext, folder: Option[String], name: FileNameSpec): String =
     s"${StagingFileSystem.SCHEME}:/${TaskFiles.ofThisTask.add(folder.getOrElse(""), name.suffix)}"
 
-  override def commitTask(task: TaskAttemptContext): TaskCommitMessage =
-    new TaskCommitMessage(new JavaSerialized[Array[DataFile]](TaskFiles.ofThisTask.written.toArray))
+  override def commitTask(task: TaskAttemptContext): TaskCommitMessage = {
+    val files = TaskFiles.ofThisTask.written
+    TaskCounters.addOutput(TaskContext.get(), files.map(_.rows).sum, files.map(_.bytes).sum)
+    // Kryo may take only the classes that Spark has registered.
+    new TaskCommitMessage(files.map(file => s"${file.rows} ${file.bytes} ${file.name}").toArray)
+  }
 
   override def abortTask(task: TaskAttemptContext): Unit = ()
 }
 
 /** The files of one task attempt, by the names under which Spark's writer knows them. */
 private final class TaskFiles(staging: StagingArea, constantFolder: String) {
-  private val attempt = s"${TaskContext.getPartitionId()}-${TaskContext.get().taskAttemptId()}"
+  /** As in Spark, the names sort in the order of the rows. */
+  private val attempt = "%05d-%d".formatLocal(Locale.ROOT, TaskContext.getPartitionId(), TaskContext.get().taskAttemptId())
   private val files = mutable.LinkedHashMap.empty[String, File]
   private lazy val source = staging.filesOf(FileKind.PLAIN, attempt)
 
@@ -71,7 +77,7 @@ private final class TaskFiles(staging: StagingArea, constantFolder: String) {
     }
 
     private def createIn(shared: StagingFolder): NewFile =
-      try shared.create(FileKind.ANY_FORMAT.name(s"$attempt-$number-${shared.jobId}$suffix"))
+      try shared.create(FileKind.ANY_FORMAT.name(s"${FileKind.numbered(attempt, number)}-${shared.jobId}$suffix"))
       catch {
         case missing: NoSuchFileException if shared.isLocal =>
           throw new EvenJoinException(
@@ -122,10 +128,8 @@ private final class FileTracker(partitions: StructType, timeZone: String) extend
 
     override def closeFile(path: String): Unit = ()
 
-    override def getFinalStats(commitMillis: Long): WriteTaskStats = new NoStats
+    override def getFinalStats(commitMillis: Long): WriteTaskStats = BasicWriteTaskStats(Nil, 0, 0, 0)
   }
 
   override def processStats(tasks: Seq[WriteTaskStats], commitMillis: Long): Unit = ()
-
-  private final class NoStats extends WriteTaskStats
 }

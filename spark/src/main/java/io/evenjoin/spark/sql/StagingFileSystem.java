@@ -1,4 +1,4 @@
-package io.evenjoin.spark.script;
+package io.evenjoin.spark.sql;
 
 import java.io.IOException;
 import java.net.URI;

@@ -1,0 +1,61 @@
+package io.evenjoin.spark.sql
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.rerun.NewPlan
+import io.evenjoin.storage.commit.{FolderOutput, Manifest}
+import org.apache.hadoop.fs.Path
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.datasources.{WriteFiles, WriteFilesExec}
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
+import scala.util.control.NonFatal
+
+/**
+ * Runs a [[CommittedInsert]]. Spark puts adaptive execution under a command of this kind, so no stage runs before it is known
+ * that the write has yet to happen. The query is part of the statement's own plan, where listeners and `observe` find it.
+ */
+final case class CommittedInsertExec(@transient insert: CommittedInsert, child: SparkPlan) extends V2CommandExec with FileWriteExec {
+  override protected def run(): Seq[InternalRow] = {
+    val target = insert.target
+    val files = insert.files(session)
+    val attempts = new Attempts
+    val committed =
+      try DirectWrite.once(target)(files.runPlan(attempts.run, insert.baseline, DirectWrite.precondition(session, target)))
+      catch { case failure: EvenJoinException if attempts.failure.contains(failure.getCause) => throw failure.getCause }
+    postMetrics(committed.manifest)
+    target.afterCommit(session, committed.manifest)
+    if (!target.isOnObjectStore && !committed.alreadyThere) remove(committed.manifest)
+    Nil
+  }
+
+  /** It has no report, and other programs take every file of a folder of text, or every one that ends in .json, for rows. */
+  private def remove(manifest: Manifest): Unit = {
+    val (hadoop, folder) = (session.sessionState.newHadoopConfWithOptions(insert.write.options), insert.write.outputPath)
+    if (FolderOutput.of(hadoop, folder.toString).durableManifest.filter(_.jobId == manifest.jobId).isPresent) {
+      folder.getFileSystem(hadoop).delete(new Path(folder, Manifest.FILE_NAME), false): Unit
+    }
+  }
+
+  /** A plan remembers the failure of a stage, so each further attempt has a new one. */
+  private final class Attempts {
+    /** Spark's own error, which reaches the user as it would without us. */
+    @volatile var failure: Option[Throwable] = None
+
+    def run(write: SparkPlan => Unit): Unit =
+      try write(asPlanned(if (failure.isEmpty) child else NewPlan.adaptive(session, insert.rows)))
+      catch {
+        case NonFatal(thrown) =>
+          failure = Some(thrown)
+          if (WrittenRows.mayRunAgain(insert.rows.children.head)) throw thrown
+          throw new EvenJoinException(ErrorCode.BAD_QUERY, "The query has failed, and may have effects besides its rows.", "Run it again.", thrown)
+      }
+  }
+
+  /** Tells Spark's writer that the optimizer has sorted the rows. Another sort would lose the order that the query asks for. */
+  private def asPlanned(rows: SparkPlan): SparkPlan = insert.write.query match {
+    case files: WriteFiles => WriteFilesExec(rows, files.fileFormat, files.partitionColumns, files.bucketSpec, files.options, files.staticPartitions)
+    case _ => rows
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): CommittedInsertExec = copy(child = newChild)
+}

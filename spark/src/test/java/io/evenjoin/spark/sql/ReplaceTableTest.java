@@ -1,0 +1,162 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code saveAsTable} over a table has the guards of any other overwrite. */
+class ReplaceTableTest {
+    private static final String FROM = " FROM l JOIN r ON a = b";
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private static volatile CountDownLatch running;
+    private static volatile CountDownLatch released;
+
+    private final SparkSession spark = sessions.newSession();
+    private final String table = "t" + UUID.randomUUID().toString().replace("-", "");
+
+    @TempDir
+    private Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @BeforeEach
+    void requireACommand() {
+        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"price, false", "cost, false", "price, true"})
+    void aRowThatIsInsertedMeanwhileStays(String column, boolean moves) throws InterruptedException {
+        save("SELECT 1L price, 1L day", false).saveAsTable(table);
+        running = new CountDownLatch(1);
+        released = new CountDownLatch(1);
+        spark.udf().register("held", (UDF1<Long, Long>) ReplaceTableTest::held, DataTypes.LongType);
+        CompletableFuture<Void> overwrite = CompletableFuture.runAsync(
+                () -> save("SELECT held(a + b) " + column + ", day" + FROM + " WHERE a = 7", moves)
+                        .saveAsTable(table));
+        running.await();
+        sessions.newSession().sql("INSERT INTO " + table + " VALUES (2, 2)");
+        released.countDown();
+        assertThatThrownBy(overwrite::join).hasMessageContaining("OUTPUT_EXISTS");
+        assertThat(sorted(sessions.newSession().table(table))).containsExactly("[1,1]", "[2,2]");
+        assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table))).contains("[Type,MANAGED,]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"price", "cost"})
+    void aReaderGetsAllPartitionsBeforeTheCatalogHasThem(String column) throws IllegalAccessException {
+        save("SELECT 1L price, 1L day", false).saveAsTable(table);
+        long[] seen = {-1};
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst(
+                    "createPartitions",
+                    () -> seen[0] = CompletableFuture.supplyAsync(
+                                    () -> sessions.newSession().table(table).count())
+                            .join());
+            save("SELECT a " + column + ", day" + FROM, false).saveAsTable(table);
+        }
+        assertThat(seen[0]).isEqualTo(2000);
+        assertThat(sorted(spark.sql("SHOW PARTITIONS " + table))).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCrashLeavesNoNewRowsUnderTheOldColumnsAndTheRerunSucceeds(boolean isExternal) throws IllegalAccessException {
+        save("SELECT 1L price, 1L day", isExternal).saveAsTable(table);
+        crashBeforeTheNewDefinition(isExternal);
+        SparkSession reader = sessions.newSession();
+        assertThat(reader.catalog().tableExists(table) ? sorted(reader.table(table)) : List.<String>of())
+                .isSubsetOf("[1,1]");
+        save("SELECT a cost, day" + FROM, isExternal).saveAsTable(table);
+        assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows("SELECT a, day" + FROM));
+        assertThat(spark.sql("SHOW TABLES LIKE 'evenjoin*" + table + "'").isEmpty())
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FROM, " FROM l"})
+    void aRetryDoesNotSaveAgain(String from) {
+        Set<Set<String>> files = new HashSet<>();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            SparkSession run = sessions.newSession();
+            run.conf().set(Setting.RUN_ID.key(), "monday");
+            run.sql("SELECT a" + from).write().mode("overwrite").saveAsTable(table);
+            files.add(Set.of(run.table(table).inputFiles()));
+        }
+        assertThat(files).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2001", "false, 2000"})
+    void asInSparkOnlyAnExternalTableKeepsOtherPartitionsInTheDynamicMode(boolean isExternal, long rows) {
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        for (String mode : List.of("never", "auto")) {
+            spark.conf().set(Setting.MODE.key(), mode);
+            save("SELECT 1L a, 9L day", isExternal).saveAsTable(table);
+            save("SELECT a, day" + FROM, isExternal).saveAsTable(table);
+            assertThat(spark.table(table).count()).as(mode).isEqualTo(rows);
+        }
+    }
+
+    private void crashBeforeTheNewDefinition(boolean isExternal) throws IllegalAccessException {
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst(
+                    (method, arguments) -> (method.equals("dropTable") && arguments[1].equals(table))
+                            || (method.equals("createTable")
+                                    && ((CatalogTable) arguments[0])
+                                            .identifier()
+                                            .table()
+                                            .equals(table)),
+                    () -> {
+                        throw new IllegalStateException("the driver dies");
+                    });
+            assertThatThrownBy(
+                            () -> save("SELECT a cost, day" + FROM, isExternal).saveAsTable(table))
+                    .hasMessageContaining("the driver dies");
+        }
+    }
+
+    private DataFrameWriter<Row> save(String query, boolean isExternal) {
+        return spark.sql(query)
+                .write()
+                .options(isExternal ? Map.of("path", folder.resolve(table).toString()) : Map.of())
+                .partitionBy("day")
+                .mode("overwrite");
+    }
+
+    private static Long held(Long value) throws InterruptedException {
+        running.countDown();
+        released.await();
+        return value;
+    }
+}
