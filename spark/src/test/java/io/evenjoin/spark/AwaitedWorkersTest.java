@@ -98,7 +98,7 @@ class AwaitedWorkersTest {
     @BeforeEach
     void reset() throws InterruptedException {
         spark.sparkContext().requestTotalExecutors(WORKERS, 0, Map$.MODULE$.empty());
-        cluster.awaitLiveExecutors(WORKERS);
+        cluster.awaitExecutors(WORKERS);
         spark.conf().set(Setting.ACCEPT_UNEVEN_LOAD.key(), false);
         spark.conf().unset(Setting.MIN_WORKERS.key());
         spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 3600);
@@ -256,7 +256,7 @@ class AwaitedWorkersTest {
         Expressions.list(spark.sparkContext().getExecutorIds()).stream()
                 .skip(1)
                 .forEach(spark.sparkContext()::killAndReplaceExecutor);
-        cluster.awaitLiveExecutors(1);
+        cluster.awaitExecutors(1);
     }
 
     /** Returns once the join has declined tasks for several seconds, or has ended. */

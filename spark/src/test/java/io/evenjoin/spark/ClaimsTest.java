@@ -90,7 +90,7 @@ class ClaimsTest {
 
     @BeforeEach
     void awaitExecutors() throws InterruptedException {
-        cluster.awaitLiveExecutors(WORKERS);
+        cluster.awaitExecutors(WORKERS);
     }
 
     @Test

@@ -73,15 +73,8 @@ public final class LocalCluster implements AutoCloseable {
                         Option.empty()));
     }
 
-    public void awaitExecutors(int count) throws InterruptedException {
-        while (spark.sparkContext().getExecutorIds().size() != count
-                || spark.sparkContext().getExecutorMemoryStatus().size() != count + 1) {
-            Thread.sleep(100);
-        }
-    }
-
     /** Ignores the block managers of dead executors. Spark may keep one for good if its executor is killed just after it started. */
-    public void awaitLiveExecutors(int count) throws InterruptedException {
+    public void awaitExecutors(int count) throws InterruptedException {
         while (!hasLiveExecutors(count)) {
             Thread.sleep(100);
         }

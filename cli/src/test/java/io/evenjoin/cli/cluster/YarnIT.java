@@ -36,10 +36,15 @@ class YarnIT {
         site.shell("-put", tables.folder(), "/user/analyst/tables");
     }
 
+    /** Each node first downloads over 200 jars, one by one. On a busy machine that outlasts the job's wait for workers, so Spark's start awaits them. */
     @Test
     void joinsInClientModeAfterKinitWithNothingInstalledOnTheCluster() throws Exception {
         JsonNode summary = site.evenjoin(
-                        site.ticketOf("analyst"), joinInto("client"), "--queue=nightly", "--min-workers=2")
+                        site.ticketOf("analyst"),
+                        joinInto("client"),
+                        "--queue=nightly",
+                        "--min-workers=2",
+                        "--conf=spark.scheduler.maxRegisteredResourcesWaitingTime=5min")
                 .finish()
                 .succeeded();
 
