@@ -65,6 +65,23 @@ class ChangingClusterTest {
     }
 
     @Test
+    @KnownBug("K75")
+    void theRatioShowsThatOneExecutorOfFourHasDoneEverything() {
+        SimulatedCluster job = run(DEFAULT, 4, 4, (number, executor) -> executor.held(second -> number < 3));
+
+        assertThat(job.loadRatio()).isGreaterThan(2);
+    }
+
+    @Test
+    @KnownBug("K76")
+    void aBareMajorityKeepsTheBound() {
+        SimulatedCluster job =
+                run(DEFAULT, 21, 21, 28, (number, executor) -> executor.up(second -> number < 11 || second < 1));
+
+        assertThat(job.loadRatio()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void noCoreWaitsForWorkersThatAnotherJobHasTaken() {
         for (int from = 5; from < 80; from += 5) {
             int taken = from;

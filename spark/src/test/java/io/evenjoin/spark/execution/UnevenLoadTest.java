@@ -127,6 +127,21 @@ class UnevenLoadTest {
         assertThatMultipliedRowsAreSpread("k, tag, monotonically_increasing_id() id");
     }
 
+    @Test
+    @KnownBug("K74")
+    void aComputedColumnThatIsWideForOneKeyIsSpread() {
+        table("clicks", 1000, 2, "if(id < 16, 0, id) k");
+        table("impressions", 1000, 2, "id k");
+
+        write("SELECT k, if(k = 0, sequence(1, 100000 + k), NULL) wide FROM clicks FULL JOIN impressions USING (k)");
+
+        long most = most(task -> task.outputMetrics().bytesWritten());
+        long all = TASKS.stream()
+                .mapToLong(task -> task.outputMetrics().bytesWritten())
+                .sum();
+        assertThat(most).isLessThanOrEqualTo(2 * all / WORKERS);
+    }
+
     /** Four clicks of one key have 100,000 tags each. */
     private void assertThatMultipliedRowsAreSpread(String columns) {
         table("clicks", 1000, 2, "if(id < 4, 0, id) k", "if(id < 4, 0, 1) campaign");
