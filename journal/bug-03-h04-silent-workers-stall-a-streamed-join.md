@@ -9,6 +9,6 @@ The frozen workers also counted as available and had room, so no other could go 
 
 **Fix.** An attempt of a cancelled stage is no progress, and nor is one on an executor that is [silent or hangs](hung-tasks.md). The pool is told of those executors, and no task waits for them.
 
-**Test.** `StagePlacementTest.anAttemptWhoseKillIsNeverConfirmedHidesNoStall` and `noTaskWaitsForAMinorityThatIsStuck`.
+**Test.** `StagePlacementTest.anAttemptWhoseKillIsNeverConfirmedHidesNoStall` and `noTaskWaitsForAMinorityThatIsStuck`. On real processes the join now took 14 and 15 s with two frozen executors, as it does with one.
 
 **Cost.** None without faults.

@@ -21,6 +21,19 @@ Both stage loops call `StageRunner.passOverStuckWorkers`, which asks for those c
 The wait of 20 s keeps the documented 25 s for a hung disk. It is 15 times as long where half of the executors are late, since that is how the first tasks of any large stage look.
 It is also 15 times as long for Spark's operators, which may call a paid service or query a database, and which were never repeated before.
 
+## Measured
+
+Five executors of two cores, from SQL without the plugin, joined 2 million rows. A preloaded library blocked their writes from the start. Each figure is one run on a busy machine.
+Every result was exact, also after the hung tasks had woken. We did not time a calm job against 0.3.0.
+
+| what hangs | seconds | load ratio |
+| --- | --- | --- |
+| nothing, in the first job | 8 | 1.31 |
+| the result's disk on two machines, in a streamed join | 23 | 1.75 |
+| the same in a shuffled join | 4 | 1.59 |
+| the shuffle's disk on two machines | 30 | 1.68 |
+| the result's disk on all five, with `hangSeconds=1` | `TASKS_HUNG` after 197 | |
+
 ## What went wrong
 
 - **The third attempt never started.** We asked for a copy unless the task was in Spark's list of speculatable tasks. Spark leaves a launched task in that list, and takes it out only of a set that guards the list. `HungWorkersTest` timed out.
@@ -30,6 +43,7 @@ It is also 15 times as long for Spark's operators, which may call a paid service
 ## What is left
 
 - Spark's own stages outside a write, and the fetch of a broadcast, still wait for Spark's time-outs.
+- If no healthy worker can copy a unit within the bound, a stage of claims waits for the limit of a stall, which is 123 s.
 - An executor with free cores on a hung machine gets tasks in every stage, and each stage pays the wait again.
 - A copy of a task that does not claim units needs another host. Executors that share one address cannot stand in for each other.
 - The stages after the join get copies, but have no deadline. Map tasks under a remote shuffle service get no copies.
