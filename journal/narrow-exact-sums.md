@@ -14,6 +14,8 @@
 | Compute the sum in a second aggregate, and join the two. | It reads the input twice, and adds a join to the user's query. |
 | All of a set or none | Chosen. |
 
+At first a `collect_list` kept its sums Spark's too, and a join on them had 2 rows of 30. But Spark runs it in the object aggregate anyway, so an exact sum changes no order there.
+
 A subquery is optimized before its query, so its sums may be exact by the time that a comparison outside forbids it. The rule then gives them Spark's function back.
 
 ## Checkpoints of 0.3.0

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction, TypedImperativeAggregate}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, UNION, WINDOW}
@@ -69,8 +69,16 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     }
 
     private lazy val mustStay: Set[ExprId] =
-      uses.filter(use => use.operator.isStreaming || (use.operator.isInstanceOf[Aggregate] && TagPickedRows.picks(use.operator))).map(_.id).toSet ++
+      uses.filter(use => use.operator.isStreaming || wouldPickOtherRows(use.operator)).map(_.id).toSet ++
         tests.flatMap(equated).map(_.filterNot(_.foldable).map(value => sumsBehind(Seq(value)))).filter(_.exists(_.isEmpty)).flatten.flatten
+
+    /** Beside a function such as `collect_list`, Spark's operator is already the one that an exact sum needs. So is a window's. */
+    private def wouldPickOtherRows(operator: LogicalPlan): Boolean =
+      operator.isInstanceOf[Aggregate] && TagPickedRows.picks(operator) && !operator.expressions.exists(_.exists {
+        case call: AggregateExpression =>
+          !call.isDistinct && call.aggregateFunction.isInstanceOf[TypedImperativeAggregate[_]] && !call.aggregateFunction.isInstanceOf[ExactAggregate]
+        case _ => false
+      })
 
     private def equated(test: Expression): Seq[Seq[Expression]] = test match {
       case _: EqualTo | _: EqualNullSafe | _: In | _: ArrayContains => Seq(test.children)

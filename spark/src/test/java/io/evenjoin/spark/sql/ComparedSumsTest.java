@@ -179,6 +179,15 @@ class ComparedSumsTest {
         }
     }
 
+    /** Spark's operator for it is already the one that an exact sum needs. */
+    @Test
+    void noGroupIsLostBesideAList() {
+        String query =
+                "WITH c AS (SELECT k, sum(y) s, collect_list(y) f FROM t GROUP BY k) SELECT c.f FROM c JOIN c d USING (k, s)";
+
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+    }
+
     @Test
     @KnownBug("K10")
     void noGroupIsLostBesideAFunctionThatPicksRows() {

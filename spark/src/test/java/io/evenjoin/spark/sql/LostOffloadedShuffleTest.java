@@ -5,8 +5,10 @@ import static io.evenjoin.spark.LostOutputs.loseEveryOtherMapOutput;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.Callers;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
@@ -149,6 +151,16 @@ class LostOffloadedShuffleTest {
 
         cached.unpersist().cache();
         assertExact(spark.sql(join).collectAsList());
+    }
+
+    @Test
+    @KnownBug("K55")
+    void aJoinOverSuchACacheSurvivesTheLoss() {
+        configure(/* hasOwnManager= */ true, /* isAdaptive= */ false);
+        spark.sql(SALTED).cache().createOrReplaceTempView("cached");
+
+        assertThatCode(() -> spark.sql(JOIN.formatted("SELECT * FROM cached")).collectAsList())
+                .doesNotThrowAnyException();
     }
 
     private static void configure(boolean hasOwnManager, boolean isAdaptive) {

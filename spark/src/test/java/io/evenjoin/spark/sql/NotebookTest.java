@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.notebook.Notebook;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -30,6 +31,14 @@ class NotebookTest {
     void explainSaysThatItCannotRunASubqueryOfTheCondition() {
         assertThatThrownBy(() -> explain("SELECT * FROM l LEFT JOIN r ON l.k = r.k AND a > (SELECT avg(a) FROM l)"))
                 .hasMessageContaining("has a subquery");
+    }
+
+    @Test
+    @KnownBug("A15")
+    void explainOfCreateTableAsSaysWhoseWriteItIs() {
+        String create = "CREATE TABLE made USING parquet AS SELECT /*+ EVENJOIN */ a, b FROM l JOIN r ON l.k = r.k";
+
+        assertThat(TestSessions.explain(sessions.newSession(), create)).contains("EvenJoinWrite");
     }
 
     private static String explain(String query) {

@@ -42,6 +42,7 @@ class OtherExtensionsTest {
         stock = SparkLine.create(SparkSession.builder()
                 .master("local[2]")
                 .config("spark.log.level", "OFF")
+                .config("spark.rdd.compress", false)
                 .config("spark.sql.shuffle.partitions", 2)
                 .config("spark.sql.autoBroadcastJoinThreshold", -1)
                 .config(Setting.MODE.key(), "always"));
@@ -92,8 +93,7 @@ class OtherExtensionsTest {
                     .diskBlockManager()
                     .getFile(new RDDBlockId(cache, 0))
                     .toPath();
-            // Only the stream's header is left.
-            Files.write(block, Arrays.copyOf(Files.readAllBytes(block), 4));
+            Files.write(block, Arrays.copyOf(Files.readAllBytes(block), (int) Files.size(block) / 2));
 
             assertThatThrownBy(() -> side.join(spark.table("r"), "id")
                             .write()
