@@ -69,7 +69,7 @@ final class FolderTarget private (
     val record = new RunRecord(hadoop, root, id)
     val does = new RunWrite.Effect(
       write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun))
-    new RunWrite(record, RunStatement.attemptOf(spark, record), own.key, does)
+    new RunWrite(record, RunStatement.attemptOf(spark, id, root, record), own.key, does)
   }
 
   /** Whether an interrupted commit keeps the statement's digest. An overwrite on an object store simply runs again. */
@@ -155,6 +155,10 @@ final class FolderTarget private (
       .orElse(if (run.exists(_.resumes)) skipIfRecorded() else None)
       .orElse {
         if (choiceOnRerun != RerunPolicy.Choice.KEEP) requireWholeInput()
+        RefuseLaterInput.check(spark, query)
+        if (choiceOnRerun != RerunPolicy.Choice.KEEP && run.exists(_.runsAgainOnOtherInputs)) {
+          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query))
+        }
         None
       }
   }

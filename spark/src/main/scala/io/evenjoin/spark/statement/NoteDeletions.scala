@@ -50,7 +50,10 @@ object NoteDeletions extends SparkStrategy {
         def stored(column: String) = table.partitionColumnNames.find(spark.sessionState.conf.resolver(_, column)).getOrElse(column)
         val folders = partitions.map(_.map { case (column, value) => getPartitionPathString(stored(column), value) })
         def isDeleted(file: String) = folders.exists(_.forall(folder => s"/$file".contains(s"/$folder/")))
-        runId.foreach(new RunRecord(hadoop, root, _).noteDeletionOf(isDeleted(_)))
+        for (id <- runId) {
+          val record = new RunRecord(hadoop, root, id)
+          record.noteDeletionOf(RunStatement.attemptOf(spark, id, root, record), isDeleted(_))
+        }
         if (FolderOutput.supports(hadoop, root)) InPlaceOutput.noteDeletionOf(hadoop, root.toString, isDeleted(_))
       }
     } catch { case NonFatal(failure) => logInfo(s"Could not note that rows of $name are deleted", failure) }

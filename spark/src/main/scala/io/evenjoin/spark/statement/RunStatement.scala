@@ -5,6 +5,7 @@ import java.util.{UUID, WeakHashMap}
 import scala.collection.mutable
 
 import org.apache.commons.codec.digest.DigestUtils
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{SaveMode, SparkSession}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand
@@ -64,13 +65,20 @@ private[spark] object RunStatement {
   private val HexDigits = 32
   private val ThisDriver = UUID.randomUUID
 
-  private val Attempts = new WeakHashMap[SparkSession, mutable.Map[String, RunAttempt]]
+  private final case class Attempt(runId: String, target: Path, state: RunAttempt)
+
+  private val Attempts = new WeakHashMap[SparkSession, mutable.Map[String, Attempt]]
 
   /** Whether the record of an interrupted commit has this from a statement under a run id. */
   def isId(text: String): Boolean = text.startsWith(Prefix)
 
   /** Each session is one try. An application would not do, since a server runs a job and its retry in the same one. */
-  def attemptOf(spark: SparkSession, record: RunRecord): RunAttempt = synchronized {
-    Attempts.computeIfAbsent(spark, _ => mutable.Map.empty).getOrElseUpdate(record.toString, new RunAttempt)
+  def attemptOf(spark: SparkSession, runId: String, target: Path, record: RunRecord): RunAttempt = synchronized {
+    Attempts.computeIfAbsent(spark, _ => mutable.Map.empty).getOrElseUpdate(record.toString, Attempt(runId, target, new RunAttempt)).state
+  }
+
+  /** See [[RunAttempt.isBehindItsTarget]]. */
+  def targetsAhead(spark: SparkSession, runId: String): Seq[Path] = synchronized {
+    Option(Attempts.get(spark)).toList.flatMap(_.values).filter(known => known.runId == runId && known.state.isBehindItsTarget).map(_.target)
   }
 }

@@ -3,12 +3,15 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.S3Server;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -177,6 +180,45 @@ class ObjectStoreWriteTest {
             files.getConf().unset(PATIENCE);
         }
         assertThat(files.globStatus(out.suffix("/.evenjoin-overwrite-*"))).isEmpty();
+    }
+
+    /** The files and the record are those of an overwrite that has died while it deleted the old partition. */
+    @Test
+    void aReaderOfOnlyTheOldPartitionsDoesNotGetAPartOfThem() throws IOException {
+        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/half");
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        spark.range(4).write().parquet(out + "/day=9");
+        FileSystem files = out.getFileSystem(spark.sessionState().newHadoopConf());
+        String written = "day=1/part-00000-0-0-0123456789abcdef.parquet";
+        try (OutputStream record = files.create(out.suffix("/.evenjoin-overwrite-0123456789abcdef"))) {
+            record.write(("/\n" + written).getBytes(StandardCharsets.UTF_8));
+        }
+
+        files.getConf().set(PATIENCE, "100ms");
+        try {
+            assertThat(spark.read().parquet(out + "/day=9").count()).isEqualTo(4);
+            files.create(out.suffix("/" + written)).close();
+            assertThatThrownBy(() -> spark.read().parquet(out + "/day=9").count())
+                    .hasMessageContaining("[INCOMPLETE_INPUT]");
+        } finally {
+            files.getConf().unset(PATIENCE);
+        }
+    }
+
+    /** The record is that of a write that has died while it created the folder. */
+    @Test
+    @KnownBug("create-on-a-store")
+    void theModeIgnoreDoesNotTakeAPartForTheResult() throws IOException {
+        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/created");
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        FileSystem files = out.getFileSystem(spark.sessionState().newHadoopConf());
+        files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
+
+        Throwable failure = catchThrowable(
+                () -> spark.sql("SELECT a, b" + FROM).write().mode("ignore").parquet(out.toString()));
+
+        assertThat(failure != null || files.globStatus(out.suffix("/part-*")).length > 0)
+                .isTrue();
     }
 
     /** A task keeps four files open there, and uploads the others from its disk. */

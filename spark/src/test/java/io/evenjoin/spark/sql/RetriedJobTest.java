@@ -2,7 +2,9 @@ package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,6 +62,43 @@ class RetriedJobTest {
 
             assertThat(total()).isEqualTo(100);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soHasOneThatDropsItsDaysOneByOne(boolean insertsEach) {
+        String drop = "ALTER TABLE $t DROP IF EXISTS PARTITION (day = %d)";
+        String insert = "INSERT INTO $t PARTITION (day = %d)" + ROWS;
+        String[] job = insertsEach
+                ? new String[] {BY_DAY, drop.formatted(0), insert.formatted(0), drop.formatted(1), insert.formatted(1)}
+                : new String[] {
+                    BY_DAY,
+                    drop.formatted(0),
+                    drop.formatted(1),
+                    "INSERT INTO $t SELECT k, 2, k % 2 FROM (" + ROWS + ")"
+                };
+        run("monday", job);
+
+        run("monday", job);
+
+        assertThat(total()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, v", "false, v + 1"})
+    void aJobThatSwapsANewTableInIsNotAppliedTwice(boolean appends, String value) {
+        run("", CREATE, "INSERT INTO $t" + ROWS);
+        String[] job = {
+            appends ? "INSERT INTO $t" + ROWS : CREATE,
+            "CREATE TABLE $t_new USING parquet AS SELECT k, " + value + " AS v FROM $t",
+            "DROP TABLE $t",
+            "ALTER TABLE $t_new RENAME TO $t"
+        };
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(total()).isEqualTo(200);
     }
 
     @Test
@@ -172,6 +211,30 @@ class RetriedJobTest {
     }
 
     @Test
+    void aWriteThatRunsAgainDoesNotReadTheLaterRowsOfAScratchTable() {
+        run("", CREATE, CREATE.replace("$t", "$t_scratch"));
+        String[] job = {
+            "INSERT OVERWRITE $t_scratch" + ROWS,
+            "TRUNCATE TABLE $t",
+            copy("$t_scratch", "v", "$t"),
+            "INSERT OVERWRITE $t_scratch" + ROWS + " WHERE b < 7"
+        };
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "a later statement");
+
+        SparkSession retry = sessions.newSession();
+        retry.conf().set(Setting.RUN_ID.key(), "monday");
+        retry.sql(job[0].replace("$t", table));
+        assertThatThrownBy(() -> retry.table(table + "_scratch")
+                        .write()
+                        .format("noop")
+                        .mode("overwrite")
+                        .save())
+                .hasMessageContaining("a later statement");
+    }
+
+    @Test
     void aJobThatAppendsAndCompactsAddsItsRowsOnce() {
         run("", CREATE, CREATE.replace("$t", "$t_scratch"));
         for (int i = 0; i < 2; i++) {
@@ -187,6 +250,22 @@ class RetriedJobTest {
         run("", "CREATE TABLE $t_copy USING parquet AS SELECT * FROM $t", "INSERT OVERWRITE $t SELECT * FROM $t_copy");
 
         assertAsks("INSERT INTO $t" + ROWS);
+    }
+
+    @Test
+    void aJobThatRenamesItsResultOverItsInputAppliesItOnce() {
+        run("", "CREATE TABLE $t USING parquet AS" + ROWS);
+        String[] job = {
+            CREATE.replace("$t", "$t_new"),
+            copy("$t", "v + 1", "$t_new"),
+            "DROP TABLE $t",
+            "ALTER TABLE $t_new RENAME TO $t"
+        };
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(total()).isEqualTo(200);
     }
 
     @Test
@@ -216,6 +295,22 @@ class RetriedJobTest {
         assertThatThrownBy(() -> run("monday", CREATE, append + "b > -1")).hasMessageContaining("[AMBIGUOUS_RERUN]");
 
         assertThat(total()).isEqualTo(100);
+    }
+
+    /** A folder that is gone looks the same whether the job has deleted it or moved it. */
+    @Test
+    @KnownBug("moved-result")
+    void aJobThatMovesItsResultOverItsInputAppliesItOnce() throws IOException {
+        run("", CREATE + " LOCATION '$f/t'", "INSERT INTO $t" + ROWS);
+        for (int i = 0; i < 2; i++) {
+            if (catchThrowable(() -> run("monday", copy("$t", "v + 1 AS v", "DIRECTORY '$f/new' USING parquet")))
+                    == null) {
+                Files.move(folder.resolve("t"), folder.resolve("old" + i));
+                Files.move(folder.resolve("new"), folder.resolve("t"));
+            }
+        }
+
+        assertThat(total()).isEqualTo(200);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
 import io.evenjoin.storage.commit.Statement.Digest;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -156,8 +159,22 @@ final class CommitterAppend implements CommitterWrite {
      */
     private Action judge(FileStatus earlier, Digest own) throws IOException {
         Path path = earlier.getPath();
-        if (folder.arrived(CommitterFolder.jobOf(path), folder.read(path).orElse(List.of()))
-                .isEmpty()) {
+        String job = CommitterFolder.jobOf(path);
+        List<String> listed = folder.read(path).orElse(List.of());
+        Set<Path> arrived = Set.copyOf(folder.arrived(job, listed));
+        List<Path> incomplete = listed.stream()
+                .filter(name -> CommitterFolder.isFileOf(job, name))
+                .map(folder::pathOf)
+                .filter(file -> !arrived.contains(file))
+                .map(Path::getParent)
+                .distinct()
+                .toList();
+        for (Path partition : incomplete) {
+            if (mayBeRewritten(partition, earlier)) {
+                return overRewrite(partition, path);
+            }
+        }
+        if (arrived.isEmpty()) {
             return Action.REPLACE;
         }
         String[] parts = path.getName().split("-", -1);
@@ -165,6 +182,37 @@ final class CommitterAppend implements CommitterWrite {
         Interrupted run = new Interrupted(parts[parts.length - 2], "", "", at, path.getName(), false, true);
         RerunPolicy policy = output.statement().reruns();
         return policy.settle(policy.byPlan(own, run), run, output);
+    }
+
+    /** Whether it has files, and all are younger than the record. Those of interrupted appends show that it was not. */
+    private boolean mayBeRewritten(Path partition, FileStatus earlier) throws IOException {
+        List<FileStatus> files = folder.list(partition).stream()
+                .filter(file -> file.isFile() && MissingFileSearch.isVisible(file.getPath()))
+                .toList();
+        return !files.isEmpty()
+                && files.stream()
+                        .allMatch(file -> file.getModificationTime() > earlier.getModificationTime()
+                                && earlierRecords.stream()
+                                        .noneMatch(other -> CommitterFolder.isFileOf(
+                                                CommitterFolder.jobOf(other.getPath()),
+                                                file.getPath().getName())));
+    }
+
+    /** A missing file may never have arrived, or a compaction may have kept its rows, which no rerun could then delete. */
+    private Action overRewrite(Path partition, Path list) {
+        return switch (output.statement().reruns().choice()) {
+            case REPLACE -> Action.REPLACE;
+            case KEEP -> Action.KEEP;
+            case FAIL, COMPLETE ->
+                throw new EvenJoinException(
+                        ErrorCode.AMBIGUOUS_RERUN,
+                        "An append like this one was interrupted, and all files in " + partition
+                                + " were written since, so they " + "may hold its rows. " + list
+                                + " lists its files. This run has written nothing.",
+                        "If this is its rerun and nothing has compacted that folder, run it once with "
+                                + RerunPolicy.SETTING
+                                + " set to replace. After a compaction, append only the missing rows. For those, or a new load, set that to keep.");
+        };
     }
 
     private static IOException replaced() {

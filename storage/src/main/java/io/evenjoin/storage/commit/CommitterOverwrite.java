@@ -126,7 +126,8 @@ final class CommitterOverwrite implements CommitterWrite {
         if (progress == Progress.ADDING) {
             folder.delete(folder.arrived(jobId, names()));
         }
-        if (progress != Progress.DELETING) {
+        // Once old files are gone, the record must stay for a rerun that reads the folder.
+        if (progress == Progress.BEGUN || progress == Progress.ADDING) {
             end();
         }
         if (progress == Progress.ADDING && old.stream().anyMatch(this::isSuccessMarker)) {

@@ -1,13 +1,30 @@
 package io.evenjoin.storage.commit;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** One try of a run, such as a Spark session: the entries of one {@link RunRecord} that its statements account for. */
 public final class RunAttempt {
     private final Map<String, String> rowsById = new ConcurrentHashMap<>();
     private final Set<String> committingJobs = ConcurrentHashMap.newKeySet();
+
+    private final List<Predicate<String>> deletions = new ArrayList<>();
+    private volatile List<RunEntry> recorded = List.of();
+
+    /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
+    public boolean isBehindItsTarget() {
+        return recorded.stream().anyMatch(this::hasClaimed)
+                && !recorded.stream().allMatch(this::hasClaimed);
+    }
+
+    /** @param entries that of the skipped write, and all later ones */
+    void noteSkipBefore(List<RunEntry> entries) {
+        recorded = entries;
+    }
 
     /**
      * Notes that one of its statements has written the entry, or was skipped for it.
@@ -28,6 +45,20 @@ public final class RunAttempt {
 
     void forget(RunEntry entry) {
         rowsById.remove(entry.statement().id());
+        recorded = recorded.stream()
+                .filter(other -> !other.job().equals(entry.job()))
+                .toList();
+    }
+
+    /** Returns all that its statements have deleted so far. */
+    synchronized Predicate<String> noteDeletionOf(Predicate<String> isDeleted) {
+        deletions.add(isDeleted);
+        List<Predicate<String>> all = List.copyOf(deletions);
+        return file -> all.stream().anyMatch(deletion -> deletion.test(file));
+    }
+
+    synchronized boolean hasUsedItsTarget() {
+        return !deletions.isEmpty() || !rowsById.isEmpty();
     }
 
     void beginCommit(String job) {

@@ -5,7 +5,9 @@ import io.evenjoin.storage.store.Location;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether a statement under a run id has happened, from all that its run has written to the target.
@@ -109,6 +111,20 @@ record RunDecision(
                             + "complete, to skip it. If they must all be written again, delete "
                             + record.fileOf(entry)
                                     .orElse(Location.child(record.target().root(), entry.job())) + ".");
+        }
+    }
+
+    /** Throws unless the statement may write the rows of this entry again, whose files its run has dropped. */
+    void requireVacated(RunEntry entry) throws IOException {
+        Set<String> ofThisTry = entries.stream()
+                .filter(attempt::hasClaimed)
+                .flatMap(claimed -> claimed.files().stream())
+                .collect(Collectors.toSet());
+        Optional<String> other = record.target().otherFileWhere(entry, ofThisTry);
+        if (other.isPresent() && effect.choice() != Choice.KEEP) {
+            throw record.ambiguous(
+                    "and its files were dropped, but " + other.get() + " has come since and may hold its rows",
+                    "If the rows are there, leave the statement out. If they are not, " + WITH + "keep.");
         }
     }
 

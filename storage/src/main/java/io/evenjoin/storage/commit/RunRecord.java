@@ -27,6 +27,7 @@ import org.apache.hadoop.security.AccessControlException;
  *   .NAME.evenjoin-runs/_RUN/_JOB.begun     a {@link RunEntry}, written before its commit changes anything
  *                            _JOB.done      the same file, renamed once all its files are in place
  *                            _JOB.cleared   marker: the run itself was about to delete those files
+ *                            _deleted       marker: the run has dropped or truncated a part of the folder
  * </pre>
  *
  * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
@@ -37,6 +38,7 @@ public final class RunRecord {
     private static final String BEGUN = "begun";
     private static final String DONE = "done";
     private static final String CLEARED = "cleared";
+    private static final String DELETED = "_deleted";
     private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
 
     private final String runId;
@@ -78,18 +80,32 @@ public final class RunRecord {
      * Call it before a statement of the run deletes rows, as TRUNCATE does. A write that loses all its files in this way
      * runs again in a retry.
      *
-     * @param isDeleted gets the path of a file within the folder
+     * @param deletes gets the path of a file within the folder
      */
-    public void noteDeletionOf(Predicate<String> isDeleted) {
+    public void noteDeletionOf(RunAttempt attempt, Predicate<String> deletes) {
+        Predicate<String> isDeleted = attempt.noteDeletionOf(deletes);
         try {
+            if (!hasDeletion()) {
+                write(DELETED, new byte[0]);
+            }
             for (RunEntry entry : entries()) {
                 boolean isWithin = entry.files().stream().allMatch(isDeleted)
                         && (!entry.files().isEmpty()
                                 || entry.replaced().stream().allMatch(folder -> isDeleted.test(folder + "/")));
-                if (isWithin && !entry.isCleared()) {
-                    write(name(entry.job(), CLEARED), new byte[0]);
+                if (isWithin
+                        && (entry.files().isEmpty() || entry.files().stream().anyMatch(deletes))) {
+                    markCleared(entry);
                 }
             }
+        } catch (IOException e) {
+            throw StorageFailure.opening(this, e);
+        }
+    }
+
+    /** Whether an earlier try has deleted rows of the folder, and this one has neither got that far nor filled it again. */
+    public boolean wasEmptiedBefore(RunAttempt attempt) {
+        try {
+            return !attempt.hasUsedItsTarget() && hasDeletion();
         } catch (IOException e) {
             throw StorageFailure.opening(this, e);
         }
@@ -139,6 +155,12 @@ public final class RunRecord {
         }
     }
 
+    void markCleared(RunEntry entry) throws IOException {
+        if (holder(entry, CLEARED).isEmpty()) {
+            write(name(entry.job(), CLEARED), new byte[0]);
+        }
+    }
+
     void remove(RunEntry entry) throws IOException {
         for (String state : List.of(BEGUN, DONE, CLEARED)) {
             Optional<RunFolder> folder = holder(entry, state);
@@ -177,6 +199,10 @@ public final class RunRecord {
             }
         }
         return stored.map(entry -> entry.live(job, done.isPresent(), isCleared));
+    }
+
+    private boolean hasDeletion() throws IOException {
+        return namesIn(beside).contains(DELETED) || namesIn(inside).contains(DELETED);
     }
 
     private void write(String name, byte[] content) throws IOException {

@@ -56,6 +56,19 @@ record RunTarget(Configuration hadoop, Path root) {
         return !entry.replaced().isEmpty() && missingFiles(entry).isEmpty();
     }
 
+    /** A file in the folders that the entry has written or replaced, other than these. */
+    Optional<String> otherFileWhere(RunEntry entry, Set<String> known) throws IOException {
+        Set<String> folders = new HashSet<>(entry.replaced());
+        entry.files().forEach(file -> folders.add(file.substring(0, Math.max(0, file.lastIndexOf('/')))));
+        for (String folder : folders) {
+            Optional<String> other = firstFile(folder, name -> !known.contains(name));
+            if (other.isPresent()) {
+                return other;
+            }
+        }
+        return Optional.empty();
+    }
+
     /** See {@link RunEntry#witness}. */
     String witness() throws IOException {
         Optional<String> file = firstFile("", name -> true);
@@ -89,13 +102,14 @@ record RunTarget(Configuration hadoop, Path root) {
     /**
      * Waits until the job of an entry that is not done has ended or counts as dead, and then fences it.
      *
-     * @param isRival whether it runs the caller's own statement. An object store has no leases, and does not wait for that.
+     * @param waitsOnStore false for the earlier try of the caller's own statement. An object store has no leases, and a
+     *     retry takes that try for dead at once.
      */
-    void outlast(RunEntry entry, RunRecord record, boolean isRival) throws IOException {
+    void outlast(RunEntry entry, RunRecord record, boolean waitsOnStore) throws IOException {
         if (isOnObjectStore()) {
             Optional<Path> file = record.fileOf(entry);
             for (FileStatus open : file.isPresent() ? folder().list(file.get()) : List.<FileStatus>of()) {
-                if (isRival || !folder().awaitEnd(open)) {
+                if (!waitsOnStore || !folder().awaitEnd(open)) {
                     folder().fence(entry.job());
                 }
             }
@@ -112,6 +126,19 @@ record RunTarget(Configuration hadoop, Path root) {
                         "Another user's job with the same run id is stuck in its commit to " + root + ".",
                         "Let it finish. If it has died, that user must write here first.");
             }
+        }
+    }
+
+    /** Takes the last steps of a job whose files are all in place. It does no harm if that job is still alive. */
+    void endCommitOnObjectStore(RunEntry entry) throws IOException {
+        CommitterFolder folder = folder();
+        List<Path> records = folder.records(CommitterAppend.RECORD, CommitterOverwrite.RECORD).stream()
+                .map(FileStatus::getPath)
+                .filter(record -> CommitterFolder.jobOf(record).equals(entry.job()))
+                .toList();
+        folder.delete(records);
+        if (!records.isEmpty() && !folder.isBeingReplaced()) {
+            folder.write(folder.pathOf(StagedResult.SUCCESS_MARKER), List.of());
         }
     }
 

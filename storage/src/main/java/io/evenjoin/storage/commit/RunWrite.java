@@ -52,6 +52,8 @@ public final class RunWrite {
 
     /** The entries on which the last decision rests. */
     private List<RunEntry> seen = List.of();
+    /** The other entries that it has found: those whose files the run itself, or the folder's removal, has dropped. */
+    private final List<RunEntry> dropped = new ArrayList<>();
     /** Those that stand for nothing once this statement has committed, unless their commit is still interrupted. */
     private final List<RunEntry> superseded = new ArrayList<>();
 
@@ -74,6 +76,13 @@ public final class RunWrite {
     /** Whether the last decision has found an interrupted commit of this statement, for the caller to finish. */
     public boolean resumes() {
         return resumed.isPresent();
+    }
+
+    /** Whether the last decision lets it write dropped rows again, although its inputs have other files by now. */
+    public boolean runsAgainOnOtherInputs() {
+        return droppedRun()
+                .filter(entry -> !entry.statement().inputs().equals(key.inputs()))
+                .isPresent();
     }
 
     /** Whether a statement with this id is known to be of the same run. */
@@ -126,10 +135,14 @@ public final class RunWrite {
                 .filter(entry -> entry.files().equals(own.files()))
                 .findFirst()
                 .orElse(own);
-        if (!written.isDone()) {
-            record.markDone(written);
-        }
+        // Another thread of this try must not find the entry done and unclaimed.
         attempt.claim(written, effect.rows());
+        try {
+            record.markDone(written);
+        } catch (IOException | RuntimeException e) {
+            attempt.forget(written);
+            throw e;
+        }
         begun = begun.filter(entry -> !entry.equals(written));
         superseded.remove(written);
     }
@@ -144,12 +157,15 @@ public final class RunWrite {
             begun = Optional.of(entry);
             record.add(entry);
             if (record.entries().stream()
-                    .allMatch(other -> other.equals(entry) || seen.contains(other) || isAlongside(other))) {
+                    .allMatch(other -> other.equals(entry)
+                            || seen.contains(other)
+                            || dropped.stream().anyMatch(known -> known.job().equals(other.job()))
+                            || isAlongside(other))) {
                 return;
             }
             withdraw();
             Polling.pauseAtRandom();
-            if (earlierRun().isPresent()) {
+            if (earlierRun(true).isPresent()) {
                 throw new EvenJoinException(
                         ErrorCode.OUTPUT_EXISTS,
                         "Another driver with the same run id has begun its commit to " + target.root()
@@ -195,11 +211,23 @@ public final class RunWrite {
     }
 
     private Optional<RunEntry> committedRun() throws IOException {
-        Optional<RunEntry> earlier = earlierRun();
+        Optional<RunEntry> earlier = earlierRun(false);
         resumed = Optional.empty();
         superseded.clear();
+        if (earlier.isEmpty() && droppedRun().isPresent()) {
+            decision().requireVacated(droppedRun().get());
+            superseded.add(droppedRun().get());
+            attempt.forget(droppedRun().get());
+            return earlier;
+        }
         if (earlier.isEmpty()) {
             decision().requireNoRepeat(effect.replaced().apply(List.of()));
+            for (RunEntry entry : dropped) {
+                // It may be this statement under another plan.
+                if (!attempt.hasClaimed(entry)) {
+                    decision().requireVacated(entry);
+                }
+            }
             decision().repeatedOverwrite().ifPresent(superseded::add);
             for (RunEntry entry : seen) {
                 if (!entry.isDone() && target.isInterrupted(entry)) {
@@ -209,41 +237,37 @@ public final class RunWrite {
             return earlier;
         }
         RunEntry entry = earlier.get();
-        if (target.isInterrupted(entry) || (!entry.isDone() && effect.choice() == Choice.KEEP)) {
-            if (entry.isDone() && target.isOnObjectStore()) {
-                // There the statement runs again, and deletes the entry's files.
-                requireNoneMissing(entry);
-            }
+        if (entry.isDone() && target.isOnObjectStore()) {
+            target.endCommitOnObjectStore(entry);
+        } else if (target.isInterrupted(entry) || (!entry.isDone() && effect.choice() == Choice.KEEP)) {
             resumed = earlier;
             superseded.add(entry);
             return Optional.empty();
         }
         decision().requireStanding(entry);
         attempt.claim(entry, effect.rows());
+        attempt.noteSkipBefore(List.copyOf(seen.subList(seen.indexOf(entry), seen.size())));
         return earlier;
     }
 
-    private void requireNoneMissing(RunEntry entry) throws IOException {
-        List<String> gone = target.missingFiles(entry);
-        if (!gone.isEmpty() && effect.choice() != Choice.REPLACE) {
-            throw record.ambiguous(
-                    "but its file " + gone.get(0) + " has since been removed",
-                    "If the rows are there, as after a compaction, leave the statement out. If they are not, run it once with "
-                            + RerunPolicy.SETTING + " set to replace.");
-        }
-    }
-
-    private Optional<RunEntry> earlierRun() throws IOException {
+    /** @param waitsForRivals see {@link RunTarget#outlast} */
+    private Optional<RunEntry> earlierRun(boolean waitsForRivals) throws IOException {
         List<RunEntry> entries = new ArrayList<>(target.entriesOfVersion03(key.shape()));
-        for (RunEntry entry : fencedEntries()) {
+        dropped.clear();
+        for (RunEntry entry : fencedEntries(waitsForRivals)) {
             settle(entry).ifPresent(entries::add);
         }
         seen = entries;
-        return decision().earlierRun();
+        boolean isDropped = droppedRun().isPresent() && seen.stream().noneMatch(entry -> key.isSame(entry.statement()));
+        return isDropped ? Optional.empty() : decision().earlierRun();
+    }
+
+    private Optional<RunEntry> droppedRun() {
+        return dropped.stream().filter(entry -> key.isSame(entry.statement())).findFirst();
     }
 
     /** The entries, once none of their jobs can change the target any more. */
-    private List<RunEntry> fencedEntries() throws IOException {
+    private List<RunEntry> fencedEntries(boolean waitsForRivals) throws IOException {
         List<String> fenced = new ArrayList<>();
         while (true) {
             List<RunEntry> entries = record.entries().stream()
@@ -256,31 +280,35 @@ public final class RunWrite {
                 return entries;
             }
             for (RunEntry entry : open) {
-                target.outlast(entry, record, key.isSame(entry.statement()));
+                target.outlast(entry, record, waitsForRivals || !key.isSame(entry.statement()));
                 fenced.add(entry.job());
             }
         }
     }
 
-    /** Brings an entry up to date. Removes it if its commit never happened, or the folder or the run itself has dropped its rows. */
+    /** Brings an entry up to date. Empty if its commit never happened, or if it belongs among the {@link #dropped} ones. */
     private Optional<RunEntry> settle(RunEntry entry) throws IOException {
-        boolean isVoid = target.isMissing();
-        if (!isVoid && (entry.isCleared() || !entry.isDone())) {
-            int missing = target.missingFiles(entry).size();
-            boolean isOver = !entry.isDone() && !target.isInterrupted(entry);
-            isVoid = missing == entry.files().size()
-                    && (entry.isCleared() || (isOver && target.cannotHoldRowsOf(entry)));
-            if (!isVoid && isOver && missing == 0) {
-                target.force();
-                record.markDone(entry);
-                return Optional.of(entry.done());
-            }
+        boolean isMissing = target.isMissing();
+        if (!isMissing && entry.isDone() && !entry.isCleared()) {
+            return Optional.of(entry);
         }
-        if (isVoid) {
+        int missing = target.missingFiles(entry).size();
+        boolean isOver = !entry.isDone() && (isMissing || !target.isInterrupted(entry));
+        if (missing == entry.files().size() && isOver && target.cannotHoldRowsOf(entry)) {
             record.remove(entry);
-            attempt.forget(entry);
+            return Optional.empty();
         }
-        return isVoid ? Optional.empty() : Optional.of(entry);
+        if (missing == entry.files().size() && (isMissing || entry.isCleared())) {
+            record.markCleared(entry);
+            dropped.add(entry);
+            return Optional.empty();
+        }
+        if (missing == 0 && isOver) {
+            target.force();
+            record.markDone(entry);
+            return Optional.of(entry.done());
+        }
+        return Optional.of(entry);
     }
 
     /** Whether it is that of another statement which this try is committing just now, in another thread. */

@@ -8,6 +8,7 @@ import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,17 +18,24 @@ import org.apache.hadoop.fs.Path;
 
 /** A commit of many steps whose record is still there, as a reader sees it. Its job may be alive or dead. */
 sealed interface UnfinishedCommit {
-    /** The commits of these jobs that have their records in the folder. For most folders it costs one listing. */
-    static List<UnfinishedCommit> in(Configuration hadoop, Path root, Set<String> jobIds) throws IOException {
+    /**
+     * The commits that have their records in the folder, and are of these jobs or may have deleted files in these places.
+     * For most folders it costs one listing.
+     */
+    static List<UnfinishedCommit> in(Configuration hadoop, Path root, Set<String> jobIds, Set<Path> places)
+            throws IOException {
         CommitterFolder folder = new CommitterFolder(root.getFileSystem(hadoop), root);
         List<UnfinishedCommit> found = new ArrayList<>();
         boolean hasJobFolders = false;
         for (FileStatus entry : folder.list(root)) {
             String name = entry.getPath().getName();
             hasJobFolders |= JobFolder.belongsToAnInPlaceCommit(name);
-            if ((name.startsWith(CommitterAppend.RECORD) || name.startsWith(CommitterOverwrite.RECORD))
-                    && jobIds.contains(CommitterFolder.jobOf(entry.getPath()))) {
-                folder.read(entry.getPath()).ifPresent(lines -> found.add(new OnStore(folder, entry, lines)));
+            boolean isListed = jobIds.contains(CommitterFolder.jobOf(entry.getPath()));
+            if ((name.startsWith(CommitterAppend.RECORD) && isListed) || name.startsWith(CommitterOverwrite.RECORD)) {
+                Optional<OnStore> commit = folder.read(entry.getPath()).map(lines -> new OnStore(folder, entry, lines));
+                if (commit.isPresent() && (isListed || commit.get().mayHaveDeletedIn(places))) {
+                    found.add(commit.get());
+                }
             }
         }
         if (hasJobFolders && FolderOutput.supports(hadoop, root)) {
@@ -127,10 +135,7 @@ sealed interface UnfinishedCommit {
         @Override
         public boolean isHalfDone(Set<Path> listed) throws IOException {
             Set<Path> own = Set.copyOf(files());
-            Set<Path> replaced = lines.stream()
-                    .filter(line -> line.startsWith("/"))
-                    .map(line -> folder.pathOf(line.substring(1)))
-                    .collect(toSet());
+            Set<Path> replaced = replaced();
             for (Path file : listed) {
                 for (Path parent = file; parent != null && !own.contains(file); parent = parent.getParent()) {
                     if (replaced.contains(parent)) {
@@ -149,6 +154,24 @@ sealed interface UnfinishedCommit {
         @Override
         public boolean awaitEnd() throws IOException {
             return folder.awaitEnd(record);
+        }
+
+        /** An overwrite deletes nothing before all its files have arrived. */
+        boolean mayHaveDeletedIn(Set<Path> places) throws IOException {
+            Set<Path> replaced = replaced();
+            if (Collections.disjoint(replaced, places)
+                    && Collections.disjoint(replaced, WholeListing.foldersAbove(places))
+                    && Collections.disjoint(places, WholeListing.foldersAbove(replaced))) {
+                return false;
+            }
+            return folder.arrived(CommitterFolder.jobOf(list()), lines).size() == files().size();
+        }
+
+        private Set<Path> replaced() {
+            return lines.stream()
+                    .filter(line -> line.startsWith("/"))
+                    .map(line -> folder.pathOf(line.substring(1)))
+                    .collect(toSet());
         }
     }
 }

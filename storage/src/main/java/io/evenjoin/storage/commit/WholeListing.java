@@ -106,6 +106,9 @@ public final class WholeListing {
     private final Set<Path> outputs = new HashSet<>();
 
     private final Set<Path> aboveOurFiles = new HashSet<>();
+    /** There an overwrite deletes files one by one, also in partitions that get none of its own. */
+    private final Set<Path> partitionsOnStores;
+
     private final Set<Path> filledFolders;
     private final Set<Path> flatFolders;
 
@@ -131,6 +134,12 @@ public final class WholeListing {
         for (Path folder : List.copyOf(outputs)) {
             linkedPartition(folder).ifPresent(partition -> addUpToTable(partition.getParent(), outputs));
         }
+        this.partitionsOnStores = listing.roots().stream()
+                .filter(root -> isPartition(root)
+                        && !listing.files().contains(root)
+                        && !String.valueOf(root.toUri().getScheme()).matches("file|hdfs|null"))
+                .collect(toSet());
+        partitionsOnStores.forEach(partition -> addUpToTable(partition.getParent(), outputs));
     }
 
     static Set<Path> foldersAbove(Set<Path> paths) {
@@ -181,7 +190,7 @@ public final class WholeListing {
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
             requireFilesAmongRoots(first, listing);
             WholeListing check = new WholeListing(hadoop, listing, reader.hasGlobs());
-            if (check.jobIds.isEmpty() && check.rootsToLookAt().isEmpty()) {
+            if (check.outputs.isEmpty() && check.rootsToLookAt().isEmpty()) {
                 return Optional.empty();
             }
             Optional<UnfinishedCommit> partial = check.partialCommit(reader);
@@ -268,7 +277,7 @@ public final class WholeListing {
 
     private List<UnfinishedCommit> unfinishedIn(Path folder) {
         try {
-            return UnfinishedCommit.in(hadoop, folder, jobIds);
+            return UnfinishedCommit.in(hadoop, folder, jobIds, partitionsOnStores);
         } catch (IOException | RuntimeException failure) {
             return nothingSeen(folder, failure);
         }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -117,6 +119,38 @@ class CommitterCommitTest {
 
             assertThat(visible()).isEqualTo(expected);
         }
+    }
+
+    /** A rerun that reads the folder asks only if it finds the record. */
+    @Test
+    void anOverwriteThatFailsAfterItsLastDeletionKeepsItsRecord() throws IOException {
+        Statement overwrite = new Statement(files -> List.of(""), folders -> Optional.empty(), Optional.of(files -> {
+            throw new IllegalStateException("The catalog is down");
+        }));
+
+        assertThat(failsAfter(Integer.MAX_VALUE, overwrite)).hasMessageContaining("[COMMIT_UNKNOWN]");
+
+        assertThat(out.toFile().list()).anyMatch(name -> name.startsWith(CommitterOverwrite.RECORD));
+    }
+
+    @Test
+    void aRerunAfterACompactionAsks() throws IOException {
+        int changes = 0;
+        while (failsAfter(changes, appending("same")) != null && visible().size() < OLD.size() + NEW.size()) {
+            changes++;
+        }
+        try (Stream<java.nio.file.Path> all = Files.walk(out, 2)) {
+            for (java.nio.file.Path file :
+                    all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                Files.setLastModifiedTime(
+                        Files.move(file, file.resolveSibling(UUID.randomUUID() + ".parquet")),
+                        FileTime.from(Instant.now().plusSeconds(60)));
+            }
+        }
+
+        assertThat(catchThrowable(() -> commit(appending("same"), NEW))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(visible()).hasSize(OLD.size() + NEW.size());
     }
 
     /** The other files are with the committer, so nothing shows whether the next run repeats the rows that have arrived. */

@@ -90,11 +90,12 @@ final class RandomRuns {
         }
 
         // A load into partitions that an overwrite has half replaced leaves no order in which both ran once.
+        // In a bucket, one into a partition that an append has yet to reach looks like a compaction.
         boolean mayAsk = meanwhile == Meanwhile.COMPACTION
                 || meanwhile == Meanwhile.NEW_PLANS
                 || (meanwhile == Meanwhile.ANOTHER_LOAD
                         && finished < program.size()
-                        && program.get(finished).kind == Kind.PARTITIONS);
+                        && program.get(finished).kind == (isBucket ? Kind.APPEND : Kind.PARTITIONS));
         RunAttempt retry = new RunAttempt();
         for (Write write : program) {
             List<String> before = rows();

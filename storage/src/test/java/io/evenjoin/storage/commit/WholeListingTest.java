@@ -135,7 +135,8 @@ class WholeListingTest {
 
         TableFiles.list(
                 client(requests::add), PausingBucket.path(out.resolve("day=1")).toString());
-        assertThat(requests).hasSize(1);
+        // The second is of the table's folder, where an overwrite that deletes this partition has its record.
+        assertThat(requests).hasSize(2);
 
         requests.clear();
         read(client(requests::add), true);
