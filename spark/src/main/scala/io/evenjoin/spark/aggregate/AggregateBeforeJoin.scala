@@ -2,13 +2,13 @@ package io.evenjoin.spark.aggregate
 
 import io.evenjoin.spark.evidence.ShuffleSizes
 import io.evenjoin.spark.packed.PackedRelation
-import io.evenjoin.spark.plan.{TagSharedSides, WholeStatements}
-import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, RowOrdering, SessionWindow}
+import io.evenjoin.spark.plan.{ExactAggregate, TagSharedSides, WholeStatements}
+import org.apache.spark.sql.catalyst.expressions.{Alias, Expression, RowOrdering, SessionWindow, SubqueryExpression}
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count}
 import org.apache.spark.sql.catalyst.optimizer.DecimalAggregates
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, DomainJoin, Filter, Join, LogicalPlan, Project, Subquery}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFERENCE}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, OUTER_REFERENCE, PLAN_EXPRESSION}
 import org.apache.spark.sql.execution.datasources.LogicalRelation
 
 /**
@@ -32,10 +32,23 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     // Spark turns it into a join of the outer query, and may then drop or filter parts of it. Our nodes would prevent that.
     case subquery: Subquery if subquery.correlated => plan
-    // A subquery and its main query may share such a side, which shows only when both are optimized. It must stay as it is.
-    case _ if plan.isInstanceOf[Subquery] || plan.subqueriesAll.exists(TagSharedSides.mayDiffer) =>
-      rewrite(plan, source => isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source))
-    case _ => rewrite(plan, isJoinOrPacked)
+    // Only the main query shows whether a sum of doubles is compared with another use of itself, and must be exact.
+    case _: Subquery => rewrite(plan, isUnshared, !addsDoubles(_))
+    case _ => rewrite(withSumsOfSubqueries(plan), if (plan.subqueriesAll.exists(TagSharedSides.mayDiffer)) isUnshared else isJoinOrPacked)
+  }
+
+  /** A subquery and its main query may share a side that differs, which shows only when both are optimized. It must stay as it is. */
+  private def isUnshared(source: LogicalPlan): Boolean = isJoinOrPacked(source) && !TagSharedSides.mayDiffer(source)
+
+  private def addsDoubles(aggregate: Aggregate): Boolean = aggregate.aggregateExpressions.exists(_.exists {
+    case call: AggregateExpression => ExactAggregate.addsDoubles(call.aggregateFunction)
+    case _ => false
+  })
+
+  private def withSumsOfSubqueries(plan: LogicalPlan): LogicalPlan = plan.transformAllExpressionsWithPruning(_.containsPattern(PLAN_EXPRESSION)) {
+    case subquery: SubqueryExpression =>
+      val inner = withSumsOfSubqueries(subquery.plan)
+      subquery.withNewPlan(if (subquery.isCorrelated) inner else rewrite(inner, isUnshared, addsDoubles))
   }
 
   /** The same rule under adaptive execution, for a join whose product only Spark's shuffle of its sides has shown. */
@@ -62,12 +75,13 @@ object AggregateBeforeJoin extends Rule[LogicalPlan] {
     case source => source
   }
 
-  private def rewrite(plan: LogicalPlan, isOver: LogicalPlan => Boolean) = plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
-    case aggregate: Aggregate if isOver(sourceOf(aggregate.child)) && isPlain(aggregate) && !isCorrelated(aggregate) =>
-      // Spark sums and averages short decimals as longs and doubles. Apply that rule first, to
-      // round as Spark does.
-      rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)
-  }
+  private def rewrite(plan: LogicalPlan, isOver: LogicalPlan => Boolean, isDue: Aggregate => Boolean = _ => true): LogicalPlan =
+    plan.transformUpWithPruning(_.containsPattern(AGGREGATE)) {
+      case aggregate: Aggregate if isDue(aggregate) && isOver(sourceOf(aggregate.child)) && isPlain(aggregate) && !isCorrelated(aggregate) =>
+        // Spark sums and averages short decimals as longs and doubles. Apply that rule first, to
+        // round as Spark does.
+        rewritten(DecimalAggregates(aggregate).asInstanceOf[Aggregate]).getOrElse(aggregate)
+    }
 
   /**
    * Excludes streams and session windows. Grouping by one merges overlapping windows, which only

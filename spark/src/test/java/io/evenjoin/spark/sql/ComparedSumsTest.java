@@ -179,6 +179,21 @@ class ComparedSumsTest {
         }
     }
 
+    @Test
+    void aSubquerysSumOverAJoinIsSplitOnlyIfItNeedNotBeExact() {
+        String totals = "WITH c AS (SELECT day, stddev(a) e, sum(sin(a)) s FROM l JOIN r USING (k) GROUP BY day) ";
+        String alone = totals + "SELECT (SELECT round(max(s), 3) FROM c)";
+
+        assertThat(spark.sql(totals + "SELECT * FROM c WHERE s IN (SELECT s FROM c)")
+                        .collectAsList())
+                .hasSize(3);
+        assertThat(spark.sql(totals + "SELECT * FROM c WHERE s = (SELECT max(s) FROM c)")
+                        .collectAsList())
+                .hasSize(1);
+        assertThat(TestSessions.explain(spark, alone)).contains("EvenJoinAggregate");
+        assertThat(TestSessions.sorted(spark.sql(alone))).isEqualTo(sessions.sparksRows(alone));
+    }
+
     /** Spark's operator for it is already the one that an exact sum needs. */
     @Test
     void noGroupIsLostBesideAList() {
