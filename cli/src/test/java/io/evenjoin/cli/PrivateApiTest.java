@@ -14,7 +14,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.Test;
 
-/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes four changes. */
+/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes five changes. */
 class PrivateApiTest {
     private static final SparkVisibility SPARK = new SparkVisibility();
     private static final String SCHEDULING_STATE =
@@ -42,6 +42,16 @@ class PrivateApiTest {
     private static final String SPECULATE =
             "io.evenjoin.spark.shim.OverdueTasks.speculate(org.apache.spark.scheduler.TaskSetManager) ";
 
+    /**
+     * It does so for its own tasks that hang too, and for that sets Spark's count and list of their attempts. See
+     * journal/hung-tasks.md.
+     */
+    private static final String COPY_HUNG =
+            "io.evenjoin.spark.shim.HungTasks.copy(io.evenjoin.spark.shim.HungTasks$Task) ";
+
+    private static final String RECOUNT_HUNG =
+            "io.evenjoin.spark.shim.HungTasks.recount(io.evenjoin.spark.shim.HungTasks$Task) addPendingTask";
+
     @Test
     void onlyTheShimsUsePrivateApi() {
         assertThat(PRODUCT.stream()
@@ -68,6 +78,7 @@ class PrivateApiTest {
                         "getMapSizesByExecutorId",
                         "getNumAvailableOutputs",
                         "healthTrackerOpt",
+                        "isBarrier",
                         "isExecutorActive",
                         "isExecutorBusy",
                         "isExecutorExcluded",
@@ -86,6 +97,7 @@ class PrivateApiTest {
                         "taskIdToTaskSetManager",
                         "taskInfos",
                         "taskSet",
+                        "tasks",
                         "tasksSuccessful");
     }
 
@@ -118,7 +130,11 @@ class PrivateApiTest {
                                 DISCARD_SILENT,
                                 GIVE_NUMBER_BACK,
                                 SPECULATE + "speculatableTasks",
-                                SPECULATE + "addPendingTask")
+                                SPECULATE + "addPendingTask",
+                                COPY_HUNG + "speculatableTasks",
+                                COPY_HUNG + "pendingSpeculatableTasks",
+                                COPY_HUNG + "addPendingTask",
+                                RECOUNT_HUNG)
                         .contains(access.getOrigin().getFullName() + " " + access.getName()))
                 .map(access -> access.getName());
     }

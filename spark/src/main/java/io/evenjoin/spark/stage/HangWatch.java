@@ -15,14 +15,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** Has the hung tasks of some jobs run on other machines, as far as the settings allow, and says when nobody can go on. */
 final class HangWatch {
-    private final SparkContext spark;
     private final HungTasks tasks;
     private final HangWait wait;
+    private final Optional<HangWait> waitForSparksOperators;
     private final boolean repeats;
     private final BooleanSupplier runsSparksOperators;
 
@@ -38,10 +39,10 @@ final class HangWatch {
 
     /** @param property the local property that marks the jobs */
     HangWatch(SparkContext spark, SQLConf conf, HangWait wait, String property, BooleanSupplier runsSparksOperators) {
-        this.spark = spark;
         this.runsSparksOperators = runsSparksOperators;
         tasks = new HungTasks(spark, property);
         this.wait = wait;
+        waitForSparksOperators = waitForSparksOperators(spark.getConf(), wait);
         repeats = Boolean.parseBoolean(Setting.SPECULATION.choice(conf, "true", "false"));
     }
 
@@ -82,12 +83,16 @@ final class HangWatch {
         }
     }
 
-    /** Spark's operators may have effects, or query another system, and nothing bounds the size of their tasks. */
     private Optional<HangWait> waitForScans() {
-        if (!runsSparksOperators.getAsBoolean() || spark.conf().getBoolean("spark.speculation", false)) {
+        return runsSparksOperators.getAsBoolean() ? waitForSparksOperators : Optional.of(wait);
+    }
+
+    /** Spark's operators may have effects, or query another system, and nothing bounds the size of their tasks. */
+    private static Optional<HangWait> waitForSparksOperators(SparkConf application, HangWait wait) {
+        if (application.getBoolean("spark.speculation", false)) {
             return Optional.of(wait);
         }
-        return spark.conf().contains("spark.speculation") ? Optional.empty() : Optional.of(wait.inDoubt());
+        return application.contains("spark.speculation") ? Optional.empty() : Optional.of(wait.inDoubt());
     }
 
     private static boolean areFew(Set<String> hosts, Collection<Worker> up) {
