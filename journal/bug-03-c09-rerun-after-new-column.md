@@ -6,7 +6,7 @@
 
 **Cause.** Another digest was taken for proof of another statement.
 
-**Fix.** Any append may be the rerun of an interrupted one, and so may any overwrite that reads what an interrupted one has replaced. The rows decide, or the user. The record also has the identity without unused columns, so that the first case completes by itself.
+**Fix.** Any append may be the rerun of an interrupted one, and so may any overwrite that reads what an interrupted one has replaced. The rows decide, or the user. The record also has the identity without unused columns, so that the first case completes by itself. A repair by hand is now compared too, and at first asked if no column was free of constants. Whole rows now show that it adds only missing ones.
 
 **Test.** `InterruptedAppendTest.aRerunWhoseInputHasGainedAColumnAddsEachRowOnce` and `HiddenOwnInputTest.aRerunWithAnotherPlanAsksAndThenCompletesIt`.
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
@@ -88,6 +89,16 @@ class InterruptedAppendTest {
         choice = "keep";
         append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)");
         assertThat(sorted(part().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void aRepairIsKnownEvenIfEachColumnHasAConstant() throws IOException {
+        String query = "SELECT a + 1 AS a, b + 1 AS b, a % 3 AS day FROM l JOIN r USING (k)";
+        interrupt(query);
+
+        append("SELECT * FROM (" + query + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
+
+        assertThat(sorted(part())).isEqualTo(sessions.sparksRows(query));
     }
 
     @ParameterizedTest
@@ -612,6 +623,16 @@ class InterruptedAppendTest {
         append(JOIN);
 
         assertThat(sorted(table())).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    @KnownBug("K27")
+    void anAppendWithoutAJoinDoesNotCopyThatPart() throws IOException {
+        List<String> seen = interrupt(JOIN);
+
+        Throwable unused = catchThrowable(() -> append("SELECT a, b, day + 7 AS day FROM parquet.`" + out() + "`"));
+
+        assertThat(part().count()).isEqualTo(seen.size());
     }
 
     @Test

@@ -313,6 +313,30 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(200);
     }
 
+    /** Only a folder that appears by one rename has a manifest. */
+    @Test
+    @KnownBug("K21")
+    void anAppendCreatesItsFolderInOneStep() {
+        SparkSession spark = sessions.newSession();
+        spark.conf().set(Setting.RUN_ID.key(), "monday");
+
+        spark.sql(ROWS).write().mode("append").parquet(folder + "/t");
+
+        assertThat(folder.resolve("t/_manifest.json")).exists();
+    }
+
+    @Test
+    @KnownBug("retry-truncates-first")
+    void aRetryThatCannotFillItsTableAgainDoesNotTruncateIt() {
+        run("", CREATE, "CREATE TABLE $t_staging USING parquet AS" + ROWS);
+        String[] job = {"TRUNCATE TABLE $t", copy("$t_staging", "v", "$t"), "TRUNCATE TABLE $t_staging"};
+        run("monday", job);
+
+        Throwable unused = catchThrowable(() -> run("monday", job));
+
+        assertThat(total()).isEqualTo(100);
+    }
+
     @Test
     void aSubqueryUnderOrDoesNotFailTheWrite() {
         run(
