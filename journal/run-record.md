@@ -29,6 +29,7 @@ So a digest can only turn a question into a skip.
 - On an object store, an entry that was done but whose job had not ended was at first run again. If that job was alive and ended meanwhile, both would have added their rows. Such an entry is now skipped.
 - An entry whose files its run had dropped was at first deleted. An independent test broke that three ways. A job that drops and fills one day after another was refused, since the other days' entries were unclaimed.
   An append before "copy, drop, rename" ran again beside its own copied rows. And a write ran again on an input that its run had since emptied. The entry now stays, and its statement runs again only into vacant folders, from inputs that the run has not dropped.
+- "Overwrite, append, the same overwrite" in one session at first skipped the third statement, as the same test showed. Running it would delete the append if the session were retrying the first two, so it asks.
 
 ## How often it asks
 

@@ -180,6 +180,20 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(total);
     }
 
+    /** It may be the session's retry of both statements, or a third one. */
+    @Test
+    void anOverwriteThatComesAgainAfterAnAppendOfItsSessionAsks() {
+        String overwrite = "INSERT OVERWRITE $t" + ROWS;
+        String append = "INSERT INTO $t" + ROWS;
+
+        assertThatThrownBy(() -> run("monday", CREATE, overwrite, append, overwrite))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(total()).isEqualTo(200);
+        run("monday", overwrite, append, "SET " + Setting.AMBIGUOUS_RERUN.key() + "=keep", overwrite);
+
+        assertThat(total()).isEqualTo(100);
+    }
+
     @Test
     void aRetryGoesOnWhereTheFirstTryHasStopped() {
         String[] job = {CREATE, "INSERT OVERWRITE $t" + ROWS, "INSERT INTO $t" + ROWS, "INSERT INTO $t VALUES (1, 7)"};

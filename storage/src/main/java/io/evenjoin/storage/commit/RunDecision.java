@@ -31,7 +31,9 @@ record RunDecision(
 
     /** The entry of an earlier run of this statement. Empty if the statement is new; throws if that is not certain. */
     Optional<RunEntry> earlierRun() throws IOException {
-        Optional<RunEntry> same = last(entry -> own.isSame(entry.statement()));
+        boolean mayOverwriteAgain = effect.choice() == Choice.KEEP && !effect.appends();
+        Optional<RunEntry> same =
+                last(entry -> own.isSame(entry.statement()) && !(mayOverwriteAgain && attempt.hasClaimed(entry)));
         List<RunEntry> unclaimed =
                 entries.stream().filter(entry -> !attempt.hasClaimed(entry)).toList();
         if (same.isPresent() || unclaimed.isEmpty() || effect.choice() == Choice.KEEP) {
@@ -93,6 +95,15 @@ record RunDecision(
             throw record.ambiguous(
                     "by this statement in this session, and its inputs may have changed since",
                     "If it is a retry, leave it out. " + NEW_LOAD + ".");
+        }
+        boolean hasWrittenOverIt = last(later -> later.sequence() > entry.sequence()
+                        && attempt.hasClaimed(later)
+                        && later.files().stream().anyMatch(entry::replaces))
+                .isPresent();
+        if (attempt.hasClaimed(entry) && hasWrittenOverIt && effect.choice() != Choice.COMPLETE) {
+            throw record.ambiguous(
+                    "by this overwrite in this session, which has added other rows there since",
+                    "If it is a retry, leave it out. To replace those rows, " + WITH + "keep.");
         }
         // A compaction removes files and keeps their rows. A retry that first deletes them by hand does not.
         Optional<String> gone = record.target().missingFiles(entry).stream()
