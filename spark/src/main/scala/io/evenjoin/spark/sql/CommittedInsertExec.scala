@@ -24,17 +24,17 @@ final case class CommittedInsertExec(@transient insert: CommittedInsert, child: 
       catch { case failure: EvenJoinException if attempts.failure.contains(failure.getCause) => throw failure.getCause }
     postMetrics(committed.manifest)
     target.afterCommit(session, committed.manifest)
-    if (!target.isOnObjectStore && !committed.alreadyThere) remove(committed.manifest)
+    if (!target.isOnObjectStore) remove(committed.manifest)
     Nil
   }
 
   /** It has no report, and other programs take every file of a folder of text, or every one that ends in .json, for rows. */
-  private def remove(manifest: Manifest): Unit = {
+  private def remove(manifest: Manifest): Unit = try {
     val (hadoop, folder) = (session.sessionState.newHadoopConfWithOptions(insert.write.options), insert.write.outputPath)
     if (FolderOutput.of(hadoop, folder.toString).durableManifest.filter(_.jobId == manifest.jobId).isPresent) {
       folder.getFileSystem(hadoop).delete(new Path(folder, Manifest.FILE_NAME), false): Unit
     }
-  }
+  } catch { case NonFatal(failure) => logWarning(s"The rows are committed, but ${Manifest.FILE_NAME} may still lie among them", failure) }
 
   /** A plan remembers the failure of a stage, so each further attempt has a new one. */
   private final class Attempts {

@@ -8,12 +8,14 @@ import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.UUID;
+import java.util.concurrent.TimeoutException;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.connector.catalog.Identifier;
 import org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTableCatalog;
+import org.apache.spark.sql.streaming.StreamingQueryException;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +63,30 @@ class RefusedReplacementTest {
                 .foreachBatch(replace)
                 .start()
                 .awaitTermination()));
+    }
+
+    @Test
+    void aRunIdInsideForeachBatchLeavesATable() throws TimeoutException, StreamingQueryException {
+        VoidFunction2<Dataset<Row>, Long> replace = (batch, id) -> {
+            batch.sparkSession().conf().set(Setting.RUN_ID.key(), "batch-" + id);
+            batch.write().mode("overwrite").option("path", path("external")).saveAsTable(table);
+        };
+        spark.range(3)
+                .write()
+                .mode("overwrite")
+                .option("path", path("external"))
+                .saveAsTable(table);
+        spark.range(5).write().parquet(path("in"));
+        spark.readStream()
+                .schema("id bigint")
+                .parquet(path("in"))
+                .writeStream()
+                .option("checkpointLocation", path("checkpoint"))
+                .trigger(Trigger.AvailableNow())
+                .foreachBatch(replace)
+                .start()
+                .awaitTermination();
+        assertThat(sessions.newSession().table(table).count()).isEqualTo(5);
     }
 
     @ParameterizedTest

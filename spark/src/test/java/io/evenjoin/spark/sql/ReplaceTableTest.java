@@ -23,6 +23,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,8 +79,9 @@ class ReplaceTableTest {
         save("SELECT 1L price, 1L day", false).saveAsTable(table);
         long[] seen = {-1};
         try (CatalogFaults faults = new CatalogFaults(spark)) {
-            faults.beforeFirst(
-                    "createPartitions",
+            faults.inNextWrite(
+                    spark,
+                    (method, arguments) -> method.equals("createPartitions") && arguments[1].equals(table),
                     () -> seen[0] = CompletableFuture.supplyAsync(
                                     () -> sessions.newSession().table(table).count())
                             .join());
@@ -128,9 +130,23 @@ class ReplaceTableTest {
         }
     }
 
+    @Test
+    void aCatalogNeedNotRenameTables() throws IllegalAccessException {
+        save("SELECT 1L price, 1L day", false).saveAsTable(table);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.inNextWrite(spark, (method, arguments) -> method.equals("renameTable"), () -> {
+                throw new UnsupportedOperationException("no renames");
+            });
+            save("SELECT a cost, day" + FROM, false).saveAsTable(table);
+            assertThat(faults.hasStruck()).isTrue();
+        }
+        assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows("SELECT a, day" + FROM));
+    }
+
     private void crashBeforeTheNewDefinition(boolean isExternal) throws IllegalAccessException {
         try (CatalogFaults faults = new CatalogFaults(spark)) {
-            faults.beforeFirst(
+            faults.inNextWrite(
+                    spark,
                     (method, arguments) -> (method.equals("dropTable") && arguments[1].equals(table))
                             || (method.equals("createTable")
                                     && ((CatalogTable) arguments[0])

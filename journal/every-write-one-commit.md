@@ -1,0 +1,36 @@
+# One commit for every write of a join
+
+The same statement was atomic on a large day and deleted its old result first on a small one. `saveAsTable` had a protocol of its own, which lacked the baseline, the run id and the catalog's record. Independent tests showed six bugs from these two facts.
+
+## Spark's writer under the commit
+
+| option | why not, or why |
+| --- | --- |
+| Give every join evenjoin's writer. | It writes only Parquet, with few options. |
+| Run the query as a nested execution, as appends under a run id did. | The statement's plan then has neither the query nor the write's metrics. |
+| Keep Spark's operator, and replace its command. | Adaptive execution would run all shuffles before a retry learns that it has nothing to do. Not built. |
+| **An operator with the query as its child.** | Chosen. The decision comes first, and `observe` and the metrics stay in the statement's plan. |
+
+The comparison with Spark's own files, and the existing tests, found these differences:
+
+- The first version kept `_manifest.json`. A glob such as `out/*.json` would read it as rows, and several tests take it as the sign of evenjoin's writer, as users may. It is now deleted after the commit.
+  A crash in between leaves it. Leaving it out of the commit needs another sign of a newer result in `JobFolder`, and another list of files for `PendingCatalog`.
+- Kryo with required registration refused the tasks' messages. They are now strings.
+- Names were not padded, so `part-10` sorted before `part-2`.
+
+A query with `observe`, `map` or the like is not started over, since it may have effects besides its rows.
+Writes keep Spark's commit where ours would change their meaning: see [the list](../docs/writes.md#writes-that-stay-with-spark).
+
+## Replacing a table
+
+An unchanged definition is an `INSERT OVERWRITE`. For a changed one, no catalog swaps a definition together with a folder.
+
+- *Store the new definition in the result, and let readers finish the step.* Not built. Readers without the jar would get new rows under old columns, options may hold secrets, and two finishers could drop each other's managed table.
+- *Rename the old table just before the swap, and create the new one after it.* Chosen. Every reader gets the old table, the new one or an error. After a crash the table is missing until the rerun (K26).
+  A metastore has no fence, so a driver that is paused at one of these calls can still alter a later run's table.
+
+## What was not built
+
+- **K13 and K3.** Before Spark 4.1, the drop precedes any plan. A listener could rename the table away for the drop and back afterwards, but it cannot see the query, so every `saveAsTable` would get that crash window.
+- **K25.** Listing new partitions before the swap would mend it, but would wake schedulers that wait for a partition before its rows exist.
+- **K24.** [The exchange of folders](bug-w15-between-two-renames.md) was not tried again.

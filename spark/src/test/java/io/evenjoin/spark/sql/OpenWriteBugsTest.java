@@ -1,0 +1,134 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.SparkLine;
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.apache.spark.sql.DataFrameWriter;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
+
+/** The writes that can still lose a committed result, or show a part of one. */
+class OpenWriteBugsTest {
+    private static final String JOIN = "SELECT a, day FROM l JOIN r ON a = b";
+    private static final String FAILING = "SELECT IF(a + b = 14, raise_error('bad'), a) a, day FROM l JOIN r ON a = b";
+    private static final String OLD = "SELECT 1L a, 0L day";
+    private static final Runnable DIES = () -> {
+        throw new LinkageError("the driver dies");
+    };
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+    private final String table = "t" + UUID.randomUUID().toString().replace("-", "");
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @Test
+    @KnownBug("K14")
+    void aFailedOverwriteThatSparkCommitsKeepsTheOldRows() {
+        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
+        requireFailure(() -> overwrite(FAILING).insertInto(table));
+        assertThat(sorted(sessions.newSession().table(table))).containsExactly("[1,0]");
+    }
+
+    @Test
+    @KnownBug("K1")
+    void theRetryOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
+        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
+        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
+        spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
+        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
+        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
+    }
+
+    @Test
+    @KnownBug("K13")
+    void aFailedSaveAsTableKeepsTheOldTableOnAnOlderSpark() {
+        assumeFalse(SparkLine.isAtLeast("4.1"));
+        overwrite(OLD).saveAsTable(table);
+        requireFailure(() -> overwrite(FAILING).saveAsTable(table));
+        assertThat(spark.catalog().tableExists(table)).isTrue();
+    }
+
+    @Test
+    @KnownBug("K26")
+    void aTableSurvivesACrashWhileItsColumnsAreReplaced() throws IllegalAccessException {
+        overwrite("SELECT 1 other").saveAsTable(table);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.inNextWrite(
+                    spark,
+                    (method, arguments) -> method.equals("createTable")
+                            && ((CatalogTable) arguments[0])
+                                    .identifier()
+                                    .table()
+                                    .equals(table),
+                    DIES);
+            requireFailure(() -> overwrite(JOIN).saveAsTable(table));
+        }
+        assertThat(spark.catalog().tableExists(table)).isTrue();
+    }
+
+    @Test
+    @KnownBug("K25")
+    void theCatalogHasAllPartitionsOfAnOverwriteThatDiedAfterItsSwap() throws IllegalAccessException {
+        overwrite(OLD).partitionBy("day").saveAsTable(table);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("createPartitions", DIES);
+            requireFailure(() -> overwrite(JOIN).insertInto(table));
+        }
+        assertThat(spark.sharedState()
+                        .externalCatalog()
+                        .listPartitionNames("default", table, Option.empty())
+                        .size())
+                .isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug("K14")
+    void aCrashJustAfterTheCommitLeavesNoManifestAmongFilesOfJson(@TempDir Path folder) throws IllegalAccessException {
+        overwrite(OLD)
+                .format("json")
+                .option("path", folder.resolve("t").toString())
+                .saveAsTable(table);
+        spark.conf().set("spark.sql.statistics.size.autoUpdate.enabled", true);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("alterTableStats", DIES);
+            requireFailure(() -> overwrite(JOIN).insertInto(table));
+        }
+        assertThat(folder.resolve("t/_manifest.json")).doesNotExist();
+    }
+
+    private DataFrameWriter<Row> overwrite(String query) {
+        return spark.sql(query).write().mode("overwrite");
+    }
+
+    private static SparkSession ofMonday() {
+        SparkSession run = sessions.newSession();
+        run.conf().set(Setting.RUN_ID.key(), "monday");
+        return run;
+    }
+
+    /** A failed assertion would count as the known bug. */
+    private static void requireFailure(Runnable write) {
+        if (catchThrowable(write::run) == null) {
+            throw new IllegalStateException("The write did not fail");
+        }
+    }
+}
