@@ -6,8 +6,8 @@
 
 **Cause.** The run id was sought at a spare table with a random name.
 
-**Fix.** The write goes to the table's own folder, whose record decides.
+**Fix.** The write goes to the table's own folder, whose record decides. An independent test of this fix showed that a skipped retry still moved the table back from a later load's folder. That looks like a crash before the drop, so it now asks.
 
-**Test.** `ReplaceTableTest.aRetryDoesNotSaveAgain`.
+**Test.** `ReplaceTableTest.aRetryDoesNotSaveAgain` and `aRetryDoesNotMoveTheTableBackToItsFolder`.
 
 **Cost.** None.

@@ -23,7 +23,7 @@ Writes keep Spark's commit where ours would change their meaning: see [the list]
 
 ## Replacing a table
 
-An unchanged definition is an `INSERT OVERWRITE`. For a changed one, no catalog swaps a definition together with a folder.
+An unchanged definition is an `INSERT OVERWRITE`. An independent test showed that a dynamic one must also list the partitions that were written by path, as Spark's new table does. For a changed one, no catalog swaps a definition together with a folder.
 
 - *Store the new definition in the result, and let readers finish the step.* Not built. Readers without the jar would get new rows under old columns, options may hold secrets, and two finishers could drop each other's managed table.
 - *Rename the old table just before the swap, and create the new one after it.* Chosen. Every reader gets the old table, the new one or an error. After a crash the table is missing until the rerun (K26).

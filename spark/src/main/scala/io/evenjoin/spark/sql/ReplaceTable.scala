@@ -5,6 +5,7 @@ import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.FolderOutput
 import java.util.UUID
+import java.util.concurrent.atomic.AtomicBoolean
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.{Row, SparkSession}
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType}
@@ -51,6 +52,8 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     if (now.comment != table.comment || ReplacedTable.ownProperties(now) != ReplacedTable.ownProperties(table)) {
       spark.sessionState.catalog.alterTable(now.copy(comment = table.comment, properties = table.properties))
     }
+    // Spark's new table would also get the partitions that were written by path.
+    if (new ParquetCommand(write).overwritesDynamically) listPartitions(spark)
   }
 
   /** A write that its run id has already committed sets nothing aside. The table is then its own, or that of a later run. */
@@ -75,7 +78,18 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
         ErrorCode.OUTPUT_EXISTS, s"Another writer has changed $folder since this job was submitted.", "Run this job again if it should replace what is there now.")
     }
     spark.sessionState.catalog.validateTableLocation(table)
-    writeRows(spark)(requireUnchanged())
+    val hasWritten = new AtomicBoolean
+    writeRows(spark) {
+      requireUnchanged()
+      hasWritten.set(true)
+    }
+    // The earlier try has died before its drop, or a later load has moved the table on.
+    if (!hasWritten.get && CommittedInsert.hasRunId) {
+      throw new EvenJoinException(
+        ErrorCode.AMBIGUOUS_RERUN,
+        s"This run has already written ${write.outputPath}, but ${table.identifier} lies in $oldFolder. This statement has changed nothing.",
+        "If that is a later load, leave this statement out. Otherwise drop the table, and run the statement again.")
+    }
     requireUnchanged()
     spark.sessionState.catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
     create(spark)
@@ -100,11 +114,14 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
   private def create(spark: SparkSession): Unit = {
     val catalog = spark.sessionState.catalog
     catalog.createTable(table.copy(tracksPartitionsInCatalog = false), ignoreIfExists = false, validateLocation = false)
-    if (table.partitionColumnNames.nonEmpty && spark.sessionState.conf.manageFilesourcePartitions) {
-      RepairTableCommand(table.identifier, enableAddPartitions = true, enableDropPartitions = false).run(spark)
-    }
+    listPartitions(spark)
     CommandUtils.updateTableStats(spark, catalog.getTableMetadata(table.identifier))
   }
+
+  private def listPartitions(spark: SparkSession): Unit =
+    if (table.partitionColumnNames.nonEmpty && spark.sessionState.conf.manageFilesourcePartitions) {
+      RepairTableCommand(table.identifier, enableAddPartitions = true, enableDropPartitions = false).run(spark): Unit
+    }
 }
 
 private object ReplaceTable {

@@ -25,9 +25,6 @@ class OpenWriteBugsTest {
     private static final String JOIN = "SELECT a, day FROM l JOIN r ON a = b";
     private static final String FAILING = "SELECT IF(a + b = 14, raise_error('bad'), a) a, day FROM l JOIN r ON a = b";
     private static final String OLD = "SELECT 1L a, 0L day";
-    private static final Runnable DIES = () -> {
-        throw new LinkageError("the driver dies");
-    };
 
     @AutoClose
     private static TestSessions sessions;
@@ -79,7 +76,7 @@ class OpenWriteBugsTest {
                                     .identifier()
                                     .table()
                                     .equals(table),
-                    DIES);
+                    OpenWriteBugsTest::die);
             requireFailure(() -> overwrite(JOIN).saveAsTable(table));
         }
         assertThat(spark.catalog().tableExists(table)).isTrue();
@@ -90,7 +87,7 @@ class OpenWriteBugsTest {
     void theCatalogHasAllPartitionsOfAnOverwriteThatDiedAfterItsSwap() throws IllegalAccessException {
         overwrite(OLD).partitionBy("day").saveAsTable(table);
         try (CatalogFaults faults = new CatalogFaults(spark)) {
-            faults.beforeFirst("createPartitions", DIES);
+            faults.beforeFirst("createPartitions", OpenWriteBugsTest::die);
             requireFailure(() -> overwrite(JOIN).insertInto(table));
         }
         assertThat(spark.sharedState()
@@ -109,7 +106,7 @@ class OpenWriteBugsTest {
                 .saveAsTable(table);
         spark.conf().set("spark.sql.statistics.size.autoUpdate.enabled", true);
         try (CatalogFaults faults = new CatalogFaults(spark)) {
-            faults.beforeFirst("alterTableStats", DIES);
+            faults.beforeFirst("alterTableStats", OpenWriteBugsTest::die);
             requireFailure(() -> overwrite(JOIN).insertInto(table));
         }
         assertThat(folder.resolve("t/_manifest.json")).doesNotExist();
@@ -123,6 +120,10 @@ class OpenWriteBugsTest {
         SparkSession run = sessions.newSession();
         run.conf().set(Setting.RUN_ID.key(), "monday");
         return run;
+    }
+
+    private static void die() {
+        throw new LinkageError("the driver dies");
     }
 
     /** A failed assertion would count as the known bug. */

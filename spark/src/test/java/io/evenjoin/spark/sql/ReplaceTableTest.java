@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -141,6 +142,31 @@ class ReplaceTableTest {
             assertThat(faults.hasStruck()).isTrue();
         }
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows("SELECT a, day" + FROM));
+    }
+
+    @Test
+    void aDynamicOverwriteListsThePartitionsThatWereWrittenByPath() {
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        save("SELECT 1L a, 8L day", true).saveAsTable(table);
+        save("SELECT 1L a, 9L day", true).save();
+        save("SELECT a, day" + FROM, true).saveAsTable(table);
+        assertThat(spark.table(table).count()).isEqualTo(2002);
+    }
+
+    @Test
+    void aRetryDoesNotMoveTheTableBackToItsFolder() {
+        Consumer<String> night = day -> {
+            SparkSession run = sessions.newSession();
+            run.conf().set(Setting.RUN_ID.key(), day);
+            run.sql("SELECT a" + FROM)
+                    .write()
+                    .mode("overwrite")
+                    .option("path", folder.resolve(day).toString())
+                    .saveAsTable(table);
+        };
+        List.of("monday", "tuesday").forEach(night);
+        assertThatThrownBy(() -> night.accept("monday")).hasMessageContaining("AMBIGUOUS_RERUN");
+        assertThat(spark.table(table).inputFiles()).isNotEmpty().allMatch(file -> file.contains("tuesday"));
     }
 
     private void crashBeforeTheNewDefinition(boolean isExternal) throws IllegalAccessException {
