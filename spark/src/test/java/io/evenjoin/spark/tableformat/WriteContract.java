@@ -58,13 +58,12 @@ abstract class WriteContract extends CommitContract {
         retried.conf().set(Setting.RUN_ID.key(), "monday");
         Lake.Table table = lake.table("under_run_id");
         lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 1 AS a"));
-        File first = new File(folder, "first");
-        retried.table(table.name).write().mode("append").parquet(first.getPath());
+        File out = new File(folder, "out");
+        SparkSession first = lake.newSession();
+        first.conf().set(Setting.RUN_ID.key(), "monday");
+        first.table(table.name).write().mode("append").parquet(out.getPath());
         lake.stock.sql(table.text("INSERT INTO $t VALUES (2)"));
         retried.catalog().refreshTable(table.name);
-        // In another place, the result is as new to this application as to any other.
-        File out = new File(folder, "moved");
-        assertThat(first.renameTo(out)).isTrue();
 
         retried.table(table.name).write().mode("append").parquet(out.getPath());
         long version = format() == Format.DELTA
