@@ -16,6 +16,7 @@ The comparison with Spark's own files, and the existing tests, found these diffe
 - The first version kept `_manifest.json`. A glob such as `out/*.json` would read it as rows, and several tests take it as the sign of evenjoin's writer, as users may. It is now deleted after the commit.
   A crash in between leaves it. Leaving it out of the commit needs another sign of a newer result in `JobFolder`, and another list of files for `PendingCatalog`.
 - Kryo with required registration refused the tasks' messages. They are now strings.
+- With adaptive execution under the operator, a shuffle that showed skew could no longer hand the write to evenjoin's writer. `LostExecutorsTest` noticed. A Parquet write without a run id now has adaptive execution around it.
 - Names were not padded, so `part-10` sorted before `part-2`.
 
 A query with `observe`, `map` or the like is not started over, since it may have effects besides its rows.

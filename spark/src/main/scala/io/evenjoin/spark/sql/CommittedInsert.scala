@@ -46,14 +46,17 @@ final class CommittedInsert private (val write: InsertIntoHadoopFsRelationComman
     val first = write.getTagValue(CommittedInsert.Submitted)
       .getOrElse(if (target.overwrites) target.output(SparkSession.active).baseline else Baseline.NOTHING)
     write.setTagValue(CommittedInsert.Submitted, first)
-    CommittedInsertExec(new CommittedInsert(write, first), PlanLater(rows))
+    val submitted = new CommittedInsert(write, first)
+    // Under a run id, KeepRerunOurs has already given our writer all that it can take.
+    if (!CommittedInsert.hasRunId && FolderTarget.of(write).isRight) ReplannableInsertExec(submitted, PlanLater(rows))
+    else CommittedInsertExec(submitted, PlanLater(rows))
   }
 
   override def toString: String = s"${write.fileFormat}, ${target.description}"
 }
 
 object CommittedInsert extends SQLConfHelper {
-  private val Submitted = TreeNodeTag[Baseline]("evenjoin.baselineOfInsert")
+  private[sql] val Submitted = TreeNodeTag[Baseline]("evenjoin.baselineOfInsert")
 
   /** Any other format may need more of a file system than [[StagingFileSystem]] has. */
   private val BuiltInFormats = "(org\\.apache\\.spark\\.sql\\.(execution\\.datasources|avro)|io\\.evenjoin)\\..*"

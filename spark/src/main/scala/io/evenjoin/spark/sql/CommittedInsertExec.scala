@@ -4,18 +4,20 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.rerun.NewPlan
 import io.evenjoin.storage.commit.{FolderOutput, Manifest}
 import org.apache.hadoop.fs.Path
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.datasources.{WriteFiles, WriteFilesExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import scala.util.control.NonFatal
 
-/**
- * Runs a [[CommittedInsert]]. Spark puts adaptive execution under a command of this kind, so no stage runs before it is known
- * that the write has yet to happen. The query is part of the statement's own plan, where listeners and `observe` find it.
- */
-final case class CommittedInsertExec(@transient insert: CommittedInsert, child: SparkPlan) extends V2CommandExec with FileWriteExec {
-  override protected def run(): Seq[InternalRow] = {
+/** Runs a [[CommittedInsert]]. The query is part of the statement's own plan, where listeners and `observe` find it. */
+sealed trait InsertingExec extends FileWriteExec {
+  def insert: CommittedInsert
+
+  override def nodeName: String = "CommittedInsert"
+
+  protected final def runToCommit(): Unit = {
     val target = insert.target
     val files = insert.files(session)
     val attempts = new Attempts
@@ -25,7 +27,6 @@ final case class CommittedInsertExec(@transient insert: CommittedInsert, child: 
     postMetrics(committed.manifest)
     target.afterCommit(session, committed.manifest)
     if (!target.isOnObjectStore) remove(committed.manifest)
-    Nil
   }
 
   /** It has no report, and other programs take every file of a folder of text, or every one that ends in .json, for rows. */
@@ -56,6 +57,28 @@ final case class CommittedInsertExec(@transient insert: CommittedInsert, child: 
     case files: WriteFiles => WriteFilesExec(rows, files.fileFormat, files.partitionColumns, files.bucketSpec, files.options, files.staticPartitions)
     case _ => rows
   }
+}
+
+/** Spark puts adaptive execution under a command of this kind, so no stage runs before it is known that the write has yet to happen. */
+final case class CommittedInsertExec(@transient insert: CommittedInsert, child: SparkPlan) extends V2CommandExec with InsertingExec {
+  override protected def run(): Seq[InternalRow] = {
+    runToCommit()
+    Nil
+  }
 
   override protected def withNewChildInternal(newChild: SparkPlan): CommittedInsertExec = copy(child = newChild)
+}
+
+/** Adaptive execution goes around this one, and so can hand the write to evenjoin's writer once a shuffle has shown skew. */
+final case class ReplannableInsertExec(@transient insert: CommittedInsert, child: SparkPlan) extends InsertingExec {
+  private lazy val result: Array[InternalRow] = {
+    runToCommit()
+    Array.empty
+  }
+
+  override def executeCollect(): Array[InternalRow] = result
+
+  override protected def doExecute(): RDD[InternalRow] = sparkContext.parallelize(result.toSeq, 1)
+
+  override protected def withNewChildInternal(newChild: SparkPlan): ReplannableInsertExec = copy(child = newChild)
 }

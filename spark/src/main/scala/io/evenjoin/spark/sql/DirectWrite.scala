@@ -31,7 +31,7 @@ final case class DirectWrite(
 
   /** The same write with the baseline of the command's first plan. Later plans of the command find it in a tag. */
   def asSubmitted(command: LogicalPlan): DirectWrite = {
-    val first = command.getTagValue(DirectWrite.Submitted)
+    val first = command.getTagValue(DirectWrite.Submitted).orElse(command.getTagValue(CommittedInsert.Submitted))
       .getOrElse(if (target.overwrites) target.output(SparkSession.active).baseline else Baseline.NOTHING)
     command.setTagValue(DirectWrite.Submitted, first)
     copy(baseline = Some(first))
