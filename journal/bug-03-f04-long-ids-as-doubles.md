@@ -12,3 +12,5 @@ So `ImplicitCasts` also refuses any comparison that rounds both a long decimal a
 **Test.** `InferredTextTest.isNotConvertedUnasked` and `longNumbersAreNotRoundedToMeetAnyText`.
 
 **Cost.** `sum(price)` over text needs `schema` or a `CAST`.
+
+**Later.** An independent test of this fix found that `UNION` and `EXCEPT` of such ids with text still went through doubles: 1 row for 100. The check now covers set operations, `coalesce` and `CASE` too.

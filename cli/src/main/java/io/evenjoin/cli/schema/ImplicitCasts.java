@@ -5,15 +5,22 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.ComplexTypeMergingExpression;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.ListQuery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.Predicate;
 import org.apache.spark.sql.catalyst.parser.CatalystSqlParser;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Project;
+import org.apache.spark.sql.catalyst.plans.logical.SetOperation;
+import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
 import org.apache.spark.sql.types.StringType;
@@ -44,19 +51,36 @@ final class ImplicitCasts {
 
     /** Spark compares a decimal with text as doubles, in which different ids of 20 digits are equal. */
     static void requireNoRoundingIn(Expression expression) {
-        if (!(expression instanceof Predicate)) {
-            return;
+        if (expression instanceof Predicate || expression instanceof ComplexTypeMergingExpression) {
+            requireNoRounding(
+                    expression::sql, asJava(expression.children()).stream().flatMap(ImplicitCasts::valuesOf));
         }
-        List<Expression> rounded = asJava(expression.children()).stream()
-                .flatMap(ImplicitCasts::valuesOf)
-                .filter(value -> value instanceof Cast cast && cast.dataType() instanceof DoubleType && isOne(cast))
+    }
+
+    /** The same holds for the columns of a union, an intersection or a difference. */
+    static void requireNoRoundingIn(LogicalPlan plan) {
+        if (plan instanceof Union || plan instanceof SetOperation) {
+            IntStream.range(0, plan.output().size())
+                    .forEach(column -> requireNoRounding(
+                            () -> "The " + plan.nodeName() + " of the column "
+                                    + plan.output().apply(column).name(),
+                            asJava(plan.children()).stream()
+                                    .filter(Project.class::isInstance)
+                                    .map(side -> side.expressions().apply(column))
+                                    .map(value -> value instanceof Alias alias ? alias.child() : value)));
+        }
+    }
+
+    private static void requireNoRounding(Supplier<String> operation, Stream<Expression> operands) {
+        List<Expression> rounded = operands.filter(
+                        value -> value instanceof Cast cast && cast.dataType() instanceof DoubleType && isOne(cast))
                 .map(cast -> ((Cast) cast).child())
                 .toList();
         if (rounded.stream().anyMatch(ImplicitCasts::isLongDecimal)
                 && rounded.stream().anyMatch(ImplicitCasts::mayBeLongText)) {
             throw new EvenJoinException(
                     ErrorCode.INCOMPARABLE_KEYS,
-                    expression.sql() + " would compare a decimal and text as doubles, which keep only 15 digits.",
+                    operation.get() + " would compare a decimal and text as doubles, which keep only 15 digits.",
                     "Cast one to the other's type. For a CSV or JSON, give the type, as in --option 'schema=id STRING'.");
         }
     }

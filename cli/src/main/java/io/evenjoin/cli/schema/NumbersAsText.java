@@ -157,6 +157,7 @@ public final class NumbersAsText {
             operators.forEach(operator -> columns.follow(operator, operators));
         } while (columns.sources.size() > known);
         operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireOnlyTextIn));
+        operators.forEach(ImplicitCasts::requireNoRoundingIn);
     }
 
     private void follow(LogicalPlan operator, List<LogicalPlan> all) {

@@ -106,6 +106,9 @@ class InferredTextTest extends InputTest {
     @ValueSource(
             strings = {
                 "JOIN texts USING (id)",
+                "JOIN (TABLE numbers UNION TABLE texts)",
+                "JOIN (TABLE numbers EXCEPT TABLE texts)",
+                "JOIN texts WHERE coalesce(numbers.id, texts.id) IS NOT NULL",
                 "WHERE id = '89014103211118510701'",
                 "WHERE id BETWEEN '89014103211118510701' AND '89014103211118510701'",
                 "WHERE id IN ('89014103211118510701', '1')",
