@@ -7,7 +7,8 @@
 **Cause.** The only evidence of the commit was the current snapshot's summary, and missing evidence meant "not applied".
 
 **Fix.** A job with a run id, or one that reads its own table, sets a property of the table in the same commit (`CommitRecords`). Commits of 0.3 are found among all snapshots. A first try searched only the ancestors, and failed, because a replacement has no parent.
-A retry under its id succeeds without work while its snapshot is in the history, and otherwise stops with `AMBIGUOUS_RERUN`.
+A retry under its id succeeds without work while its files and snapshot are there, fills a target that is empty, and otherwise stops with `AMBIGUOUS_RERUN`.
+The first form of this fix looked only for the snapshot. An independent test then saw a retry report 3 rows in a partition that its program had just emptied.
 
 | option | verdict |
 | --- | --- |
@@ -15,6 +16,6 @@ A retry under its id succeeds without work while its snapshot is in the history,
 | Forget the record when somebody replaces all the rows. | A compaction by `INSERT OVERWRITE` looks just like that. |
 | A property for each such commit. | Chosen. It adds about 80 bytes to the table's metadata. |
 
-**Tests.** Three new cases of the batch package's `OwnInputTest`. Its case of two joins under one id now expects the second to ask.
+**Tests.** Four new cases of the batch package's `OwnInputTest`. Its case of two joins under one id now expects the second to ask.
 
 **Cost.** A program that reloads a table and then repeats the same self-replacing join with the same other input must pass a run id. A commit of 0.3 whose snapshot has expired has left no trace.

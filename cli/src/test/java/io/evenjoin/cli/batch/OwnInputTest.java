@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,11 +85,22 @@ class OwnInputTest {
         join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
         join("iceberg:db.totals", "k, v + w AS v", "--run-id=tuesday").succeeded();
 
-        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").succeeded();
+        join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "monday");
         assertThat(total()).isEqualTo("1800");
         table().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
         join("iceberg:db.totals", "k, v + w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "monday");
         assertThat(total()).isEqualTo("1800");
+    }
+
+    @Test
+    void aRetryFillsATableThatItsProgramHasEmptied() {
+        String left = night.work().path("left").toString();
+        join(left, "k, w AS v", "--run-id=monday").succeeded();
+        table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+
+        join(left, "k, w AS v", "--run-id=monday").succeeded();
+
+        assertThat(total()).isEqualTo("900");
     }
 
     /** Version 0.3 set no property. */

@@ -45,6 +45,10 @@ record CommitRecords(TableIdentifier name, TablePartition partition) {
                 table, partition, earlier -> property(earlier).equals(wanted)));
     }
 
+    boolean readsTheTable(JobDescription job) {
+        return isTheTable(job.left()) || isTheTable(job.right());
+    }
+
     private Optional<String> property(JobDescription job) {
         return identity(job)
                 .map(parts -> PREFIX
@@ -58,7 +62,7 @@ record CommitRecords(TableIdentifier name, TablePartition partition) {
         }
         Map<String, String> asGiven = new TreeMap<>(job.options());
         asGiven.keySet().removeIf(option -> option.endsWith(JobDescription.AS_RUN));
-        return isTheTable(job.left()) || isTheTable(job.right())
+        return readsTheTable(job)
                 ? Optional.of(List.of(content(job.left()), content(job.right()), asGiven.toString()))
                 : Optional.empty();
     }

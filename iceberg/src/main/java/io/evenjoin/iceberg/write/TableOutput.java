@@ -18,12 +18,15 @@ import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.Output;
+import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.tableformat.DataFolder;
 import io.evenjoin.storage.tableformat.UnforcedFiles;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
@@ -195,18 +198,30 @@ public final class TableOutput implements Output {
                         .map(table -> currentResult(job, table, "already holds")));
     }
 
-    /** Returns what the job's run has committed here. Throws if that cannot be shown to be this job's result. */
+    /** Returns what the job's run has committed here. Throws unless that is this job's result, and is still there. */
     private Optional<Committed> ofSameRun(JobDescription job, Table table) {
         Optional<String> committedAt = job.hasRunId() ? records().committedAt(table, job) : Optional.empty();
-        return committedAt.map(time -> records()
+        if (committedAt.isEmpty()) {
+            return Optional.empty();
+        }
+        Set<String> present =
+                SnapshotManifest.locations(table, table.currentSnapshot(), replacement.partition()).stream()
+                        .map(DataFile::baseName)
+                        .collect(Collectors.toSet());
+        Optional<Committed> standing = records()
                 .manifest(table, job)
                 .filter(earlier -> job.differenceFrom(earlier.job()).isEmpty())
-                .map(earlier -> new Committed(earlier, true))
-                .orElseThrow(() -> new EvenJoinException(
-                        ErrorCode.AMBIGUOUS_RERUN,
-                        "The run %s committed to %s at %s. That was another join, or its snapshot is no longer in the table's history."
-                                .formatted(job.options().get(JobDescription.RUN_ID), this, time),
-                        "Nothing was changed. If this job should replace what is there now, give it a new --run-id.")));
+                .filter(earlier -> earlier.files().stream().map(DataFile::name).allMatch(present::contains))
+                .map(earlier -> new Committed(earlier, true));
+        // A program may delete a partition before it fills it. Writing again can then neither double nor remove a row.
+        if (standing.isPresent() || (present.isEmpty() && !records().readsTheTable(job))) {
+            return standing;
+        }
+        throw new EvenJoinException(
+                ErrorCode.AMBIGUOUS_RERUN,
+                "The run %s committed to %s at %s. That was another join, or its files or its snapshot are gone."
+                        .formatted(job.options().get(JobDescription.RUN_ID), this, committedAt.get()),
+                "Nothing was changed. If this job should replace what is there now, give it a new --run-id.");
     }
 
     private EvenJoinException outputExists(String problem) {
