@@ -476,6 +476,98 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [A streamed join failed on a cluster that got the jar with `--jars`](bug-new-streamed-join-misses-its-own-jar.md)
 - [Spark could not read a result's list whose first value came late](bug-new-spark-cannot-read-a-late-list.md)
 
+## The fixes of 0.3's bugs
+
+- [The record of a run](run-record.md)
+- [One commit for every write of a join](every-write-one-commit.md)
+- [Whose statistics may skip a row](whose-statistics.md)
+- [Which sums become exact](narrow-exact-sums.md)
+- [When text may be numbers or times](inferred-text.md)
+- [Tasks that hang](hung-tasks.md)
+- [Tests that failed now and then](unsteady-tests.md)
+- [What the first fixes of 0.4 cost](runs/cost-of-0.4.md)
+
+One entry for each bug:
+
+- [A1: false statistics dropped rows](bug-03-a01-false-statistics.md)
+- [A2: a stream committed garbage sums](bug-03-a02-stream-sums.md)
+- [A3: a compared sum changed `first` and `last` beside it](bug-03-a03-first-beside-a-sum.md)
+- [A subquery under OR failed the write of a join](bug-03-a04-digest-fails-write.md)
+- [A5: an exact sum no longer equalled a plain one](bug-03-a05-exact-against-plain-sum.md)
+- [A6: a compared regression gave NaN where Spark gives null](bug-03-a06-covariance-not-finite.md)
+- [A7: a stream could not go on once the jar was added or taken away](bug-03-a07-stream-cannot-resume.md)
+- [A8: a restated filter lost its test for null](bug-03-a08-null-guard.md)
+- [A12: a copy-on-write statement brought back a deleted row](bug-03-a12-update-restores-deleted-rows.md)
+- [A13: a filter on Iceberg's table `files` failed](bug-03-a13-iceberg-metadata-query.md)
+- [A14: the check of cached blocks failed under strict Kryo](bug-03-a14-strict-kryo.md)
+- [A retry left a partition out of the catalog](bug-03-c01-retry-and-catalog.md)
+- [The retry of an overwrite deleted a later load](bug-03-c02-retry-deletes-later-load.md)
+- [A retried append doubled its rows after a table had gained a column](bug-03-c03-new-column-doubles-append.md)
+- [On Spark 3.5, an unchanged retry doubled an append with lateral aliases](bug-03-c04-lateral-alias-doubles-append.md)
+- [A job that went through a scratch folder was applied twice](bug-03-c05-scratch-folder-applies-twice.md)
+- [C6: `saveAsTable` ran again in a retry](bug-03-c06-save-as-table-ignores-the-run-id.md)
+- [C7 (K1 and K2): an overwrite that Spark wrote ran again in a retry](bug-03-c07-overwrites-without-a-record.md)
+- [The rerun of an interrupted write was not recognised after a new column](bug-03-c09-rerun-after-new-column.md)
+- [A rerun doubled rows after a crash and a compaction](bug-03-c10-compaction-after-crash.md)
+- [A resumed job mixed old and new partition values](bug-03-c11-resume-mixes-partition-values.md)
+- [C12: a join of its own Iceberg table was applied twice after maintenance](bug-03-c12-iceberg-applied-twice.md)
+- [The offered `complete` doubled a repair](bug-03-c13-repair-completed-again.md)
+- [A finished batch blocked the next night's append](bug-03-c14-finished-batch-blocks.md)
+- [A rerun completed an older version's wrong rows](bug-03-c15-old-revision-completed.md)
+- [A paused driver and its retry both committed](bug-03-c16-woken-driver.md)
+- [The offered `replace` lost rows of an append that read its own folder](bug-03-c17-replace-loses-rows.md)
+- [A retry through one Connect server never succeeded](bug-03-c18-retry-through-connect.md)
+- [D1: a write below a table that was set aside buried it](bug-03-d01-buried-table.md)
+- [D2: `saveAsTable` dropped a row that was inserted meanwhile](bug-03-d02-save-as-table-drops-an-insert.md)
+- [D3: `saveAsTable` showed some of its partitions](bug-03-d03-save-as-table-some-partitions.md)
+- [D4: `saveAsTable` left the old columns over the new rows](bug-03-d04-old-columns-over-new-rows.md)
+- [D5: a small join, or one written as CSV, lost the old result](bug-03-d05-fallback-loses-the-old-result.md)
+- [D9: in `foreachBatch`, a refusal followed the drop of the table](bug-03-d09-refusal-after-the-drop.md)
+- [`schema` swapped the default names of a CSV without a header](bug-03-f-default-names-swapped.md)
+- [A CSV with only its header could not be joined on a number](bug-03-f-key-without-values.md)
+- [A result stored the mark of inferred text](bug-03-f-result-stored-a-mark.md)
+- [The files of a transactional Hive table were read as its rows](bug-03-f-transactional-orc.md)
+- [Two stray quotes in a TSV lost the rows between them](bug-03-f01-quotes-in-a-tsv.md)
+- [A spreadsheet's times, and figures in JSON strings, were ordered as text](bug-03-f02-times-ordered-as-text.md)
+- [Two nights of one export gave a column two types](bug-03-f03-nights-with-other-types.md)
+- [Ids of 20 digits were compared as doubles](bug-03-f04-long-ids-as-doubles.md)
+- [A cut `.snappy` or `.lz4` file was read as if it were whole](bug-03-f05-cut-snappy.md)
+- [The header of a second, concatenated file became a row](bug-03-f06-second-header.md)
+- [A filter on ORC lost rows](bug-03-f07-orc-filters.md)
+- [Comments and quotes in a batch file swallowed lines](bug-03-f08-batch-swallows-lines.md)
+- [ORC files with Hive's `_col0` names shifted their columns](bug-03-f10-orc-of-old-hive.md)
+- [`dateFormat` also applied to inferred columns](bug-03-f11-pattern-hit-inferred-columns.md)
+- [A declared type changed values](bug-03-f12-schema-changed-values.md)
+- [The line `sep=;` of one file dropped a row of each other file](bug-03-f13-sep-line-of-one-file.md)
+- [A repeated option replaced the first](bug-03-f14-repeated-option.md)
+- [A folder's name replaced the values of its files' column](bug-03-f15-folder-replaced-column.md)
+- [A line of only `""` added a row, or lost one](bug-03-f16-quoted-empty-lines.md)
+- [One hung disk stopped a join without end](bug-03-h01-one-hung-disk.md)
+- [A join waited for a task and its copy that both hung](bug-03-h02-task-and-copy-hang.md)
+- [One paused worker of five broke the load bound](bug-03-h03-paused-worker-breaks-the-bound.md)
+- [A streamed join declined its tasks until two frozen workers woke](bug-03-h04-silent-workers-stall-a-streamed-join.md)
+- [A retry doubled an append after another application had compacted the folder](bug-03-k04-retry-after-compaction.md)
+- [K5: a changed byte in a cached block is committed (open)](bug-03-k05-changed-cache-block.md)
+- [An overwrite with a hidden read of its folder was applied twice](bug-03-k06-hidden-own-input.md)
+- [K16: beside another extension, a truncated cached block went unnoticed](bug-03-k16-caches-of-other-extensions.md)
+- [K17: a site's setting brought back Spark's wrong text](bug-03-k17-vectored-reads.md)
+- [One failed listing after an append doubled its rows](bug-03-new-failure-after-commit.md)
+- [A lease outlived its job if the name node was away](bug-03-new-lease-that-was-never-closed.md)
+- [HDFS stopped when a lost coordinator's host name went with it](bug-03-new-lost-host-name.md)
+- [A briefly full disk lifted the guard of an old coordinator](bug-03-new-old-disk-leaves-safe-mode.md)
+- [A file that could not be looked at was left out of an input](bug-03-new-skipped-files.md)
+- [On an object store, readers and reruns missed an unfinished overwrite](bug-03-new-store-overwrite-record.md)
+- [O1: the status counted the copies on a disk that was gone](bug-03-o01-copies-on-a-replaced-disk.md)
+- [O3: a lease took another process for its holder](bug-03-o03-lease-of-another-process.md)
+- [The group with the greatest total was lost over a hot key](bug-03-sum-split-in-subquery.md)
+- [U1: two splits of a packed result overlapped](bug-03-u01-packed-splits.md)
+- [U2: an overwrite from its own result deleted it](bug-03-u02-overwrite-from-own-result.md)
+- [U3: an insert into a table `USING evenjoin` hid all its rows](bug-03-u03-insert-into-result.md)
+- [U4: the reader of results left out appended rows](bug-03-u04-appended-rows-left-out.md)
+- [U5: a filtered count expanded a packed result](bug-03-u05-filtered-count.md)
+- [U6: `evenjoin.explain` described a rewritten join](bug-03-u06-explain-of-rewritten-join.md)
+- [V1: `verify` approved changed text](bug-03-v01-hash-of-text.md)
+
 ## The runs
 
 These are records and not decisions: every figure behind the docs, with its commit and seed.
