@@ -10,6 +10,7 @@ import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.datasources.{WriteFiles, WriteFilesExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import scala.util.control.NonFatal
+import org.slf4j.LoggerFactory
 
 /** Runs a [[CommittedInsert]]. The query is part of the statement's own plan, where listeners and `observe` find it. */
 sealed trait InsertingExec extends FileWriteExec {
@@ -35,7 +36,7 @@ sealed trait InsertingExec extends FileWriteExec {
     if (FolderOutput.of(hadoop, folder.toString).durableManifest.filter(_.jobId == manifest.jobId).isPresent) {
       folder.getFileSystem(hadoop).delete(new Path(folder, Manifest.FILE_NAME), false): Unit
     }
-  } catch { case NonFatal(failure) => logWarning(s"The rows are committed, but ${Manifest.FILE_NAME} may still lie among them", failure) }
+  } catch { case NonFatal(failure) => LoggerFactory.getLogger(getClass).warn(s"The rows are committed, but ${Manifest.FILE_NAME} may still lie among them", failure) }
 
   /** A plan remembers the failure of a stage, so each further attempt has a new one. */
   private final class Attempts {
