@@ -30,6 +30,7 @@ So a digest can only turn a question into a skip.
 - An entry whose files its run had dropped was at first deleted. An independent test broke that three ways. A job that drops and fills one day after another was refused, since the other days' entries were unclaimed.
   An append before "copy, drop, rename" ran again beside its own copied rows. And a write ran again on an input that its run had since emptied. The entry now stays, and its statement runs again only into vacant folders, from inputs that the run has not dropped.
 - "Overwrite, append, the same overwrite" in one session at first skipped the third statement, as the same test showed. Running it would delete the append if the session were retrying the first two, so it asks.
+- That error at first offered `keep`. An independent reading found, and a test confirmed, that a retry then applied a repeated `v + 1` a third time, since one statement claims both entries. The choice was deleted: a repeated overwrite needs its own id.
 
 ## How often it asks
 

@@ -189,7 +189,7 @@ class RetriedJobTest {
         assertThatThrownBy(() -> run("monday", CREATE, overwrite, append, overwrite))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
         assertThat(total()).isEqualTo(200);
-        run("monday", overwrite, append, "SET " + Setting.AMBIGUOUS_RERUN.key() + "=keep", overwrite);
+        run("monday", overwrite, append, "SET " + Setting.RUN_ID.key() + "=monday-2", overwrite);
 
         assertThat(total()).isEqualTo(100);
     }
@@ -348,6 +348,32 @@ class RetriedJobTest {
 
         Throwable unused = catchThrowable(() -> run("monday", job));
 
+        assertThat(total()).isEqualTo(100);
+    }
+
+    /** A retry could not tell two entries of one statement apart, and would apply it a third time. */
+    @Test
+    void noChoiceRunsOneOverwriteTwiceUnderOneId() {
+        run("", BY_DAY, "INSERT INTO $t PARTITION (day = 1)" + ROWS);
+        String dynamic = "SET spark.sql.sources.partitionOverwriteMode=dynamic";
+        String change = copy("$t", "v + 1, day", "$t");
+        String[] job = {dynamic, change, "SET spark.evenjoin.ambiguousRerun=keep", change};
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "id of its own");
+        assertThat(total()).isEqualTo(200);
+        Throwable unused = catchThrowable(() -> run("monday", job));
+
+        assertThat(total()).isEqualTo(200);
+    }
+
+    @Test
+    @KnownBug("first-try-asks")
+    void aFirstTryMayRepeatAnOverwrite() {
+        String overwrite = "INSERT OVERWRITE $t" + ROWS;
+        String append = "INSERT INTO $t SELECT id, 2 FROM range(5)";
+
+        assertThat(catchThrowable(() -> run("monday", CREATE, overwrite, append, overwrite)))
+                .isNull();
         assertThat(total()).isEqualTo(100);
     }
 

@@ -31,9 +31,7 @@ record RunDecision(
 
     /** The entry of an earlier run of this statement. Empty if the statement is new; throws if that is not certain. */
     Optional<RunEntry> earlierRun() throws IOException {
-        boolean mayOverwriteAgain = effect.choice() == Choice.KEEP && !effect.appends();
-        Optional<RunEntry> same =
-                last(entry -> own.isSame(entry.statement()) && !(mayOverwriteAgain && attempt.hasClaimed(entry)));
+        Optional<RunEntry> same = last(entry -> own.isSame(entry.statement()));
         List<RunEntry> unclaimed =
                 entries.stream().filter(entry -> !attempt.hasClaimed(entry)).toList();
         if (same.isPresent() || unclaimed.isEmpty() || effect.choice() == Choice.KEEP) {
@@ -103,7 +101,7 @@ record RunDecision(
         if (attempt.hasClaimed(entry) && hasWrittenOverIt && effect.choice() != Choice.COMPLETE) {
             throw record.ambiguous(
                     "by this overwrite in this session, which has added other rows there since",
-                    "If it is a retry, leave it out. To replace those rows, " + WITH + "keep.");
+                    "If it is a retry, leave it out. " + NEW_LOAD + ".");
         }
         // A compaction removes files and keeps their rows. A retry that first deletes them by hand does not.
         Optional<String> gone = record.target().missingFiles(entry).stream()
