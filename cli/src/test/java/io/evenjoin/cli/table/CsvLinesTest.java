@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every line of a CSV is a row, a header or blank, or an error names it. */
-class CsvLinesTest extends InputTest {
+class CsvLinesTest extends InputFixture {
     @ParameterizedTest
     @ValueSource(strings = {"\t", "|", ",", ";"})
     void asksWhetherStrayQuotesJoinRows(String separator) throws IOException {

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The option {@code schema} and the patterns of times change no value. */
-class DeclaredTypesTest extends InputTest {
+class DeclaredTypesTest extends InputFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             9007199254740993            | DOUBLE        | ''

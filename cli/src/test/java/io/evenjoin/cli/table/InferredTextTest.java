@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Text that may be numbers or times is neither ordered nor converted until the user says what it is. */
-class InferredTextTest extends InputTest {
+class InferredTextTest extends InputFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {

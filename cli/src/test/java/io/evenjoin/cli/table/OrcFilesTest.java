@@ -14,7 +14,7 @@ import org.apache.orc.mapred.OrcMapredRecordWriter;
 import org.apache.orc.mapred.OrcStruct;
 import org.junit.jupiter.api.Test;
 
-class OrcFilesTest extends InputTest {
+class OrcFilesTest extends InputFixture {
     /** An emoji comes after this letter in UTF-8, and before it in UTF-16. */
     @Test
     void aFilterDoesNotTrustTheBoundsOfText() throws IOException {

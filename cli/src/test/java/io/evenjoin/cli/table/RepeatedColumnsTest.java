@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RepeatedColumnsTest extends InputTest {
+class RepeatedColumnsTest extends InputFixture {
     @ParameterizedTest
     @ValueSource(strings = {"csv", "json", "orc", "parquet"})
     void aFoldersNameReplacesNoOtherValue(String format) throws IOException {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random rows come back exactly from files in random dialects. {@code -Dcases=N -DfirstSeed=N} runs other cases. */
-class RoundTripTest extends InputTest {
+class RoundTripTest extends InputFixture {
     private static final StructType COLUMNS = StructType.fromDDL(
             "id BIGINT, a STRING, price DECIMAL(18, 2), ratio DOUBLE, day DATE, at TIMESTAMP, b STRING");
 

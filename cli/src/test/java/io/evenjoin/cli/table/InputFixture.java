@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads files as the commands do, in one Spark session for all the tests of a class. */
-abstract class InputTest {
+abstract class InputFixture {
     static SparkSession spark;
 
     @TempDir
