@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +46,9 @@ class NodeFolderTest {
         bystander = new ProcessBuilder("cat").start();
         node = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
+                        // So much memory makes its end slow.
+                        "-Xms500m",
+                        "-XX:+AlwaysPreTouch",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Claimer.class.getName(),
@@ -64,6 +68,14 @@ class NodeFolderTest {
         down();
 
         assertThat(node.waitFor()).isNotZero();
+    }
+
+    /** A killed process gives back its memory first, and its locks only then. `cluster up` would take it for a node that runs. */
+    @RepeatedTest(10)
+    void downReturnsOnlyWhenTheFolderIsFree() throws Exception {
+        down();
+
+        assertThat(new NodeFolder(root).isClaimed()).isFalse();
     }
 
     /** Like a frozen daemon, these do not notice that their node has ended. */

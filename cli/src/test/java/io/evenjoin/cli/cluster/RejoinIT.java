@@ -114,6 +114,20 @@ class RejoinIT {
     }
 
     @Test
+    void aNodeThatEndsWhileUpWaitsIsStartedToo() throws Exception {
+        long ending = cluster.node("worker-0").get("pids").get(0).asLong();
+        signal("STOP", ending);
+        signal("KILL", cluster.daemon("worker-0", "data-node"));
+        eventually("its closed port", () -> !cluster.node("worker-0").get("up").asBoolean());
+        Started up = cluster.startOnCluster("cluster", "up");
+        eventually("its first look", () -> up.errSoFar().contains("Starting 0 of 2"));
+
+        signal("KILL", ending);
+
+        up.finish().succeeded();
+    }
+
+    @Test
     void aNameNodeWhoseCheckpointWasTornLosesNothing() throws Exception {
         cluster.save("/before");
         for (String step : List.of("-safemode enter", "-saveNamespace", "-safemode leave")) {

@@ -1,5 +1,7 @@
 package io.evenjoin.cluster.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cluster.client.ClusterStatus.NodeStatus;
 import io.evenjoin.cluster.daemon.DaemonJvm;
@@ -41,18 +43,23 @@ public record LocalNodes(ClusterFolder folder) {
         }
         Secret.createIfMissing(secret);
         Map<LocalNode, Process> started = new LinkedHashMap<>();
+        launchThoseThatAreDown(started, size);
+        tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
+        awaitAllUp(started, size, tell);
+        new MissingCopies(folder.leaders()).await(tell);
+        return awaitAllUp(started, size, tell).withCopiesCounted();
+    }
+
+    private void launchThoseThatAreDown(Map<LocalNode, Process> started, WorkerSize size) throws IOException {
         for (LocalNode node : folder.localNodes()) {
-            if (!node.folder().isClaimed()) {
+            if (!started.containsKey(node) && !node.folder().isClaimed()) {
                 started.put(node, launch(node, size));
             }
         }
-        tell.accept("Starting " + started.size() + " of " + folder.localNodes().size() + " nodes in " + folder.path());
-        awaitAllUp(started, tell);
-        new MissingCopies(folder.leaders()).await(tell);
-        return awaitAllUp(started, tell).withCopiesCounted();
     }
 
-    private ClusterStatus awaitAllUp(Map<LocalNode, Process> started, Consumer<String> tell) throws IOException {
+    private ClusterStatus awaitAllUp(Map<LocalNode, Process> started, WorkerSize size, Consumer<String> tell)
+            throws IOException {
         PollTimer timer = new PollTimer(TIMEOUT);
         while (true) {
             ClusterStatus status = ClusterStatus.of(folder);
@@ -60,6 +67,8 @@ public record LocalNodes(ClusterFolder folder) {
                 return status;
             }
             status.nameNode().ifPresent(folder::requireCurrent);
+            // A node that was killed just before this command still had its lock at the first look.
+            launchThoseThatAreDown(started, size);
             for (Map.Entry<LocalNode, Process> node : started.entrySet()) {
                 if (!node.getValue().isAlive()) {
                     throw startFailure(node.getKey(), node.getValue());
@@ -84,13 +93,12 @@ public record LocalNodes(ClusterFolder folder) {
         processes.addAll(orphans());
         processes.forEach(ProcessHandle::destroyForcibly);
         PollTimer timer = new PollTimer(TIMEOUT);
-        // A zombie process still counts as alive, but has no command.
-        while (processes.stream().anyMatch(process -> process.info().command().isPresent())) {
+        while (!processes.stream().allMatch(LocalNodes::hasEnded)) {
             if (!timer.pauseUnlessExpired()) {
                 throw new IOException("Some of these processes have not ended: " + processes);
             }
         }
-        // A lock outlives the first of its process's threads by a moment.
+        // A node that somebody else has just killed is hidden from us too, but only for a moment.
         PollTimer release = new PollTimer(RELEASE_TIMEOUT);
         for (LocalNode node : folder.localNodes()) {
             while (node.folder().isClaimed() && node.folder().process().isEmpty()) {
@@ -102,6 +110,16 @@ public record LocalNodes(ClusterFolder folder) {
                             "Run this command there, as that user.");
                 }
             }
+        }
+    }
+
+    /** Whether its locks and ports are free. A zombie counts as alive, and a process is one as soon as its first thread has ended. */
+    private static boolean hasEnded(ProcessHandle process) {
+        try {
+            List<String> status = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"), ISO_8859_1);
+            return !process.isAlive() || status.containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException gone) {
+            return !process.isAlive();
         }
     }
 
