@@ -1,6 +1,6 @@
 # The record of a run
 
-This replaces most of [the first design of run ids](run-ids.md).
+This replaces most of [the first design of run ids](run-ids.md). Its decision was [made anew](run-decision.md) after it had refused sound programs.
 
 ## The problem
 

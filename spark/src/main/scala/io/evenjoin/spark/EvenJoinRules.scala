@@ -12,7 +12,7 @@ import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.RerunRules
 import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
-import io.evenjoin.spark.sql.{RefuseLaterInput, SqlRules}
+import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
 import io.evenjoin.spark.statement.NoteDeletions
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import org.apache.spark.sql.SparkSessionExtensions
@@ -85,6 +85,7 @@ private object EvenJoinRules {
 
     extensions.injectPlannerStrategy(_ => NoteDeletions)
     extensions.injectPlannerStrategy(_ => RefuseLaterInput)
+    extensions.injectPlannerStrategy(_ => SessionInputs)
     extensions.injectPlannerStrategy(_ => RunIdStrategy)
     injectTableFormats(extensions) // The end of 5, and the start of 6 and 7.
 

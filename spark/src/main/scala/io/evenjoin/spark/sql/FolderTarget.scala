@@ -61,6 +61,8 @@ final class FolderTarget private (
 
   private val runId = Some(Setting.RUN_ID.text(spark.sessionState.conf)).filter(_.nonEmpty && ofBatch.isEmpty)
 
+  private def inputsUnder(id: String) = new SessionInputs(spark, id, root, RunningStatement.asAnalysed(spark, write).fold(query)(_.query))
+
   private lazy val run: Option[RunWrite] = runId.map { id =>
     // Parquet's options do not change what a reader gets.
     val format = Seq(write.fileFormat).filter(FileSettings.timestampsIn(_).isEmpty)
@@ -68,7 +70,8 @@ final class FolderTarget private (
     val own = new RunStatement(spark, id, write, query, format, command.overwritesDynamically)
     val record = new RunRecord(hadoop, root, id)
     val does = new RunWrite.Effect(
-      write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun))
+      write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun),
+      command.staticFolder, inputsUnder(id))
     new RunWrite(record, RunStatement.attemptOf(spark, id, root, record), own.key, does)
   }
 
@@ -96,7 +99,7 @@ final class FolderTarget private (
       case SaveMode.Append => Append
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
-      case _ if run.exists(_.mayHaveHappened) => Create(overwrites = false)
+      case SaveMode.ErrorIfExists if run.exists(_.mayHaveHappened) => Create(overwrites = false)
       case _ => throw WritePolicy.refusal(WritesNothing)
     }
   }
@@ -150,6 +153,7 @@ final class FolderTarget private (
   /** Another driver may finish the interrupted commit that the run's record has shown, so the record is then asked again. */
   override def finishInterrupted(): Option[Committed] = {
     if (!isOnObjectStore && (effect.isInPlace || ownInputs.nonEmpty)) inPlace.requireNothingDisplaced()
+    for (_ <- run; id <- runId) inputsUnder(id).noteWrite()
     skipIfRecorded()
       .orElse(if (!isOnObjectStore && effect.isInPlace) inPlace.finishInterrupted().toScala else None)
       .orElse(if (run.exists(_.resumes)) skipIfRecorded() else None)
@@ -157,7 +161,7 @@ final class FolderTarget private (
         if (choiceOnRerun != RerunPolicy.Choice.KEEP) requireWholeInput()
         RefuseLaterInput.check(spark, query)
         if (choiceOnRerun != RerunPolicy.Choice.KEEP && run.exists(_.runsAgainOnOtherInputs)) {
-          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query))
+          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query), run.get.droppedFiles.asScala.toSeq)
         }
         None
       }

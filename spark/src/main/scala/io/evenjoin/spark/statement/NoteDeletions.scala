@@ -11,13 +11,13 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.getPartitionPa
 import org.apache.spark.sql.catalyst.plans.logical.{DropTable, LogicalPlan}
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
-import org.apache.spark.sql.execution.command.{AlterTableDropPartitionCommand, DropTableCommand, TruncateTableCommand}
+import org.apache.spark.sql.execution.command.{AlterTableDropPartitionCommand, AlterTableRenameCommand, DropTableCommand, TruncateTableCommand}
 
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.storage.commit.{FolderOutput, InPlaceOutput, RunRecord}
 
 /**
- * Records that a DROP or TRUNCATE is about to delete a managed table's rows, and plans nothing. A job that empties a table
+ * Records that a DROP, TRUNCATE or RENAME is about to take a managed table's rows from its folder, and plans nothing. A job that empties a table
  * and then fills it must fill it again in a retry, and without this note its missing files could as well have been compacted.
  */
 object NoteDeletions extends SparkStrategy {
@@ -32,6 +32,7 @@ object NoteDeletions extends SparkStrategy {
         }
       case truncate: TruncateTableCommand => note(plan, truncate.tableName, truncate.partitionSpec.fold(Whole)(Seq(_)))
       case drop: AlterTableDropPartitionCommand if !drop.retainData => note(plan, drop.tableName, drop.specs)
+      case rename: AlterTableRenameCommand if runId.nonEmpty && !rename.isView => note(plan, rename.oldName, Whole)
       case _ =>
     }
     Nil
@@ -53,6 +54,7 @@ object NoteDeletions extends SparkStrategy {
         for (id <- runId) {
           val record = new RunRecord(hadoop, root, id)
           record.noteDeletionOf(RunStatement.attemptOf(spark, id, root, record), isDeleted(_))
+          RunStatement.note(spark, RunLineage.Deletion(root))
         }
         if (FolderOutput.supports(hadoop, root)) InPlaceOutput.noteDeletionOf(hadoop, root.toString, isDeleted(_))
       }

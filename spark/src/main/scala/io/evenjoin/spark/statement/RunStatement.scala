@@ -67,18 +67,30 @@ private[spark] object RunStatement {
 
   private final case class Attempt(runId: String, target: Path, state: RunAttempt)
 
-  private val Attempts = new WeakHashMap[SparkSession, mutable.Map[String, Attempt]]
+  private final class OfSession {
+    val first: RunAttempt = new RunAttempt
+    val attempts: mutable.Map[String, Attempt] = mutable.Map.empty
+    val lineage: RunLineage = new RunLineage
+  }
+
+  private val Sessions = new WeakHashMap[SparkSession, OfSession]
 
   /** Whether the record of an interrupted commit has this from a statement under a run id. */
   def isId(text: String): Boolean = text.startsWith(Prefix)
 
   /** Each session is one try. An application would not do, since a server runs a job and its retry in the same one. */
   def attemptOf(spark: SparkSession, runId: String, target: Path, record: RunRecord): RunAttempt = synchronized {
-    Attempts.computeIfAbsent(spark, _ => mutable.Map.empty).getOrElseUpdate(record.toString, Attempt(runId, target, new RunAttempt)).state
+    val session = Sessions.computeIfAbsent(spark, _ => new OfSession)
+    session.attempts.getOrElseUpdate(record.toString, Attempt(runId, target, session.first.onAnotherTarget)).state
   }
 
-  /** See [[RunAttempt.isBehindItsTarget]]. */
-  def targetsAhead(spark: SparkSession, runId: String): Seq[Path] = synchronized {
-    Option(Attempts.get(spark)).toList.flatMap(_.values).filter(known => known.runId == runId && known.state.isBehindItsTarget).map(_.target)
+  /** The folders that the session has written under this id, and of which the test holds. */
+  def targets(spark: SparkSession, runId: String)(test: RunAttempt => Boolean): Seq[Path] = synchronized {
+    Option(Sessions.get(spark)).toList.flatMap(_.attempts.values).filter(known => known.runId == runId && test(known.state)).map(_.target)
   }
+
+  /** None until the session has used a run id. */
+  def lineageOf(spark: SparkSession): Option[RunLineage] = synchronized(Option(Sessions.get(spark)).map(_.lineage))
+
+  def note(spark: SparkSession, step: RunLineage.Step): Unit = lineageOf(spark).foreach(_.add(step))
 }

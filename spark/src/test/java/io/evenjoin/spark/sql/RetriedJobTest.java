@@ -9,13 +9,20 @@ import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -31,6 +38,7 @@ class RetriedJobTest {
 
     private static final String CREATE = "CREATE TABLE IF NOT EXISTS $t (k LONG, v LONG) USING parquet";
     private static final String BY_DAY = CREATE + " PARTITIONED BY (day INT)";
+    private static final String DYNAMIC = "SET spark.sql.sources.partitionOverwriteMode=dynamic";
     private static final AtomicReference<Runnable> MEANWHILE = new AtomicReference<>();
 
     @AutoClose
@@ -180,18 +188,181 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(total);
     }
 
-    /** It may be the session's retry of both statements, or a third one. */
-    @Test
-    void anOverwriteThatComesAgainAfterAnAppendOfItsSessionAsks() {
-        String overwrite = "INSERT OVERWRITE $t" + ROWS;
-        String append = "INSERT INTO $t" + ROWS;
+    /** Four steps may be the session's retry of the first two. */
+    @ParameterizedTest
+    @CsvSource({"3, 100", "4, 200"})
+    void aFirstTryMayRepeatAnOverwrite(int steps, long total) {
+        String[] job = IntStream.range(0, steps)
+                .mapToObj(step -> (step % 2 == 0 ? "INSERT OVERWRITE $t" : "INSERT INTO $t") + ROWS)
+                .toArray(String[]::new);
+        run("", CREATE);
+        for (int i = 0; i < 2; i++) {
+            run("monday", job);
 
-        assertThatThrownBy(() -> run("monday", CREATE, overwrite, append, overwrite))
-                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+            assertThat(total()).isEqualTo(total);
+        }
+    }
+
+    @Test
+    void aRetryMakesOnlyTheRefreshesThatAreLeft() {
+        String refresh = "INSERT OVERWRITE $t SELECT 0, sum(v) FROM $t_loads";
+        String[] job = {"INSERT INTO $t_loads" + ROWS, refresh, "INSERT INTO $t_loads VALUES (1, 7)", refresh};
+        run("", CREATE, CREATE.replace("$t", "$t_loads"));
+        run("monday", job[0], job[1], job[2]);
+
+        run("monday", job);
+        run("tuesday", "INSERT INTO $t VALUES (1, 1000)");
+        run("monday", job);
+
+        assertThat(total()).isEqualTo(1107);
+    }
+
+    @Test
+    void localRowsMayReplaceLocalRowsUntilTheSessionHasReadThem() {
+        run("", CREATE);
+        SparkSession spark = session("monday");
+        LongConsumer status = value -> spark.createDataFrame(
+                        List.of(RowFactory.create(0L, value)), StructType.fromDDL("k LONG, v LONG"))
+                .write()
+                .mode("overwrite")
+                .insertInto(table);
+        status.accept(1);
+        status.accept(2);
+        long read = spark.table(table).first().getLong(1);
+
+        assertThatThrownBy(() -> status.accept(read + 1)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThat(total()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT OVERWRITE $t_input SELECT * FROM $t", "TRUNCATE TABLE $t_input"})
+    void aSessionDoesNotRepeatAnOverwriteWhoseInputItHasFilledFromItOrEmptied(String between) {
+        run("", CREATE, "CREATE TABLE $t_input USING parquet AS" + ROWS);
+        String raise = copy("$t_input", "v + 1", "$t");
+
+        assertThatThrownBy(() -> run("monday", raise, between, raise)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
         assertThat(total()).isEqualTo(200);
-        run("monday", overwrite, append, "SET " + Setting.RUN_ID.key() + "=monday-2", overwrite);
+    }
+
+    @Test
+    void norOneThatWouldDeleteAnotherLoad() {
+        SparkSession spark = session("monday");
+        run(spark, CREATE, "INSERT OVERWRITE $t" + ROWS, "INSERT INTO $t" + ROWS);
+        run("tuesday", "INSERT INTO $t" + ROWS);
+
+        assertThatThrownBy(() -> run(spark, "INSERT OVERWRITE $t" + ROWS)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(total()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE $t PARTITION (day = %d)" + ROWS,
+                "INSERT INTO $t PARTITION (day = %d)" + ROWS,
+                "INSERT OVERWRITE $t SELECT *, %d FROM (" + ROWS + ")"
+            })
+    void aRetryMayFillOnlyTheMissingDays(String insert) {
+        run("monday", BY_DAY, DYNAMIC, insert.formatted(0));
+
+        run("monday", DYNAMIC, insert.formatted(1));
+
+        assertThat(total()).isEqualTo(200);
+    }
+
+    @Test
+    void aMissingDayThatComesThroughAScratchTableIsNotTakenForAFinishedOne() {
+        String stage = "INSERT OVERWRITE $t_scratch SELECT id, %d FROM range(100)";
+        String load = "INSERT INTO $t SELECT * FROM $t_scratch";
+        run("monday", CREATE, CREATE.replace("$t", "$t_scratch"), stage.formatted(1), load);
+
+        assertThatThrownBy(() -> run("monday", stage.formatted(2), load)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
+    void aJobMayDropAPartOfItsOwnRowsButNotLoseOne() {
+        String insert = "INSERT INTO $t SELECT *, k % 4 FROM (" + ROWS + ")";
+        String drop = "ALTER TABLE $t DROP IF EXISTS PARTITION (day = %d)";
+        for (int i = 0; i < 2; i++) {
+            run("monday", BY_DAY, insert, drop.formatted(0));
+        }
+
+        assertThat(total()).isEqualTo(75);
+        assertThatThrownBy(() -> run("monday", drop.formatted(1), insert)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
+    void aJobMayPublishItsTableByARename() {
+        for (int i = 0; i < 2; i++) {
+            run(
+                    "monday",
+                    CREATE.replace("$t", "$t_new"),
+                    "INSERT INTO $t_new" + ROWS,
+                    "DROP TABLE IF EXISTS $t",
+                    "ALTER TABLE $t_new RENAME TO $t",
+                    "INSERT INTO $t VALUES (1, 7)");
+
+            assertThat(total()).isEqualTo(107);
+        }
+    }
+
+    @Test
+    void aRenamedTableKeepsItsRuns() {
+        run("monday", CREATE.replace("$t", "$t_old"), "INSERT INTO $t_old" + ROWS);
+        run("", "ALTER TABLE $t_old RENAME TO $t");
+
+        run("monday", "INSERT INTO $t" + ROWS);
 
         assertThat(total()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"monday", "tuesday"})
+    void anOverwriteThatARunHasReplacedIsSkippedAndItsTargetIsNotRead(String later) {
+        String first = "INSERT OVERWRITE $t" + ROWS;
+        run("monday", CREATE, first, "SET " + Setting.RUN_ID.key() + "=" + later, first + " WHERE b < 7");
+        SparkSession retry = session("monday");
+
+        run(retry, first);
+
+        assertThat(total()).isEqualTo(7);
+        assertThatThrownBy(() -> retry.table(table).count()).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
+    void aWriteInTheDefaultModeIsSkippedAfterItsRunHasReplacedIt() {
+        for (int i = 0; i < 2; i++) {
+            SparkSession spark = session("monday");
+            spark.range(3).write().json(folder + "/plain");
+            spark.sql(ROWS).write().parquet(folder + "/t");
+            run(spark, CREATE + " LOCATION '$f/t'", "INSERT OVERWRITE $t VALUES (1, 200)");
+        }
+
+        assertThat(total()).isEqualTo(200);
+    }
+
+    @Test
+    void theThreadsOfOneSessionDoNotStopEachOther() {
+        SparkSession spark = session("monday");
+        ExecutorService threads = Executors.newFixedThreadPool(8);
+        try {
+            CompletableFuture.allOf(IntStream.range(0, 24)
+                            .mapToObj(day -> CompletableFuture.runAsync(
+                                    () -> spark.sql("SELECT 1L AS v, " + day + " AS day")
+                                            .write()
+                                            .mode("overwrite")
+                                            .option("partitionOverwriteMode", "dynamic")
+                                            .partitionBy("day")
+                                            .parquet(folder + "/t"),
+                                    threads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } finally {
+            threads.shutdown();
+        }
+
+        assertThat(spark.read().parquet(folder + "/t").count()).isEqualTo(24);
     }
 
     @Test
@@ -311,9 +482,7 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(100);
     }
 
-    /** A folder that is gone looks the same whether the job has deleted it or moved it. */
     @Test
-    @KnownBug("moved-result")
     void aJobThatMovesItsResultOverItsInputAppliesItOnce() throws IOException {
         run("", CREATE + " LOCATION '$f/t'", "INSERT INTO $t" + ROWS);
         for (int i = 0; i < 2; i++) {
@@ -351,30 +520,18 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(100);
     }
 
-    /** A retry could not tell two entries of one statement apart, and would apply it a third time. */
-    @Test
-    void noChoiceRunsOneOverwriteTwiceUnderOneId() {
+    /** The second may be the session's retry of the first. */
+    @ParameterizedTest
+    @CsvSource({"OVERWRITE, 200", "INTO, 300"})
+    void everyTryStopsAtTheRepeatOfAWriteThatReadsItsTarget(String mode, long total) {
         run("", BY_DAY, "INSERT INTO $t PARTITION (day = 1)" + ROWS);
-        String dynamic = "SET spark.sql.sources.partitionOverwriteMode=dynamic";
-        String change = copy("$t", "v + 1, day", "$t");
-        String[] job = {dynamic, change, "SET spark.evenjoin.ambiguousRerun=keep", change};
+        String change = copy("$t", "v + 1, day", "$t").replace("OVERWRITE", mode);
+        String[] job = {DYNAMIC, change, "SET spark.evenjoin.ambiguousRerun=keep", change};
 
-        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "id of its own");
-        assertThat(total()).isEqualTo(200);
-        Throwable unused = catchThrowable(() -> run("monday", job));
-
-        assertThat(total()).isEqualTo(200);
-    }
-
-    @Test
-    @KnownBug("first-try-asks")
-    void aFirstTryMayRepeatAnOverwrite() {
-        String overwrite = "INSERT OVERWRITE $t" + ROWS;
-        String append = "INSERT INTO $t SELECT id, 2 FROM range(5)";
-
-        assertThat(catchThrowable(() -> run("monday", CREATE, overwrite, append, overwrite)))
-                .isNull();
-        assertThat(total()).isEqualTo(100);
+        for (int i = 0; i < 2; i++) {
+            assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "id of its own");
+            assertThat(total()).isEqualTo(total);
+        }
     }
 
     @Test
@@ -410,9 +567,17 @@ class RetriedJobTest {
     }
 
     private void run(String id, String... statements) {
+        run(session(id), statements);
+    }
+
+    private static SparkSession session(String id) {
         SparkSession spark = sessions.newSession();
         spark.conf().set(Setting.RUN_ID.key(), id);
         spark.udf().register("pausing", (UDF1<Long, Long>) RetriedJobTest::pausing, DataTypes.LongType);
+        return spark;
+    }
+
+    private void run(SparkSession spark, String... statements) {
         for (String statement : statements) {
             spark.sql(statement.replace("$t", table).replace("$f", folder.toString()));
         }

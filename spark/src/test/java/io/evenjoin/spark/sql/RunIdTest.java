@@ -67,12 +67,18 @@ class RunIdTest {
         addInput();
         first.catalog().refreshTable("source");
 
-        assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
-                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
         write("monday", JOIN, how);
 
         assertThat(files()).isEqualTo(committed);
         assertThat(count()).isEqualTo(rows);
+        if (how.equals("overwrite") || how.equals("dynamic")) {
+            write("monday", other -> first.sql(JOIN), how);
+            assertThat(count()).isEqualTo(2 * rows);
+        } else {
+            assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
+                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
+            assertThat(files()).isEqualTo(committed);
+        }
     }
 
     @ParameterizedTest
@@ -320,12 +326,8 @@ class RunIdTest {
         write("tuesday", JOIN, later);
         List<Path> committed = files();
 
-        if (later.equals("append")) {
-            write("monday", raised, "overwrite");
-        } else {
-            assertThatThrownBy(() -> write("monday", raised, "overwrite"))
-                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has since been removed");
-        }
+        write("monday", raised, "overwrite");
+
         assertThat(files()).isEqualTo(committed);
     }
 

@@ -9,12 +9,13 @@ import org.apache.hadoop.fs.Path;
 
 /** The run id of a command that writes a whole folder, and is known by its {@link JobDescription} rather than by a plan. */
 public record CommandRun(Configuration hadoop, String out, Choice choice) {
-    private static final String SHAPE = "command";
+    /** A command leaves no receipt, since its manifest has the id. */
+    static final String SHAPE = "command";
 
     /** The folder, in which each job takes effect once for its run id. */
     public Output output() {
         Output folder = Output.folder(hadoop, out);
-        return new RecordedOutput(folder, (job, ifExists) -> begin(folder, job, ifExists));
+        return new RecordedOutput(folder, folder::preview, (job, ifExists) -> begin(folder, job, ifExists));
     }
 
     private BeginResult begin(Output folder, JobDescription job, IfExists ifExists) {

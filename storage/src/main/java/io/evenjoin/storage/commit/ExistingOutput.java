@@ -61,6 +61,7 @@ record ExistingOutput(Set<Store.Entry> entries) {
         return JobFolder.belongsToAnInPlaceCommit(name)
                 || name.equals(PendingCatalog.FOLDER)
                 || RunRecord.isFolderOfRuns(name)
+                || name.startsWith(RunReceipts.PREFIX)
                 || (!entry.folder() && MARKER.matcher(name).matches());
     }
 

@@ -34,6 +34,10 @@ record RecordedCommit(PendingCommit commit, RunWrite run, Supplier<Optional<Comm
 
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
+        return run.inTurn(() -> publishAndRecord(files, report, steps));
+    }
+
+    private Committed publishAndRecord(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         String job =
                 staging() instanceof StagingFolder folder ? folder.jobId() : ((CommitterStaging) staging()).jobId();
         try {
@@ -46,8 +50,6 @@ record RecordedCommit(PendingCommit commit, RunWrite run, Supplier<Optional<Comm
                 throw failure;
             }
             return winner.get().orElseThrow(() -> failure);
-        } finally {
-            run.ended(job);
         }
     }
 

@@ -10,9 +10,14 @@ import org.apache.hadoop.fs.Path;
 /**
  * A folder under a run id.
  *
+ * @param previewing takes the place of the folder's own {@link #preview}
  * @param beginning takes the place of the folder's own {@link #begin}, and gives a {@link RecordedCommit}
  */
-record RecordedOutput(Output folder, BiFunction<JobDescription, IfExists, BeginResult> beginning) implements Output {
+record RecordedOutput(
+        Output folder,
+        BiFunction<JobDescription, IfExists, Optional<Committed>> previewing,
+        BiFunction<JobDescription, IfExists, BeginResult> beginning)
+        implements Output {
     @Override
     public BeginResult begin(JobDescription job, IfExists ifExists) {
         return beginning.apply(job, ifExists);
@@ -25,7 +30,7 @@ record RecordedOutput(Output folder, BiFunction<JobDescription, IfExists, BeginR
 
     @Override
     public Optional<Committed> preview(JobDescription job, IfExists ifExists) {
-        return folder.preview(job, ifExists);
+        return previewing.apply(job, ifExists);
     }
 
     @Override

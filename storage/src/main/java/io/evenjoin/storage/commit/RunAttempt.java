@@ -5,25 +5,64 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 
 /** One try of a run, such as a Spark session: the entries of one {@link RunRecord} that its statements account for. */
 public final class RunAttempt {
-    private final Map<String, String> rowsById = new ConcurrentHashMap<>();
-    private final Set<String> committingJobs = ConcurrentHashMap.newKeySet();
+    /** Shared by all targets of the try, since a folder that is moved takes its entries along. */
+    private final Map<String, String> rowsByWrite;
 
+    private final Set<String> undoneJobs = ConcurrentHashMap.newKeySet();
+    private final Lock turn = new ReentrantLock();
     private final List<Predicate<String>> deletions = new ArrayList<>();
-    private volatile List<RunEntry> recorded = List.of();
+
+    private volatile List<RunEntry> ahead = List.of();
+    private volatile boolean isBeforeADeletion;
+    private volatile boolean findsOtherRows;
+    private volatile boolean hasDeparted;
+
+    public RunAttempt() {
+        this(new ConcurrentHashMap<>());
+    }
+
+    private RunAttempt(Map<String, String> rowsByWrite) {
+        this.rowsByWrite = rowsByWrite;
+    }
+
+    public RunAttempt onAnotherTarget() {
+        return new RunAttempt(rowsByWrite);
+    }
 
     /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
     public boolean isBehindItsTarget() {
-        return recorded.stream().anyMatch(this::hasClaimed)
-                && !recorded.stream().allMatch(this::hasClaimed);
+        return findsOtherRows || isBeforeADeletion || !ahead.stream().allMatch(this::hasClaimed);
     }
 
-    /** @param entries that of the skipped write, and all later ones */
-    void noteSkipBefore(List<RunEntry> entries) {
-        recorded = entries;
+    /** Whether its last write was a skipped overwrite, in the place of whose rows the target has those of a later one. */
+    public boolean findsOtherRows() {
+        return findsOtherRows;
+    }
+
+    /** Whether it has left out a write of an earlier try, and made another. What it computes from the target is then new. */
+    public boolean hasDeparted() {
+        return hasDeparted;
+    }
+
+    /**
+     * @param later the entries after that of the skipped write
+     * @param wasTrimmed whether the earlier try has gone on to delete a part of it
+     */
+    void noteSkip(List<RunEntry> later, boolean wasTrimmed, boolean wasReplaced) {
+        ahead = later;
+        isBeforeADeletion |= wasTrimmed;
+        findsOtherRows = wasReplaced;
+    }
+
+    void noteWrite(boolean departs) {
+        findsOtherRows = false;
+        hasDeparted |= departs;
     }
 
     /**
@@ -32,44 +71,51 @@ public final class RunAttempt {
      * @param rows see {@link RunWrite.Effect#rows}
      */
     void claim(RunEntry entry, String rows) {
-        rowsById.put(entry.statement().id(), rows);
+        rowsByWrite.put(nameOf(entry), rows);
     }
 
     boolean hasClaimed(RunEntry entry) {
-        return rowsById.containsKey(entry.statement().id());
+        return rowsByWrite.containsKey(nameOf(entry));
     }
 
-    boolean hasClaimedForOtherRows(RunEntry entry, String rows) {
-        return !rowsById.getOrDefault(entry.statement().id(), rows).equals(rows);
+    boolean hasClaimedFor(RunEntry entry, String rows) {
+        return rows.equals(rowsByWrite.get(nameOf(entry)));
+    }
+
+    /** Notes that one of its overwrites has removed all rows of the entry, and kept nothing of them. */
+    void noteUndone(RunEntry entry) {
+        undoneJobs.add(entry.job());
+    }
+
+    boolean hasUndone(RunEntry entry) {
+        return undoneJobs.contains(entry.job());
     }
 
     void forget(RunEntry entry) {
-        rowsById.remove(entry.statement().id());
-        recorded = recorded.stream()
-                .filter(other -> !other.job().equals(entry.job()))
-                .toList();
+        rowsByWrite.remove(nameOf(entry));
+        ahead = ahead.stream().filter(other -> !other.job().equals(entry.job())).toList();
     }
 
     /** Returns all that its statements have deleted so far. */
     synchronized Predicate<String> noteDeletionOf(Predicate<String> isDeleted) {
+        isBeforeADeletion = false;
+        findsOtherRows = false;
         deletions.add(isDeleted);
         List<Predicate<String>> all = List.copyOf(deletions);
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
     }
 
-    synchronized boolean hasUsedItsTarget() {
-        return !deletions.isEmpty() || !rowsById.isEmpty();
+    synchronized boolean hasDeleted() {
+        return !deletions.isEmpty();
     }
 
-    void beginCommit(String job) {
-        committingJobs.add(job);
+    /** Its threads decide and commit in turn, so that none takes another's open entry for that of an earlier try. */
+    Lock turn() {
+        return turn;
     }
 
-    void endCommit(String job) {
-        committingJobs.remove(job);
-    }
-
-    boolean isCommitting(RunEntry entry) {
-        return committingJobs.contains(entry.job());
+    /** An entry of version 0.3 has no job of its own. */
+    private static String nameOf(RunEntry entry) {
+        return entry.job() + entry.files().stream().findFirst().orElse("");
     }
 }

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
-import io.evenjoin.storage.store.Location;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -10,17 +9,19 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Decides whether a statement under a run id has happened, from all that its run has written to the target.
+ * Decides whether a statement under a run id has happened, from all that its run has written to the target. A try claims
+ * the entries in their order, one for each statement.
  *
  * <pre>
- *   the record has                                          the statement
- *   an entry of the same statement                          is that write: it is skipped, or completes it
- *   an entry that no statement of this try has claimed      stops, since it may be that write under another plan
- *   an entry of this try that differs only in details       stops, since the program may be retrying in a loop
- *   anything else, or nothing                               runs
+ *   1. Is an entry this very write?   the first unclaimed one of the same statement,     skip it, or complete it
+ *                                     or this try's own, if nothing has changed since
+ *   2. May an entry be this write?    an unclaimed one in the same partitions,           if there is none, run
+ *                                     or this try's own of a statement like this one
+ *   3. Would it matter?               not for an overwrite that removes only the run's   run, or else stop
+ *                                     own files, and makes no rows from them
  * </pre>
  *
- * <p>An overwrite need not stop if it would replace nothing but that entry's own files, and has not read them.
+ * <p>A try's own entries count because a program may retry within one session.
  *
  * @param entries oldest first. Each has taken effect, in whole or in part, or may have.
  */
@@ -29,30 +30,49 @@ record RunDecision(
     private static final String WITH = "run it once with " + RerunPolicy.SETTING + " set to ";
     private static final String NEW_LOAD = "If it is another load, give it a run id of its own";
 
-    /** The entry of an earlier run of this statement. Empty if the statement is new; throws if that is not certain. */
+    /** The entry that stands for this statement. If there is none, {@link #requireNew} must follow. */
     Optional<RunEntry> earlierRun() throws IOException {
-        Optional<RunEntry> same = last(entry -> own.isSame(entry.statement()));
-        List<RunEntry> unclaimed =
-                entries.stream().filter(entry -> !attempt.hasClaimed(entry)).toList();
-        if (same.isPresent() || unclaimed.isEmpty() || effect.choice() == Choice.KEEP) {
-            return same;
-        }
-        RunEntry likeliest =
-                unclaimed.stream().filter(this::resembles).findFirst().orElse(unclaimed.get(0));
+        Optional<RunEntry> retried = all(entry -> !attempt.hasClaimed(entry) && isSame(entry)).stream()
+                .findFirst()
+                .filter(entry -> !effect.inputs().areNewInThisTry());
+        Optional<RunEntry> repeated = last(entry -> isOfThisTry(entry) && isSame(entry));
         if (effect.choice() == Choice.COMPLETE) {
-            return Optional.of(likeliest);
+            List<RunEntry> unclaimed = unclaimedIn(List.of(effect.partition()));
+            return retried.or(() -> repeated)
+                    .or(() -> unclaimed.stream().filter(this::resembles).findFirst())
+                    .or(() -> unclaimed.stream().findFirst());
+        }
+        return retried.isEmpty() && repeated.isPresent() && isUnchangedSince(repeated.get()) ? repeated : retried;
+    }
+
+    /**
+     * Throws if a statement without an entry may have happened all the same, and must not happen twice.
+     *
+     * @param replaced the folders that it replaces. They are empty while its rows have yet to decide them.
+     * @return the entries of earlier tries whose place it takes
+     */
+    List<RunEntry> requireNew(List<String> replaced) throws IOException {
+        requireNoRepeat(replaced);
+        List<RunEntry> unclaimed = unclaimedIn(List.of(effect.partition()));
+        if (unclaimed.isEmpty() || effect.choice() == Choice.KEEP) {
+            return List.of();
+        }
+        if (!effect.appends()
+                && !effect.mayReadTarget().getAsBoolean()
+                && unclaimed.stream().noneMatch(this::isSame)) {
+            unclaimed = unclaimedIn(replaced);
+            if (unclaimed.isEmpty() || makesAgain(unclaimed, replaced)) {
+                return unclaimed;
+            }
         }
         boolean isReplaceable = unclaimed.size() == 1
-                && likeliest.replaced().isEmpty()
-                && record.target().isInterrupted(likeliest);
-        if ((isReplaceable && effect.choice() == Choice.REPLACE)
-                || repeatedOverwrite().isPresent()) {
-            return Optional.empty();
+                && unclaimed.get(0).replaced().isEmpty()
+                && record.target().isInterrupted(unclaimed.get(0));
+        if (isReplaceable && effect.choice() == Choice.REPLACE) {
+            return List.of();
         }
         throw record.ambiguous(
-                resembles(likeliest)
-                        ? likeness()
-                        : "by a statement that this session has not repeated, and this one may be its retry with another plan",
+                likenessOf(unclaimed),
                 "If it is that statement's retry, " + WITH + "complete, to keep that write in place of this one"
                         + (isReplaceable
                                 ? "; or to replace, to delete that interrupted write's rows and add this one's"
@@ -60,76 +80,47 @@ record RunDecision(
                         + ". " + NEW_LOAD + ".");
     }
 
-    /** An earlier try's overwrite that this one may simply make again, as when its query has the time of the try. */
-    Optional<RunEntry> repeatedOverwrite() throws IOException {
-        List<RunEntry> unclaimed =
-                entries.stream().filter(entry -> !attempt.hasClaimed(entry)).toList();
-        if (unclaimed.size() != 1) {
-            return Optional.empty();
-        }
-        RunEntry entry = unclaimed.get(0);
-        boolean isRepeated = resembles(entry)
-                && own.inputs().equals(entry.statement().inputs())
-                && mayReplace(entry, effect.replaced().apply(List.of()));
-        return Optional.of(entry).filter(any -> isRepeated);
-    }
-
-    /**
-     * Throws if a new statement may be one that this try has already run, with another time or id in it.
-     *
-     * @param replaced the folders that it replaces, as far as they are known
-     */
-    void requireNoRepeat(List<String> replaced) throws IOException {
-        Optional<RunEntry> alike = last(entry ->
-                attempt.hasClaimed(entry) && resembles(entry) && (effect.appends() || entry.overlaps(replaced)));
-        if (alike.isPresent() && effect.choice() != Choice.KEEP && !mayReplace(alike.get(), replaced)) {
-            throw record.ambiguous(likeness(), "If it is a retry, leave it out. " + NEW_LOAD + ".");
-        }
-    }
-
-    /** Throws unless the statement may be skipped for this entry. */
-    void requireStanding(RunEntry entry) throws IOException {
-        if (attempt.hasClaimedForOtherRows(entry, effect.rows()) && effect.choice() != Choice.COMPLETE) {
-            throw record.ambiguous(
-                    "by this statement in this session, and its inputs may have changed since",
-                    "If it is a retry, leave it out. " + NEW_LOAD + ".");
-        }
-        boolean hasWrittenOverIt = last(later -> later.sequence() > entry.sequence()
-                        && attempt.hasClaimed(later)
-                        && later.files().stream().anyMatch(entry::replaces))
-                .isPresent();
-        if (attempt.hasClaimed(entry) && hasWrittenOverIt && effect.choice() != Choice.COMPLETE) {
-            throw record.ambiguous(
-                    "by this overwrite in this session, which has added other rows there since",
-                    "If it is a retry, leave it out. " + NEW_LOAD + ".");
-        }
+    /** Claims the entry, or throws if the statement may not be skipped for it. */
+    void skip(RunEntry entry) throws IOException {
+        List<RunEntry> later = all(other -> other.sequence() > entry.sequence() && !attempt.hasClaimed(other));
+        List<String> missing = record.target().missingFiles(entry);
+        Set<String> trimmed = missing.isEmpty() || attempt.hasClaimed(entry) ? Set.of() : record.trimmedFiles(entry);
+        List<String> gone =
+                missing.stream().filter(file -> !trimmed.contains(file)).toList();
         // A compaction removes files and keeps their rows. A retry that first deletes them by hand does not.
-        Optional<String> gone = record.target().missingFiles(entry).stream()
-                .filter(file -> last(later -> later.sequence() > entry.sequence()
-                                && !attempt.hasClaimed(later)
-                                && later.replaces(file))
-                        .isEmpty())
-                .findFirst();
-        if (gone.isPresent() && effect.choice() != Choice.COMPLETE) {
+        List<String> unexplained = gone.stream()
+                .filter(file -> later.stream().noneMatch(other -> other.replaces(file)))
+                .toList();
+        if (!unexplained.isEmpty()
+                && effect.choice() != Choice.COMPLETE
+                && !record.hasAnotherRunReplaced(entry, unexplained)) {
             throw record.ambiguous(
                     entry.isDone()
-                            ? "but its file " + gone.get() + " has since been removed"
+                            ? "but its file " + unexplained.get(0) + " has since been removed"
                             : "unless it died just before. The folder has been rewritten since, and lacks its file "
-                                    + gone.get(),
+                                    + unexplained.get(0),
                     "If the rows are there, as after a compaction, or were meant to go, " + WITH
                             + "complete, to skip it. If they must all be written again, delete "
-                            + record.fileOf(entry)
-                                    .orElse(Location.child(record.target().root(), entry.job())) + ".");
+                            + record.placesOf(entry) + ".");
+        }
+        claim(entry);
+        attempt.noteSkip(later, gone.size() < missing.size(), entry.isOverwrite() && !gone.isEmpty());
+    }
+
+    /** Notes that the statement stands for this entry. An append whose rows it has discarded may then come again. */
+    void claim(RunEntry entry) {
+        attempt.claim(entry, effect.rows());
+        List<RunEntry> replaced = all(earlier -> earlier.sequence() < entry.sequence()
+                && isOfThisTry(earlier)
+                && earlier.files().stream().allMatch(entry::replaces));
+        if (!effect.appends() && !replaced.isEmpty() && !effect.inputs().restOnEarlierWrite()) {
+            replaced.forEach(attempt::noteUndone);
         }
     }
 
     /** Throws unless the statement may write the rows of this entry again, whose files its run has dropped. */
     void requireVacated(RunEntry entry) throws IOException {
-        Set<String> ofThisTry = entries.stream()
-                .filter(attempt::hasClaimed)
-                .flatMap(claimed -> claimed.files().stream())
-                .collect(Collectors.toSet());
-        Optional<String> other = record.target().otherFileWhere(entry, ofThisTry);
+        Optional<String> other = record.target().otherFileIn(entry.folders(), filesOfThisTry());
         if (other.isPresent() && effect.choice() != Choice.KEEP) {
             throw record.ambiguous(
                     "and its files were dropped, but " + other.get() + " has come since and may hold its rows",
@@ -137,22 +128,94 @@ record RunDecision(
         }
     }
 
-    private boolean mayReplace(RunEntry entry, List<String> replaced) throws IOException {
-        return !effect.appends()
-                && entry.replaced().equals(replaced)
-                && !effect.mayReadTarget().getAsBoolean()
-                && record.target().holdsOnly(entry);
+    /** It compares the recorded inputs, so that a retry stops at the same repeat as the first try did. */
+    private boolean isUnchangedSince(RunEntry entry) throws IOException {
+        boolean isWrittenOver = last(later -> later.sequence() > entry.sequence()
+                        && attempt.hasClaimed(later)
+                        && later.touches(entry.replaced()))
+                .isPresent();
+        if (isWrittenOver
+                || !attempt.hasClaimedFor(entry, effect.rows())
+                || own.hasOtherInputsThan(entry.statement())) {
+            return false;
+        }
+        List<String> missing = effect.appends() ? List.of() : record.target().missingFiles(entry);
+        return missing.isEmpty() || record.hasAnotherRunReplaced(entry, missing);
     }
 
-    private String likeness() {
+    private void requireNoRepeat(List<String> replaced) throws IOException {
+        boolean isNew = effect.choice() == Choice.KEEP;
+        for (RunEntry entry : all(this::isOfThisTry)) {
+            if (!isSame(entry) && (isNew || !resembles(entry) || !(effect.appends() || entry.touches(replaced)))) {
+                continue;
+            }
+            Optional<String> harm = effect.appends() || !entry.isOverwrite()
+                    ? Optional.of(likenessOf(List.of(entry)))
+                    : harmOfOverwriting(entry, replaced);
+            if (harm.isPresent()) {
+                throw record.ambiguous(harm.get(), "If it is a retry, leave it out. " + NEW_LOAD + ".");
+            }
+        }
+    }
+
+    private Optional<String> harmOfOverwriting(RunEntry entry, List<String> replaced) throws IOException {
+        String by = "by an overwrite like this one in this session, ";
+        if (effect.inputs().restOnEarlierWrite()) {
+            return Optional.of(by + "and this one's inputs may have come from that result, or were emptied since");
+        }
+        return record.target()
+                .otherFileIn(entry.replacedAmong(replaced), filesOfThisTry())
+                .map(file -> by + "and this one would delete " + file + ", which has come since");
+    }
+
+    /** Whether it is the overwrite of an earlier try with another time or id in it, and neither its inputs nor that result have changed. */
+    private boolean makesAgain(List<RunEntry> earlier, List<String> replaced) throws IOException {
+        return earlier.stream()
+                        .allMatch(entry -> resembles(entry)
+                                && entry.replaced().equals(replaced)
+                                && own.inputs().equals(entry.statement().inputs()))
+                && record.target().holdsOnly(earlier.get(earlier.size() - 1));
+    }
+
+    private String likenessOf(List<RunEntry> others) {
+        if (others.stream().anyMatch(this::isSame)) {
+            return others.stream().anyMatch(attempt::hasClaimed)
+                    ? "by this statement in this session, and its inputs may have changed since"
+                    : "by this statement, but this session has filled its input by another statement than the earlier try did";
+        }
+        if (others.stream().noneMatch(this::resembles)) {
+            return "by a statement that this session has not repeated, and this one may be its retry with another plan";
+        }
         return effect.unknownPart()
                 .map(part -> "by a statement like this one, and evenjoin cannot compare the two because of " + part)
                 .orElse(
                         "by a statement that differs from this one only in details, such as its constants, tables or functions");
     }
 
+    private List<RunEntry> unclaimedIn(List<String> folders) {
+        return all(entry -> !attempt.hasClaimed(entry) && entry.touches(folders));
+    }
+
+    private Set<String> filesOfThisTry() {
+        return all(attempt::hasClaimed).stream()
+                .flatMap(claimed -> claimed.files().stream())
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isOfThisTry(RunEntry entry) {
+        return attempt.hasClaimed(entry) && !attempt.hasUndone(entry);
+    }
+
+    private boolean isSame(RunEntry entry) {
+        return own.isSame(entry.statement());
+    }
+
     private boolean resembles(RunEntry entry) {
         return own.resembles(entry.statement());
+    }
+
+    private List<RunEntry> all(Predicate<RunEntry> test) {
+        return entries.stream().filter(test).toList();
     }
 
     private Optional<RunEntry> last(Predicate<RunEntry> test) {

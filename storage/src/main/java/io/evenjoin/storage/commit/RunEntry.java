@@ -1,6 +1,7 @@
 package io.evenjoin.storage.commit;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One write in a {@link RunRecord}.
@@ -26,13 +27,39 @@ record RunEntry(
         return new RunEntry(job, sequence, statement, files, replaced, witness, true, isCleared);
     }
 
+    boolean hasJobOf(RunEntry other) {
+        return job.equals(other.job);
+    }
+
     boolean replaces(String path) {
         return replaced.stream().anyMatch(folder -> isIn(path, folder));
     }
 
-    boolean overlaps(List<String> folders) {
-        return folders.stream()
-                .anyMatch(folder -> replaces(folder) || replaced.stream().anyMatch(own -> isIn(own, folder)));
+    RunEntry cleared() {
+        return new RunEntry(job, sequence, statement, files, replaced, witness, isDone, true);
+    }
+
+    /** Whether it has removed all that was where its files went. */
+    boolean isOverwrite() {
+        return files.isEmpty() || !replaced.isEmpty();
+    }
+
+    /** Those that it has written or replaced. */
+    List<String> folders() {
+        Stream<String> written = files.stream().map(file -> file.substring(0, Math.max(0, file.lastIndexOf('/'))));
+        return isOverwrite() ? replaced : written.distinct().toList();
+    }
+
+    boolean touches(List<String> others) {
+        return folders().stream().anyMatch(own -> overlaps(own, others));
+    }
+
+    List<String> replacedAmong(List<String> others) {
+        return replaced.stream().filter(own -> overlaps(own, others)).toList();
+    }
+
+    private static boolean overlaps(String folder, List<String> others) {
+        return others.stream().anyMatch(other -> isIn(folder, other) || isIn(other, folder));
     }
 
     private static boolean isIn(String path, String folder) {

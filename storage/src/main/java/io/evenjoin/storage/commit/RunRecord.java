@@ -9,12 +9,17 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
@@ -27,17 +32,19 @@ import org.apache.hadoop.security.AccessControlException;
  *   .NAME.evenjoin-runs/_RUN/_JOB.begun     a {@link RunEntry}, written before its commit changes anything
  *                            _JOB.done      the same file, renamed once all its files are in place
  *                            _JOB.cleared   marker: the run itself was about to delete those files
+ *                            _JOB.trimmed-N lists those of its files that a later statement of the run has deleted
  *                            _deleted       marker: the run has dropped or truncated a part of the folder
  * </pre>
  *
  * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
- * these names, even if a glob has matched them.
+ * these names, even if a glob has matched them. A folder that was moved here has brought its {@link RunReceipts}.
  */
 public final class RunRecord {
     private static final String SUFFIX = ".evenjoin-runs";
     private static final String BEGUN = "begun";
     private static final String DONE = "done";
     private static final String CLEARED = "cleared";
+    private static final String TRIMMED = "trimmed-";
     private static final String DELETED = "_deleted";
     private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
 
@@ -45,6 +52,7 @@ public final class RunRecord {
     private final RunTarget target;
     private final RunFolder beside;
     private final RunFolder inside;
+    private final RunReceipts receipts;
 
     public RunRecord(Configuration hadoop, Path folder, String runId) {
         this.runId = runId;
@@ -58,6 +66,7 @@ public final class RunRecord {
             String partition = root.toString().substring(table.toString().length());
             String run = "_" + hash(partition + "//" + runId);
             target = new RunTarget(hadoop, root);
+            receipts = new RunReceipts(target, hash(runId));
             inside = RunFolder.at(hadoop, root, SUFFIX, run);
             beside = table.isRoot()
                     ? inside
@@ -78,7 +87,7 @@ public final class RunRecord {
 
     /**
      * Call it before a statement of the run deletes rows, as TRUNCATE does. A write that loses all its files in this way
-     * runs again in a retry.
+     * runs again in a retry. One that this try has passed, and that loses only some, is still skipped.
      *
      * @param deletes gets the path of a file within the folder
      */
@@ -96,6 +105,14 @@ public final class RunRecord {
                         && (entry.files().isEmpty() || entry.files().stream().anyMatch(deletes))) {
                     markCleared(entry);
                 }
+                List<String> lost = entry.files().stream().filter(deletes).toList();
+                if (!isWithin && !lost.isEmpty() && attempt.hasClaimed(entry)) {
+                    String list = String.join("\n", lost);
+                    String state = TRIMMED + hash(list);
+                    if (holder(entry, state).isEmpty()) {
+                        write(name(entry.job(), state), list.getBytes(UTF_8));
+                    }
+                }
             }
         } catch (IOException e) {
             throw StorageFailure.opening(this, e);
@@ -105,7 +122,7 @@ public final class RunRecord {
     /** Whether an earlier try has deleted rows of the folder, and this one has neither got that far nor filled it again. */
     public boolean wasEmptiedBefore(RunAttempt attempt) {
         try {
-            return !attempt.hasUsedItsTarget() && hasDeletion();
+            return !attempt.hasDeleted() && hasDeletion() && entries().stream().noneMatch(attempt::hasClaimed);
         } catch (IOException e) {
             throw StorageFailure.opening(this, e);
         }
@@ -123,21 +140,54 @@ public final class RunRecord {
 
     /** The entries, oldest first. An incomplete one is left out, since its commit has not begun. */
     List<RunEntry> entries() throws IOException {
-        List<RunEntry> found = new ArrayList<>();
+        Map<String, RunEntry> found = new LinkedHashMap<>();
+        Set<String> markers = new HashSet<>();
         for (RunFolder folder : folders()) {
-            List<String> names = namesIn(folder);
-            List<String> jobs = names.stream()
-                    .map(ENTRY::matcher)
-                    .filter(Matcher::matches)
-                    .map(name -> name.group(1))
-                    .distinct()
-                    .toList();
-            for (String job : jobs) {
-                read(folder, job, names.contains(name(job, CLEARED))).ifPresent(found::add);
+            for (String name : namesIn(folder)) {
+                Matcher entry = ENTRY.matcher(name);
+                if (!entry.matches()) {
+                    markers.add(name);
+                } else if (!found.containsKey(entry.group(1))) {
+                    read(folder, entry.group(1)).ifPresent(whole -> found.put(whole.job(), whole));
+                }
             }
         }
-        found.sort(Comparator.comparingInt(RunEntry::sequence));
-        return found;
+        receipts.of(job -> !found.containsKey(job)).forEach(moved -> found.put(moved.job(), moved));
+        return found.values().stream()
+                .map(entry -> markers.contains(name(entry.job(), CLEARED)) ? entry.cleared() : entry)
+                .sorted(Comparator.comparingInt(RunEntry::sequence))
+                .toList();
+    }
+
+    RunReceipts receipts() {
+        return receipts;
+    }
+
+    /** Those of the entry's files that a later statement of the run has deleted. */
+    Set<String> trimmedFiles(RunEntry entry) throws IOException {
+        Set<String> files = new HashSet<>();
+        for (RunFolder folder : folders()) {
+            for (String name : namesIn(folder)) {
+                if (name.startsWith(name(entry.job(), TRIMMED))) {
+                    folder.read(name)
+                            .ifPresent(list -> new String(list, UTF_8).lines().forEach(files::add));
+                }
+            }
+        }
+        return files;
+    }
+
+    /** Whether overwrites of other runs stand where these files of a finished overwrite were. They must then have come later. */
+    boolean hasAnotherRunReplaced(RunEntry entry, List<String> files) throws IOException {
+        List<String> left = new ArrayList<>(files);
+        for (RunEntry other : entry.isDone() && entry.isOverwrite() ? receipts.ofOtherRuns() : List.<RunEntry>of()) {
+            if (left.stream().anyMatch(other::replaces)
+                    && other.files().stream().anyMatch(entry::replaces)
+                    && target.missingFiles(other).isEmpty()) {
+                left.removeIf(other::replaces);
+            }
+        }
+        return left.isEmpty();
     }
 
     void add(RunEntry entry) throws IOException {
@@ -162,6 +212,7 @@ public final class RunRecord {
     }
 
     void remove(RunEntry entry) throws IOException {
+        receipts.remove(entry);
         for (String state : List.of(BEGUN, DONE, CLEARED)) {
             Optional<RunFolder> folder = holder(entry, state);
             if (folder.isPresent()) {
@@ -176,6 +227,14 @@ public final class RunRecord {
         return holder(entry, state).map(folder -> Location.child(folder.path(), name(entry.job(), state)));
     }
 
+    /** Names the files that hold the entry. One of version 0.3 has its file's name in place of a job. */
+    String placesOf(RunEntry entry) throws IOException {
+        List<String> files = Stream.concat(fileOf(entry).stream(), receipts.fileOf(entry).stream())
+                .map(Path::toString)
+                .toList();
+        return files.isEmpty() ? Location.child(target.root(), entry.job()).toString() : String.join(" and ", files);
+    }
+
     EvenJoinException ambiguous(String how, String remedy) {
         return new EvenJoinException(
                 ErrorCode.AMBIGUOUS_RERUN,
@@ -185,7 +244,7 @@ public final class RunRecord {
     }
 
     /** Reads the two states in the order in which an entry has them, since it may be renamed meanwhile. */
-    private Optional<RunEntry> read(RunFolder folder, String job, boolean isCleared) throws IOException {
+    private Optional<RunEntry> read(RunFolder folder, String job) throws IOException {
         Optional<byte[]> begun = folder.read(name(job, BEGUN));
         Optional<byte[]> done = folder.read(name(job, DONE));
         Optional<StoredRunEntry> stored =
@@ -198,7 +257,7 @@ public final class RunRecord {
                         "Delete that file, and leave out the statements whose rows are there.");
             }
         }
-        return stored.map(entry -> entry.live(job, done.isPresent(), isCleared));
+        return stored.map(entry -> entry.live(job, done.isPresent(), false));
     }
 
     private boolean hasDeletion() throws IOException {

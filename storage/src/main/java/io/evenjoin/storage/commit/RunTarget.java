@@ -8,7 +8,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,19 +46,11 @@ record RunTarget(Configuration hadoop, Path root) {
 
     /** Whether the folders that the entry has replaced hold all its files, and no others. */
     boolean holdsOnly(RunEntry entry) throws IOException {
-        Set<String> own = new HashSet<>(entry.files());
-        for (String replaced : entry.replaced()) {
-            if (firstFile(replaced, name -> !own.contains(name)).isPresent()) {
-                return false;
-            }
-        }
-        return !entry.replaced().isEmpty() && missingFiles(entry).isEmpty();
+        return otherFileIn(entry.replaced(), Set.copyOf(entry.files())).isEmpty()
+                && missingFiles(entry).isEmpty();
     }
 
-    /** A file in the folders that the entry has written or replaced, other than these. */
-    Optional<String> otherFileWhere(RunEntry entry, Set<String> known) throws IOException {
-        Set<String> folders = new HashSet<>(entry.replaced());
-        entry.files().forEach(file -> folders.add(file.substring(0, Math.max(0, file.lastIndexOf('/')))));
+    Optional<String> otherFileIn(List<String> folders, Set<String> known) throws IOException {
         for (String folder : folders) {
             Optional<String> other = firstFile(folder, name -> !known.contains(name));
             if (other.isPresent()) {
@@ -213,7 +204,7 @@ record RunTarget(Configuration hadoop, Path root) {
         }
     }
 
-    private CommitterFolder folder() throws IOException {
+    CommitterFolder folder() throws IOException {
         return new CommitterFolder(root.getFileSystem(hadoop), root);
     }
 

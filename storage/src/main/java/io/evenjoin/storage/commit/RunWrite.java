@@ -6,9 +6,12 @@ import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,6 +38,7 @@ public final class RunWrite {
      * @param replaced gives the folders that these files replace, of which the whole target is ""
      * @param rows equal for two runs of the statement only if they would give the same rows
      * @param unknownPart what keeps the statement from being compared with others
+     * @param partition the folder that the statement names for all its rows, or "" if it names none
      */
     public record Effect(
             boolean appends,
@@ -42,7 +46,19 @@ public final class RunWrite {
             BooleanSupplier mayReadTarget,
             String rows,
             Optional<String> unknownPart,
-            Choice choice) {}
+            Choice choice,
+            String partition,
+            RunInputs inputs) {
+        public Effect(
+                boolean appends,
+                Function<List<DataFile>, List<String>> replaced,
+                BooleanSupplier mayReadTarget,
+                String rows,
+                Optional<String> unknownPart,
+                Choice choice) {
+            this(appends, replaced, mayReadTarget, rows, unknownPart, choice, "", RunInputs.UNTOUCHED);
+        }
+    }
 
     private final RunRecord record;
     private final RunTarget target;
@@ -55,8 +71,9 @@ public final class RunWrite {
     /** The other entries that it has found: those whose files the run itself, or the folder's removal, has dropped. */
     private final List<RunEntry> dropped = new ArrayList<>();
     /** Those that stand for nothing once this statement has committed, unless their commit is still interrupted. */
-    private final List<RunEntry> superseded = new ArrayList<>();
+    private final Set<RunEntry> superseded = new LinkedHashSet<>();
 
+    private Optional<RunEntry> skipped = Optional.empty();
     private Optional<RunEntry> resumed = Optional.empty();
     private Optional<RunEntry> begun = Optional.empty();
 
@@ -85,10 +102,15 @@ public final class RunWrite {
                 .isPresent();
     }
 
-    /** Whether a statement with this id is known to be of the same run. */
+    /** The files that the statement has written before, if the last decision lets it write their rows again. */
+    public List<String> droppedFiles() {
+        return droppedRun().map(RunEntry::files).orElse(List.of());
+    }
+
+    /** Whether a statement with this id is known to be of the same run, and may be this one. */
     public boolean isOfThisRun(String id) {
         return id.startsWith(key.shape())
-                || seen.stream().anyMatch(entry -> entry.statement().id().equals(id) && !attempt.hasClaimed(entry));
+                || seen.stream().anyMatch(entry -> entry.statement().id().equals(id) && mayBeItsEarlierTry(entry));
     }
 
     /** Whether the run has recorded a write that may be this statement's. Changes nothing. */
@@ -109,16 +131,25 @@ public final class RunWrite {
      * @throws EvenJoinException AMBIGUOUS_RERUN if neither is certain
      */
     public Optional<List<String>> decide() {
-        try {
-            return committedRun().map(RunEntry::files);
-        } catch (IOException e) {
-            throw StorageFailure.opening(record, e);
-        }
+        return inTurn(() -> {
+            try {
+                skipped = skipped.isPresent() ? skipped : committedRun();
+                return skipped.map(RunEntry::files);
+            } catch (IOException e) {
+                throw StorageFailure.opening(record, e);
+            }
+        });
     }
 
-    /** The same output, whose commits are recorded. Call {@link #decide} before one begins. */
+    /**
+     * The same output, whose commits are recorded. Call {@link #decide} before one begins. Only that tells whether the
+     * statement has happened, so a preview ignores what the folder holds.
+     */
     public Output recording(Output output) {
-        return new RecordedOutput(output, (job, ifExists) -> recording(output.begin(job, ifExists), Optional::empty));
+        return new RecordedOutput(
+                output,
+                (job, ifExists) -> output.preview(job, IfExists.OVERWRITE),
+                (job, ifExists) -> recording(output.begin(job, ifExists), Optional::empty));
     }
 
     BeginResult recording(BeginResult result, Supplier<Optional<Committed>> winner) {
@@ -135,42 +166,55 @@ public final class RunWrite {
                 .filter(entry -> entry.files().equals(own.files()))
                 .findFirst()
                 .orElse(own);
-        // Another thread of this try must not find the entry done and unclaimed.
-        attempt.claim(written, effect.rows());
-        try {
-            record.markDone(written);
-        } catch (IOException | RuntimeException e) {
-            attempt.forget(written);
-            throw e;
-        }
+        markDone(written);
+        boolean isNew = resumed.isEmpty() && droppedRun().isEmpty();
+        attempt.noteWrite(isNew && !seen.stream().allMatch(attempt::hasClaimed));
+        decision().claim(written);
         begun = begun.filter(entry -> !entry.equals(written));
         superseded.remove(written);
     }
 
+    /** Runs a decision or a commit while no other thread of this try runs one on the target. */
+    <T> T inTurn(Supplier<T> step) {
+        try {
+            attempt.turn().lockInterruptibly();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw StorageFailure.opening(record, new InterruptedIOException("interrupted before its commit"));
+        }
+        try {
+            return step.get();
+        } finally {
+            attempt.turn().unlock();
+        }
+    }
+
     /** The step behind the fence: the job's files are staged, and it has changed nothing that a reader sees. */
     void begin(String job, List<DataFile> files) throws IOException {
-        attempt.beginCommit(job);
         withdraw();
+        List<RunEntry> ofOtherThreads =
+                unseen().stream().filter(attempt::hasClaimed).toList();
+        if (ofOtherThreads.stream().anyMatch(entry -> effect.appends() && key.isSame(entry.statement()))) {
+            throw overtaken();
+        }
+        seen = Stream.concat(
+                        seen.stream().filter(known -> ofOtherThreads.stream().noneMatch(known::hasJobOf)),
+                        ofOtherThreads.stream())
+                .toList();
         while (true) {
             RunEntry entry = entryFor(job, files, target.witness());
-            decision().requireNoRepeat(entry.replaced());
+            if (resumed.isEmpty() && !refills()) {
+                superseded.addAll(decision().requireNew(entry.replaced()));
+            }
             begun = Optional.of(entry);
             record.add(entry);
-            if (record.entries().stream()
-                    .allMatch(other -> other.equals(entry)
-                            || seen.contains(other)
-                            || dropped.stream().anyMatch(known -> known.job().equals(other.job()))
-                            || isAlongside(other))) {
+            if (unseen().stream().allMatch(entry::equals)) {
                 return;
             }
             withdraw();
             Polling.pauseAtRandom();
             if (earlierRun(true).isPresent()) {
-                throw new EvenJoinException(
-                        ErrorCode.OUTPUT_EXISTS,
-                        "Another driver with the same run id has begun its commit to " + target.root()
-                                + ". This one has written nothing.",
-                        "Run the statement again with that id.");
+                throw overtaken();
             }
         }
     }
@@ -183,8 +227,10 @@ public final class RunWrite {
             }
             withdraw();
             for (RunEntry entry : superseded) {
-                if (!target.isInterrupted(entry)) {
+                if (!target.isInterrupted(entry)
+                        && (entry.isDone() || record.fileOf(entry).isPresent())) {
                     record.remove(entry);
+                    attempt.forget(entry);
                 }
             }
         } catch (IOException | RuntimeException e) {
@@ -201,10 +247,6 @@ public final class RunWrite {
         }
     }
 
-    void ended(String job) {
-        attempt.endCommit(job);
-    }
-
     @Override
     public String toString() {
         return target.root().toString();
@@ -214,21 +256,20 @@ public final class RunWrite {
         Optional<RunEntry> earlier = earlierRun(false);
         resumed = Optional.empty();
         superseded.clear();
-        if (earlier.isEmpty() && droppedRun().isPresent()) {
+        if (refills()) {
             decision().requireVacated(droppedRun().get());
             superseded.add(droppedRun().get());
             attempt.forget(droppedRun().get());
             return earlier;
         }
         if (earlier.isEmpty()) {
-            decision().requireNoRepeat(effect.replaced().apply(List.of()));
+            decision().requireNew(effect.replaced().apply(List.of()));
             for (RunEntry entry : dropped) {
-                // It may be this statement under another plan.
-                if (!attempt.hasClaimed(entry)) {
+                if (mayBeItsEarlierTry(entry)) {
                     decision().requireVacated(entry);
                 }
             }
-            decision().repeatedOverwrite().ifPresent(superseded::add);
+            droppedRun().ifPresent(superseded::add);
             for (RunEntry entry : seen) {
                 if (!entry.isDone() && target.isInterrupted(entry)) {
                     superseded.add(entry);
@@ -244,9 +285,7 @@ public final class RunWrite {
             superseded.add(entry);
             return Optional.empty();
         }
-        decision().requireStanding(entry);
-        attempt.claim(entry, effect.rows());
-        attempt.noteSkipBefore(List.copyOf(seen.subList(seen.indexOf(entry), seen.size())));
+        decision().skip(entry);
         return earlier;
     }
 
@@ -258,8 +297,12 @@ public final class RunWrite {
             settle(entry).ifPresent(entries::add);
         }
         seen = entries;
-        boolean isDropped = droppedRun().isPresent() && seen.stream().noneMatch(entry -> key.isSame(entry.statement()));
-        return isDropped ? Optional.empty() : decision().earlierRun();
+        return refills() ? Optional.empty() : decision().earlierRun();
+    }
+
+    /** Whether the run has dropped all that the statement has written. */
+    private boolean refills() {
+        return droppedRun().isPresent() && seen.stream().noneMatch(entry -> key.isSame(entry.statement()));
     }
 
     private Optional<RunEntry> droppedRun() {
@@ -270,9 +313,7 @@ public final class RunWrite {
     private List<RunEntry> fencedEntries(boolean waitsForRivals) throws IOException {
         List<String> fenced = new ArrayList<>();
         while (true) {
-            List<RunEntry> entries = record.entries().stream()
-                    .filter(entry -> !isAlongside(entry))
-                    .toList();
+            List<RunEntry> entries = record.entries();
             List<RunEntry> open = entries.stream()
                     .filter(entry -> !entry.isDone() && !fenced.contains(entry.job()))
                     .toList();
@@ -305,15 +346,37 @@ public final class RunWrite {
         }
         if (missing == 0 && isOver) {
             target.force();
-            record.markDone(entry);
+            markDone(entry);
             return Optional.of(entry.done());
         }
         return Optional.of(entry);
     }
 
-    /** Whether it is that of another statement which this try is committing just now, in another thread. */
-    private boolean isAlongside(RunEntry entry) {
-        return attempt.isCommitting(entry) && !key.resembles(entry.statement());
+    private void markDone(RunEntry entry) throws IOException {
+        record.markDone(entry);
+        if (!entry.statement().shape().equals(CommandRun.SHAPE)) {
+            record.receipts().add(entry);
+        }
+    }
+
+    /** The entries that have come or changed since the last decision. */
+    private List<RunEntry> unseen() throws IOException {
+        return record.entries().stream()
+                .filter(entry -> !seen.contains(entry) && dropped.stream().noneMatch(entry::hasJobOf))
+                .toList();
+    }
+
+    /** It may be so under another plan. */
+    private boolean mayBeItsEarlierTry(RunEntry entry) {
+        return !attempt.hasClaimed(entry) && entry.touches(List.of(effect.partition()));
+    }
+
+    private EvenJoinException overtaken() {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "Another driver with the same run id has begun its commit to " + target.root()
+                        + ". This one has written nothing.",
+                "Run the statement again with that id.");
     }
 
     private RunDecision decision() {

@@ -20,6 +20,11 @@ public record StatementKey(String id, String identity, String shape, String outl
         return isSame(other) || shape.equals(other.shape) || outline.equals(other.outline);
     }
 
+    /** Version 0.3 has recorded no inputs. */
+    boolean hasOtherInputsThan(StatementKey recorded) {
+        return !recorded.inputs.isEmpty() && !inputs.equals(recorded.inputs);
+    }
+
     StatementKey withId(String other) {
         return new StatementKey(other, identity, shape, outline, inputs);
     }
