@@ -42,9 +42,7 @@ Every result was exact, also after the hung tasks had woken. We did not time a c
 
 ## What is left
 
-- Stages that Spark runs by itself get no copy and no deadline, and wait for as long as a disk hangs. That includes the shuffle of a side with `GROUP BY`, which an adaptive plan runs before the join begins. An independent test of this fix showed that.
-- The fetch of a broadcast still waits for Spark's time-outs.
+- Stages that Spark runs by itself, and the fetch of a broadcast, were left out. [A later entry](query-watch.md) covers them.
 - If no healthy worker can copy a unit within the bound, a stage of claims waits for the limit of a stall, which is 123 s.
 - An executor with free cores on a hung machine gets tasks in every stage, and each stage pays the wait again.
 - A copy of a task that does not claim units needs another host. Executors that share one address cannot stand in for each other.
-- The stages after the join get copies, but have no deadline. Map tasks under a remote shuffle service get no copies.

@@ -14,7 +14,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.Test;
 
-/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes five changes. */
+/** Spark's private API is used only in the shim packages, and the drop-in jar reads the scheduler's state with it, and makes six changes. */
 class PrivateApiTest {
     private static final SparkVisibility SPARK = new SparkVisibility();
     private static final String SCHEDULING_STATE =
@@ -43,7 +43,7 @@ class PrivateApiTest {
             "io.evenjoin.spark.shim.OverdueTasks.speculate(org.apache.spark.scheduler.TaskSetManager) ";
 
     /**
-     * It does so for its own tasks that hang too, and for that sets Spark's count and list of their attempts. See
+     * It does so for the hung tasks of a query with a join too, and for that sets Spark's count and list of their attempts. See
      * journal/hung-tasks.md.
      */
     private static final String COPY_HUNG =
@@ -51,6 +51,10 @@ class PrivateApiTest {
 
     private static final String RECOUNT_HUNG =
             "io.evenjoin.spark.shim.HungTasks.recount(io.evenjoin.spark.shim.HungTasks$Task) addPendingTask";
+
+    /** It fails a stage of a query with a join once all of its tasks have hung for hours. See journal/query-watch.md. */
+    private static final String FAIL_HUNG =
+            "io.evenjoin.spark.shim.RunningStage.fail(java.lang.RuntimeException) abort";
 
     @Test
     void onlyTheShimsUsePrivateApi() {
@@ -69,6 +73,7 @@ class PrivateApiTest {
                 .isSubsetOf(
                         "copiesRunning",
                         "excludedNodeList",
+                        "getEpoch",
                         "getExecutorAvailableCpus",
                         "getExecutorDecommissionState",
                         "getExecutorIds",
@@ -83,6 +88,7 @@ class PrivateApiTest {
                         "isExecutorBusy",
                         "isExecutorExcluded",
                         "isZombie",
+                        "maxTaskFailures",
                         "nextTaskId",
                         "numTasks",
                         "parent",
@@ -134,7 +140,8 @@ class PrivateApiTest {
                                 COPY_HUNG + "speculatableTasks",
                                 COPY_HUNG + "pendingSpeculatableTasks",
                                 COPY_HUNG + "addPendingTask",
-                                RECOUNT_HUNG)
+                                RECOUNT_HUNG,
+                                FAIL_HUNG)
                         .contains(access.getOrigin().getFullName() + " " + access.getName()))
                 .map(access -> access.getName());
     }

@@ -35,6 +35,9 @@ public final class FaultSettings {
             entry("spark.shuffle.readHostLocalDisk", "false"),
             // When an executor disconnects, Spark waits 5 s for a reason, which never comes for a lost machine.
             entry("spark.standalone.executorRemoveDelayOnDisconnection", "300ms"),
+            // Spark's cleaner would wait for a frozen executor to drop a broadcast, and stopping Spark waits for the
+            // cleaner.
+            entry("spark.cleaner.referenceTracking.blocking", "false"),
             // Each machine of a minority that fails in turn may cost a stage one attempt.
             entry("spark.stage.maxConsecutiveAttempts", "100"));
 

@@ -13,6 +13,7 @@ import io.evenjoin.spark.rerun.RerunRules
 import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
+import io.evenjoin.spark.stage.QueryWatch
 import io.evenjoin.spark.statement.NoteDeletions
 import io.evenjoin.spark.tableformat.{PinDataFileInputs, WriteDataFilesStrategy}
 import org.apache.spark.sql.SparkSessionExtensions
@@ -66,7 +67,8 @@ import org.apache.spark.sql.SparkSessionExtensions
  */
 private object EvenJoinRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
-    // It checks nothing, but runs before each query.
+    // These check nothing, but run before each query.
+    extensions.injectCheckRule(session => _ => QueryWatch.start(session.sparkContext))
     extensions.injectCheckRule(session => _ => VectoredReads.turnOff(session))
 
     RerunRules.replanCaches(extensions) // 1

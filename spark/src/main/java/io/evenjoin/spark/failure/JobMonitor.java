@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -28,6 +29,12 @@ import org.apache.spark.sql.internal.SQLConf;
  * Several jobs may share a monitor, and then share its quorum.
  */
 public final class JobMonitor {
+    /** The local property that has the same value in all Spark jobs of one monitored job. */
+    public static final String JOB_PROPERTY = "evenjoin.monitored";
+
+    /** The local property that marks the Spark jobs of which nothing is visible before evenjoin's commit. */
+    public static final String STAGED_PROPERTY = "evenjoin.staged";
+
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final SparkContext spark;
@@ -78,7 +85,14 @@ public final class JobMonitor {
             output.ifPresent(target -> checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf))));
         }
         try {
-            return await(new JobThread<>(latch -> retries.run(latch, () -> work.apply(latch))), checks);
+            return await(
+                    new JobThread<>(latch -> {
+                        // The properties end with the job's thread.
+                        spark.setLocalProperty(JOB_PROPERTY, UUID.randomUUID().toString());
+                        output.ifPresent(any -> spark.setLocalProperty(STAGED_PROPERTY, "true"));
+                        return retries.run(latch, () -> work.apply(latch));
+                    }),
+                    checks);
         } finally {
             checks.forEach(HealthCheck::close);
         }

@@ -55,6 +55,10 @@ public final class ExecutorState {
         return spark.getExecutorIds().size();
     }
 
+    public static Set<String> registeredIds(SparkContext spark) {
+        return Set.copyOf(asJava(spark.getExecutorIds()));
+    }
+
     /** The executors whose block manager has started. It starts a little after the executor registers. */
     public static List<Worker> started(SparkContext spark) {
         return asJava(spark.env().blockManager().master().getMemoryStatus()).keySet().stream()

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -33,68 +34,52 @@ public final class HungTasks {
     private static final int TOLERATED_FACTOR = 2;
 
     private final SparkContext spark;
-    private final String property;
+    private final Function<TaskInfo, Duration> waited;
     private final Set<Task> miscounted = new HashSet<>();
-
-    /** The tasks of a kind that has no wait are not repeated. */
-    public record Waits(Optional<HangWait> ofMapTasks, Optional<HangWait> ofResultTasks) {
-        private Waits inDoubt() {
-            return new Waits(ofMapTasks.map(HangWait::inDoubt), ofResultTasks.map(HangWait::inDoubt));
-        }
-
-        private Optional<HangWait> of(TaskSetManager stage) {
-            return stage.tasks()[0] instanceof ShuffleMapTask ? ofMapTasks : ofResultTasks;
-        }
-    }
 
     private record Task(TaskSetManager stage, int index) {}
 
     private record Late(Task task, List<String> hosts, boolean needsCopy) {}
 
-    /** Watches the jobs that have this local property. */
-    public HungTasks(SparkContext spark, String property) {
+    /** @param waited for how long an attempt has kept its stage waiting */
+    public HungTasks(SparkContext spark, Function<TaskInfo, Duration> waited) {
         this.spark = spark;
-        this.property = property;
+        this.waited = waited;
     }
 
     /**
      * Asks for the copies that are due, and returns the hosts on which attempts hang.
      *
+     * @param waits empty for a stage whose tasks are not to be repeated
      * @param areFew whether these hosts are the exception. If not, their attempts get a longer wait.
      */
-    public Set<String> repeat(Waits waits, Predicate<Set<String>> areFew) {
+    public Set<String> repeat(Function<RunningStage, Optional<HangWait>> waits, Predicate<Set<String>> areFew) {
         synchronized (spark.taskScheduler()) {
             miscounted.removeIf(task -> task.stage.isZombie());
             miscounted.forEach(HungTasks::recount);
             List<Late> late = late(waits);
             if (!areFew.test(hostsOf(late))) {
-                late = late(waits.inDoubt());
+                late = late(waits.andThen(wait -> wait.map(HangWait::inDoubt)));
             }
-            late.stream().filter(Late::needsCopy).forEach(each -> copy(each.task));
+            late.stream()
+                    .filter(Late::needsCopy)
+                    .map(Late::task)
+                    .filter(HungTasks::hasNumberLeft)
+                    .forEach(this::copy);
             return hostsOf(late);
         }
     }
 
-    /** The hosts that have run one attempt for longer than this, even one that has been cancelled. */
-    public Set<String> hostsRunningFor(Duration time) {
-        synchronized (spark.taskScheduler()) {
-            return RunningAttempts.stagesWith(spark, property)
-                    .flatMap(RunningAttempts::runningIn)
-                    .filter(attempt -> age(attempt).compareTo(time) > 0)
-                    .map(TaskInfo::host)
-                    .collect(toSet());
-        }
-    }
-
-    private List<Late> late(Waits waits) {
-        return RunningAttempts.stagesWith(spark, property)
+    private List<Late> late(Function<RunningStage, Optional<HangWait>> waits) {
+        return RunningAttempts.stagesIn(spark.taskScheduler().rootPool())
                 .filter(stage -> !stage.isZombie() && !stage.isBarrier())
-                .flatMap(stage -> waits.of(stage).stream().flatMap(wait -> late(stage, wait)))
+                .flatMap(stage ->
+                        waits.apply(new RunningStage(spark, stage)).stream().flatMap(wait -> late(stage, wait)))
                 .toList();
     }
 
-    private static Stream<Late> late(TaskSetManager stage, HangWait least) {
-        if (RunningAttempts.runningIn(stage).noneMatch(attempt -> least.isOver(age(attempt)))) {
+    private Stream<Late> late(TaskSetManager stage, HangWait least) {
+        if (RunningAttempts.runningIn(stage).noneMatch(attempt -> least.isOver(waited.apply(attempt)))) {
             return Stream.empty();
         }
         long longestMillis = asJava(stage.taskInfos()).values().stream()
@@ -111,25 +96,37 @@ public final class HungTasks {
                 .map(task -> late(new Task(stage, task.getKey()), task.getValue(), wait));
     }
 
-    private static Late late(Task task, List<TaskInfo> attempts, HangWait wait) {
+    private Late late(Task task, List<TaskInfo> attempts, HangWait wait) {
         HangWait forNewest = wait.afterCopies(attempts.size() - 1);
         return new Late(
                 task,
                 attempts.stream()
-                        .filter(attempt -> wait.isOver(age(attempt)))
+                        .filter(attempt -> wait.isOver(waited.apply(attempt)))
                         .map(TaskInfo::host)
                         .toList(),
-                attempts.stream().allMatch(attempt -> forNewest.isOver(age(attempt))));
+                attempts.stream().allMatch(attempt -> forNewest.isOver(waited.apply(attempt))));
+    }
+
+    /** A remote shuffle service may have room for only as many attempts of a map task as Spark lets fail. */
+    private static boolean hasNumberLeft(Task task) {
+        return !needsOwnNumber(task) || task.stage.taskAttempts()[task.index].size() < task.stage.maxTaskFailures();
+    }
+
+    /** Such a service tells attempts apart by their numbers, which Spark takes from the length of the task's list. */
+    private static boolean needsOwnNumber(Task task) {
+        return task.stage.tasks()[0] instanceof ShuffleMapTask && MapStage.isShuffleRemote();
     }
 
     private void copy(Task task) {
         TaskSetManager stage = task.stage;
         miscounted.add(task);
         stage.copiesRunning()[task.index] = 1;
-        stage.taskAttempts()[task.index] = stage.taskAttempts()[task.index]
-                .iterator()
-                .filter(TaskInfo::running)
-                .toList();
+        if (!needsOwnNumber(task)) {
+            stage.taskAttempts()[task.index] = stage.taskAttempts()[task.index]
+                    .iterator()
+                    .filter(TaskInfo::running)
+                    .toList();
+        }
         // Spark may have taken the task out of either of these, and left it in the other.
         if (stage.speculatableTasks().add(task.index)
                 || !stage.pendingSpeculatableTasks().all().contains(task.index)) {
@@ -153,7 +150,7 @@ public final class HungTasks {
         return tasks.stream().flatMap(task -> task.hosts.stream()).collect(toSet());
     }
 
-    private static Duration age(TaskInfo attempt) {
+    public static Duration age(TaskInfo attempt) {
         return Duration.ofMillis(System.currentTimeMillis() - attempt.launchTime());
     }
 }

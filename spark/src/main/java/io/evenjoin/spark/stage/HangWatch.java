@@ -8,19 +8,23 @@ import io.evenjoin.core.placement.HangWait;
 import io.evenjoin.core.placement.Worker;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.HungTasks;
-import io.evenjoin.spark.shim.MapStage;
+import io.evenjoin.spark.shim.RunningStage;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.sql.internal.SQLConf;
 
 /** Has the hung tasks of some jobs run on other machines, as far as the settings allow, and says when nobody can go on. */
 final class HangWatch {
+    private final SparkContext spark;
+    private final String property;
     private final HungTasks tasks;
     private final HangWait wait;
     private final Optional<HangWait> waitForSparksOperators;
@@ -40,10 +44,16 @@ final class HangWatch {
     /** @param property the local property that marks the jobs */
     HangWatch(SparkContext spark, SQLConf conf, HangWait wait, String property, BooleanSupplier runsSparksOperators) {
         this.runsSparksOperators = runsSparksOperators;
-        tasks = new HungTasks(spark, property);
+        this.spark = spark;
+        this.property = property;
+        tasks = new HungTasks(spark, HungTasks::age);
         this.wait = wait;
-        waitForSparksOperators = waitForSparksOperators(spark.getConf(), wait);
-        repeats = Boolean.parseBoolean(Setting.SPECULATION.choice(conf, "true", "false"));
+        waitForSparksOperators = WatchedQuery.isPure(spark) ? Optional.of(wait) : waitWithEffects(spark, wait);
+        repeats = repeats(conf);
+    }
+
+    static boolean repeats(SQLConf conf) {
+        return Boolean.parseBoolean(Setting.SPECULATION.choice(conf, "true", "false"));
     }
 
     HangWait leastWait() {
@@ -55,15 +65,25 @@ final class HangWatch {
         if (!repeats) {
             return Set.of();
         }
-        // A remote shuffle service may have room for only a few attempts of a map task.
-        HungTasks.Waits waits = new HungTasks.Waits(
-                MapStage.isShuffleRemote() ? Optional.empty() : waitForScans(),
-                switch (results) {
-                    case SCAN -> waitForScans();
-                    case JOIN -> Optional.of(wait);
-                    case CLAIM -> Optional.empty();
-                });
+        Optional<HangWait> ofScans = waitForScans();
+        Optional<HangWait> ofResults = switch (results) {
+            case SCAN -> ofScans;
+            case JOIN -> Optional.of(wait);
+            case CLAIM -> Optional.empty();
+        };
+        Function<RunningStage, Optional<HangWait>> waits =
+                stage -> (stage.writesShuffle() ? ofScans : ofResults).filter(any -> isOwn(stage));
         return on(tasks.repeat(waits, hosts -> areFew(hosts, up)), up);
+    }
+
+    /** The hosts that have run one attempt for longer than this, even one that has been cancelled. */
+    Set<String> hostsRunningFor(Duration time) {
+        return RunningStage.all(spark).stream()
+                .filter(this::isOwn)
+                .flatMap(stage -> stage.attempts().stream())
+                .filter(attempt -> HungTasks.age(attempt).compareTo(time) > 0)
+                .map(TaskInfo::host)
+                .collect(toSet());
     }
 
     /** Throws if a stage that has not moved for so long is past the deadline, and hangs on too many executors. */
@@ -72,30 +92,39 @@ final class HangWatch {
         if (motionless.compareTo(deadline) <= 0) {
             return;
         }
-        Set<String> hosts = tasks.hostsRunningFor(deadline);
+        Set<String> hosts = hostsRunningFor(deadline);
         if (!hosts.isEmpty() && 2 * on(hosts, up).size() >= up.size()) {
-            throw new EvenJoinException(
-                    ErrorCode.TASKS_HUNG,
-                    "Stage '%s' has not read or written a row for %d s. Its tasks hang on %s."
-                            .formatted(stage, motionless.toSeconds(), String.join(", ", new TreeSet<>(hosts))),
-                    "Check the disks and mounts of those machines. If the work is only slow, raise %s."
-                            .formatted(Setting.HANG_SECONDS.key()));
+            throw hung("'" + stage + "'", motionless, hosts);
         }
+    }
+
+    static EvenJoinException hung(String stage, Duration motionless, Set<String> hosts) {
+        return new EvenJoinException(
+                ErrorCode.TASKS_HUNG,
+                "Stage %s has not read or written a row for %d s. Its tasks hang on %s."
+                        .formatted(stage, motionless.toSeconds(), String.join(", ", new TreeSet<>(hosts))),
+                "Check the disks and mounts of those machines. If the work is only slow, raise %s."
+                        .formatted(Setting.HANG_SECONDS.key()));
+    }
+
+    private boolean isOwn(RunningStage stage) {
+        return stage.properties().getProperty(property) != null;
     }
 
     private Optional<HangWait> waitForScans() {
         return runsSparksOperators.getAsBoolean() ? waitForSparksOperators : Optional.of(wait);
     }
 
-    /** Spark's operators may have effects, or query another system, and nothing bounds the size of their tasks. */
-    private static Optional<HangWait> waitForSparksOperators(SparkConf application, HangWait wait) {
+    /** For tasks that run a user's code, or query another system. */
+    static Optional<HangWait> waitWithEffects(SparkContext spark, HangWait wait) {
+        SparkConf application = spark.getConf();
         if (application.getBoolean("spark.speculation", false)) {
             return Optional.of(wait);
         }
         return application.contains("spark.speculation") ? Optional.empty() : Optional.of(wait.inDoubt());
     }
 
-    private static boolean areFew(Set<String> hosts, Collection<Worker> up) {
+    static boolean areFew(Set<String> hosts, Collection<Worker> up) {
         return HangWait.areFew(on(hosts, up).size(), up.size());
     }
 

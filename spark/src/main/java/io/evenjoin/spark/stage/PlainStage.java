@@ -18,6 +18,8 @@ import scala.concurrent.duration.Duration;
 
 /** Runs tasks outside a join's run, as an ordinary Spark job without the load cap. */
 public final class PlainStage {
+    static final String PROPERTY_PREFIX = "evenjoin.plain.";
+
     private static final Duration POLL = Duration.fromNanos(StallTimer.POLL.toNanos());
 
     private PlainStage() {}
@@ -62,7 +64,7 @@ public final class PlainStage {
      */
     static void runUnfinished(
             SparkContext spark, SQLConf conf, TaskResults<?> results, PlainJob.Work work, Duration patience) {
-        String property = "evenjoin.plain." + UUID.randomUUID();
+        String property = PROPERTY_PREFIX + UUID.randomUUID();
         HangWatch hangs = new HangWatch(
                 spark, conf, PatienceSettings.hangWait(conf), property, () -> work == PlainJob.Work.SPARKS_OPERATORS);
         SimpleFutureAction<?> job = submit(spark, property, results);

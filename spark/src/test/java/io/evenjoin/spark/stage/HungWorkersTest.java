@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
@@ -13,27 +14,52 @@ import io.evenjoin.core.placement.Worker;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.spark.LocalCluster;
+import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.BroadcastCopies;
 import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.shim.HungTasks;
+import io.evenjoin.spark.shim.RunningQuery;
+import io.evenjoin.spark.shim.RunningStage;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.ForeachPartitionFunction;
 import org.apache.spark.api.java.function.Function0;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF2;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.BlockManagerMaster;
+import org.apache.spark.storage.BroadcastBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +69,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real executors that answer the driver, while their tasks hang as on a stuck disk and cannot be killed. */
 @Tag("slow")
@@ -51,6 +78,8 @@ class HungWorkersTest {
     private static final int WORKERS = 5;
     private static final int MINORITY = 2;
     private static final long ROWS = 5000;
+
+    private static final String MARKS = "spark.test.marks";
 
     private static LocalCluster cluster;
 
@@ -85,7 +114,15 @@ class HungWorkersTest {
 
     @BeforeAll
     static void start() throws Exception {
-        cluster = new LocalCluster(WORKERS, Map.of("spark.evenjoin.hangSeconds", 1));
+        cluster = new LocalCluster(
+                WORKERS,
+                Map.of(
+                        "spark.evenjoin.hangSeconds",
+                        1,
+                        "spark.network.timeout",
+                        "1h",
+                        "spark.hadoop.fs.hanging.impl",
+                        HangingDisk.class.getName()));
         cluster.spark().range(0, ROWS, 1, 2 * WORKERS).toDF("a").write().parquet(tables + "/left");
         cluster.spark().range(0, ROWS + 1, 1, 1).toDF("b").write().parquet(tables + "/right");
     }
@@ -144,9 +181,9 @@ class HungWorkersTest {
         HangWatch watch =
                 new HangWatch(spark.sparkContext(), spark.sessionState().conf(), wait, "watched", () -> false);
 
-        hangFor(wait.deadline(), MINORITY, MINORITY);
+        hangFor(watch, wait.deadline(), MINORITY, MINORITY);
         watch.requireProgress("join 1", Duration.ofHours(1), executors());
-        hangFor(wait.deadline(), 1, MINORITY + 1);
+        hangFor(watch, wait.deadline(), 1, MINORITY + 1);
         watch.requireProgress("join 1", Duration.ZERO, executors());
 
         assertThatThrownBy(() -> watch.requireProgress("join 1", Duration.ofHours(1), executors()))
@@ -156,15 +193,140 @@ class HungWorkersTest {
                 .hasMessageContaining("join 1");
     }
 
-    private void hangFor(Duration time, int moreTasks, int inAll) throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a FROM l JOIN (SELECT b, count(*) n FROM r GROUP BY b) ON a = b * n",
+                "SELECT a FROM l JOIN (SELECT a c FROM l) ON a = c WHERE a <= (SELECT max(b) FROM r)",
+                "SELECT a FROM (SELECT /*+ NO_EVENJOIN, BROADCAST(r) */ a FROM l JOIN r ON a = b) JOIN (SELECT a c FROM l) ON a = c"
+            })
+    void aStageOfSparksEndsAlthoughATaskAndItsCopyHang(String query) {
+        viewTables("hanging:");
+
+        spark.sql(query).write().parquet(folder + "/out");
+
+        assertThat(spark.read().parquet(folder + "/out").as(Encoders.LONG()).collectAsList().stream()
+                        .sorted())
+                .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+        assertThat(mark(folder, MINORITY)).exists();
+    }
+
+    @Test
+    void aLastStageThatMayHaveEffectsGetsNoCopyAndFailsAtTheDeadline() throws InterruptedException {
+        File marks = folder;
+        viewTables("file:");
+        ForeachPartitionFunction<Row> export = rows -> hangAmongFirst(1, marks);
+        Dataset<Row> joined = spark.sql("SELECT a FROM l JOIN r ON a = b").repartition(1);
+        Future<?> query =
+                CompletableFuture.runAsync(() -> joined.foreachPartition(export), work -> new Thread(work).start());
+        while (!mark(marks, 1).exists() && !query.isDone()) {
+            Thread.sleep(50);
+        }
+        RunningStage last =
+                Collections.max(RunningStage.all(spark.sparkContext()), Comparator.comparing(RunningStage::id));
+
+        new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(44)).look(List.of(last));
+        assertThat(last.isAwaited()).isTrue();
+        String execution = last.properties().getProperty("spark.sql.execution.id");
+        assertThat(new WatchedStage(last, RunningQuery.of(execution)).toleratesCopies())
+                .isFalse();
+
+        new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(46)).look(List.of(last));
+        assertThatThrownBy(query::get)
+                .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.TASKS_HUNG));
+    }
+
+    /** The second run of a DataFrame reads the shuffles of the first. Spark's own time-outs outlast the test. */
+    @ParameterizedTest
+    @ValueSource(strings = {"NO_EVENJOIN, MERGE(r)", "EVENJOIN"})
+    void aQueryGoesOnWithoutTheShuffleBlocksOfAFrozenExecutor(String hint) throws Exception {
+        viewTables("file:");
+        spark.conf().set(Setting.SILENCE_SECONDS.key(), 1);
+        spark.conf().set(Setting.SHARED_TABLE.key(), "never");
+        Dataset<Long> joined =
+                spark.sql("SELECT /*+ " + hint + " */ a FROM l JOIN r ON a = b").as(Encoders.LONG());
+        joined.collectAsList();
+        long holder = processOf(holderOfNewestShuffle());
+
+        signal("-STOP", holder);
+        try {
+            assertThat(joined.collectAsList().stream().sorted())
+                    .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+        } finally {
+            signal("-CONT", holder);
+        }
+    }
+
+    @Test
+    void aBroadcastIsLeftWithTheDriverAloneIfItsOtherHolderIsSilent() {
+        Broadcast<String> value =
+                JavaSparkContext.fromSparkContext(spark.sparkContext()).broadcast("");
+        String holder =
+                tasks(1).map(any -> value.value() + SparkEnv.get().executorId()).first();
+        BlockId piece = new BroadcastBlockId(value.id(), "piece0");
+        BlockManagerMaster master = SparkEnv.get().blockManager().master();
+        assertThat(master.getLocations(piece).size()).isEqualTo(2);
+
+        BroadcastCopies.forgetOn(spark.sparkContext(), Set.of(holder));
+
+        assertThat(asJava(master.getLocations(piece))).singleElement().matches(BlockManagerId::isDriver);
+    }
+
+    /** The first tasks that open a file hang. */
+    public static final class HangingDisk extends RawLocalFileSystem {
+        @Override
+        public URI getUri() {
+            return URI.create("hanging:/");
+        }
+
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferSize) throws IOException {
+            if (TaskContext.get() != null) {
+                hangAmongFirst(MINORITY, new File(TaskContext.get().getLocalProperty(MARKS)));
+            }
+            return super.open(file, bufferSize);
+        }
+    }
+
+    private void viewTables(String schemeOfRight) {
+        spark.conf().set(MARKS, folder.toString());
+        spark.read().schema("a LONG").parquet(tables + "/left").createOrReplaceTempView("l");
+        spark.read().schema("b LONG").parquet(schemeOfRight + tables + "/right").createOrReplaceTempView("r");
+    }
+
+    private static String holderOfNewestShuffle() {
+        var shuffles = ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker()).shuffleStatuses();
+        int newest = asJava(shuffles).keySet().stream()
+                .mapToInt(id -> (Integer) id)
+                .max()
+                .orElseThrow();
+        return Stream.of(shuffles.apply(newest).mapStatuses())
+                .filter(Objects::nonNull)
+                .map(output -> output.location().executorId())
+                .findFirst()
+                .orElse("0");
+    }
+
+    private static long processOf(String executor) {
+        return ProcessHandle.current()
+                .children()
+                .filter(child -> Failable.get(() -> Files.readString(Path.of("/proc/" + child.pid() + "/cmdline")))
+                        .contains("--executor-id\0" + executor + "\0"))
+                .findFirst()
+                .orElseThrow()
+                .pid();
+    }
+
+    private static void signal(String signal, long process) throws IOException, InterruptedException {
+        new ProcessBuilder("sh", "-c", "kill " + signal + " " + process).start().waitFor();
+    }
+
+    private void hangFor(HangWatch watch, Duration time, int moreTasks, int inAll) throws InterruptedException {
         File marks = folder;
         spark.sparkContext().setLocalProperty("watched", "true");
         var unused = tasks(moreTasks).foreachAsync(any -> hangAmongFirst(WORKERS, marks));
         spark.sparkContext().setLocalProperty("watched", null);
-        while (new HungTasks(spark.sparkContext(), "watched")
-                        .hostsRunningFor(time)
-                        .size()
-                < inAll) {
+        while (watch.hostsRunningFor(time).size() < inAll) {
             Thread.sleep(50);
         }
     }
