@@ -10,4 +10,4 @@
 
 **Test.** `InferredTextTest`.
 
-**Cost.** Codes such as `A1`, and ISO times in JSON strings, need `schema` before they are ordered.
+**Cost.** Text such as `Room 9` needs `schema` before it is ordered. At first [far more did](bug-03-new-ordinary-text-refused.md).

@@ -14,3 +14,4 @@ So `ImplicitCasts` also refuses any comparison that rounds both a long decimal a
 **Cost.** `sum(price)` over text needs `schema` or a `CAST`.
 
 **Later.** An independent test of this fix found that `UNION` and `EXCEPT` of such ids with text still went through doubles: 1 row for 100. The check now covers set operations, `coalesce` and `CASE` too.
+It also covers the elements of `array` and `map`, and casts inside nested types. Spark itself rejects `=`, `array_contains` and map lookups between such types.

@@ -5,6 +5,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,6 +13,8 @@ import org.apache.spark.sql.catalyst.analysis.UnresolvedFunction;
 import org.apache.spark.sql.catalyst.expressions.Alias;
 import org.apache.spark.sql.catalyst.expressions.Cast;
 import org.apache.spark.sql.catalyst.expressions.ComplexTypeMergingExpression;
+import org.apache.spark.sql.catalyst.expressions.CreateArray;
+import org.apache.spark.sql.catalyst.expressions.CreateMap;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.ListQuery;
 import org.apache.spark.sql.catalyst.expressions.Literal;
@@ -21,9 +24,14 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Project;
 import org.apache.spark.sql.catalyst.plans.logical.SetOperation;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.DoubleType;
+import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 
 /** The casts that Spark adds to a query, where its operands have different types. */
 final class ImplicitCasts {
@@ -51,7 +59,10 @@ final class ImplicitCasts {
 
     /** Spark compares a decimal with text as doubles, in which different ids of 20 digits are equal. */
     static void requireNoRoundingIn(Expression expression) {
-        if (expression instanceof Predicate || expression instanceof ComplexTypeMergingExpression) {
+        if (expression instanceof Predicate
+                || expression instanceof ComplexTypeMergingExpression
+                || expression instanceof CreateArray
+                || expression instanceof CreateMap) {
             requireNoRounding(
                     expression::sql, asJava(expression.children()).stream().flatMap(ImplicitCasts::valuesOf));
         }
@@ -72,12 +83,11 @@ final class ImplicitCasts {
     }
 
     private static void requireNoRounding(Supplier<String> operation, Stream<Expression> operands) {
-        List<Expression> rounded = operands.filter(
-                        value -> value instanceof Cast cast && cast.dataType() instanceof DoubleType && isOne(cast))
-                .map(cast -> ((Cast) cast).child())
-                .toList();
-        if (rounded.stream().anyMatch(ImplicitCasts::isLongDecimal)
-                && rounded.stream().anyMatch(ImplicitCasts::mayBeLongText)) {
+        List<Cast> casts = operands.flatMap(ImplicitCasts::castsAt).toList();
+        if (casts.stream().anyMatch(cast -> rounds(cast, ImplicitCasts::isLongDecimal))
+                && casts.stream()
+                        .anyMatch(
+                                cast -> !isShortConstant(cast.child()) && rounds(cast, StringType.class::isInstance))) {
             throw new EvenJoinException(
                     ErrorCode.INCOMPARABLE_KEYS,
                     operation.get() + " would compare a decimal and text as doubles, which keep only 15 digits.",
@@ -92,13 +102,41 @@ final class ImplicitCasts {
                 : Stream.of(operand);
     }
 
-    private static boolean isLongDecimal(Expression value) {
-        return value.dataType() instanceof DecimalType decimal && decimal.precision() > DIGITS_OF_A_DOUBLE;
+    private static Stream<Cast> castsAt(Expression operand) {
+        return operand instanceof Cast cast ? Stream.concat(Stream.of(cast), castsAt(cast.child())) : Stream.empty();
     }
 
-    private static boolean mayBeLongText(Expression value) {
-        return value.dataType() instanceof StringType
-                && !(value instanceof Literal text
-                        && String.valueOf(text.value()).length() <= DIGITS_OF_A_DOUBLE);
+    private static boolean rounds(Cast cast, Function<DataType, Boolean> isWanted) {
+        return madeDoubles(cast.child().dataType(), cast.dataType()).anyMatch(isWanted::apply) && isOne(cast);
+    }
+
+    /** The types that a cast turns into doubles, at any depth. */
+    private static Stream<DataType> madeDoubles(DataType from, DataType to) {
+        if (to instanceof DoubleType) {
+            return Stream.of(from);
+        }
+        List<DataType> before = partsOf(from);
+        List<DataType> after = partsOf(to);
+        return IntStream.range(0, Math.min(before.size(), after.size()))
+                .boxed()
+                .flatMap(i -> madeDoubles(before.get(i), after.get(i)));
+    }
+
+    private static List<DataType> partsOf(DataType type) {
+        if (type instanceof StructType struct) {
+            return Stream.of(struct.fields()).map(StructField::dataType).toList();
+        }
+        if (type instanceof MapType map) {
+            return List.of(map.keyType(), map.valueType());
+        }
+        return type instanceof ArrayType array ? List.of(array.elementType()) : List.of();
+    }
+
+    private static boolean isLongDecimal(DataType type) {
+        return type instanceof DecimalType decimal && decimal.precision() > DIGITS_OF_A_DOUBLE;
+    }
+
+    private static boolean isShortConstant(Expression value) {
+        return value instanceof Literal text && String.valueOf(text.value()).length() <= DIGITS_OF_A_DOUBLE;
     }
 }

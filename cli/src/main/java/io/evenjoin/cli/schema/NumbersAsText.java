@@ -30,6 +30,7 @@ import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.NamedLambdaVariable;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
@@ -53,7 +54,6 @@ import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MapType;
-import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
@@ -62,6 +62,7 @@ import org.apache.spark.sql.types.StructType;
 /**
  * A column that was inferred as text, though a person would take it for numbers or dates. A query may copy it, test
  * it for equality and cast it. It may not order it, since as text 10 is less than 9, or leave its conversion to Spark.
+ * ISO times are the exception, as far as their {@link TextMark} shows that to be right.
  */
 public final class NumbersAsText {
     private static final String MARK = "evenjoin.inferredText";
@@ -81,18 +82,26 @@ public final class NumbersAsText {
             SortOrder.class);
 
     private static final String WRONG_ORDER = "as text 10 is less than 9";
-    private static final String LIKELY_TYPE = "type";
-    private static final String FIELDS = "fields";
+    /** A constant of these forms is before all times of that year, month or day. */
+    private static final Set<String> DATES = Set.of("0000", "0000-00", "0000-00-00");
+
+    private static final String DECLARABLE = "evenjoin.declarable";
 
     /** An input's column, with its mark. */
-    private record Source(String column, Metadata mark) {
-        boolean isDeclarable() {
-            return mark.contains(LIKELY_TYPE);
+    private record Source(String column, boolean isDeclarable, TextMark mark) {
+        static Optional<Source> of(Attribute column) {
+            return Optional.of(column.metadata())
+                    .filter(stored -> stored.contains(MARK))
+                    .map(stored -> new Source(
+                            column.name(), stored.contains(DECLARABLE), TextMark.of(stored.getMetadata(MARK))));
         }
 
-        /** Whether this is the name of one of its nested fields that has no such text. */
-        boolean isSound(String field) {
-            return mark.contains(FIELDS) && List.of(mark.getStringArray(FIELDS)).contains(field);
+        Source or(Source other) {
+            return new Source(column, isDeclarable, mark.or(other.mark));
+        }
+
+        Optional<Source> field(String name) {
+            return mark.field(name).map(inner -> new Source(column, isDeclarable, inner));
         }
 
         String remedy() {
@@ -100,9 +109,9 @@ public final class NumbersAsText {
                 return "Give the value its type with CAST, which may be to STRING if it is text.";
             }
             String schema = "'schema=" + QuotingUtils.quoteIfNeeded(column) + " ";
-            String example = mark.getString(LIKELY_TYPE).equals(DataTypes.StringType.sql())
+            String example = mark.likelyType().equals(DataTypes.StringType.sql())
                     ? schema + "DECIMAL(18, 2)', or " + schema + "TIMESTAMP' with 'timestampFormat=M/d/yyyy H:mm'"
-                    : schema + mark.getString(LIKELY_TYPE) + "'";
+                    : schema + mark.likelyType() + "'";
             return "Give its type, as in --left-option " + example
                     + ", or STRING if it is text. A placeholder needs nullValue=NA.";
         }
@@ -116,26 +125,24 @@ public final class NumbersAsText {
 
     private NumbersAsText() {}
 
-    /** @param likely the type that the error suggests for the option {@code schema}, or STRING if none is known */
-    public static StructField field(String name, DataType likely) {
-        return marked(name, DataTypes.StringType, new MetadataBuilder().putString(LIKELY_TYPE, likely.sql()));
+    /** A column of a CSV or of JSON. The option {@code schema} can give its type, unless it is nested. */
+    public static StructField field(String name, DataType type, Optional<TextMark> mark) {
+        MetadataBuilder stored = new MetadataBuilder();
+        mark.ifPresent(found -> stored.putMetadata(MARK, found.toMetadata()));
+        if (mark.isPresent() && type instanceof StringType) {
+            stored.putBoolean(DECLARABLE, true);
+        }
+        return new StructField(name, type, true, stored.build());
     }
 
-    /**
-     * A column to which the option {@code schema} cannot give a type: a nested one, or one of partition folders.
-     *
-     * @param soundFields the names under which it has no such text, at any depth
-     */
-    public static StructField undeclarable(String name, DataType type, List<String> soundFields) {
-        return marked(name, type, new MetadataBuilder().putStringArray(FIELDS, soundFields.toArray(String[]::new)));
-    }
-
-    private static StructField marked(String name, DataType type, MetadataBuilder mark) {
+    public static StructField ofFolders(String name) {
         return new StructField(
                 name,
-                type,
+                DataTypes.StringType,
                 true,
-                new MetadataBuilder().putMetadata(MARK, mark.build()).build());
+                new MetadataBuilder()
+                        .putMetadata(MARK, TextMark.UNKNOWN.toMetadata())
+                        .build());
     }
 
     /** A result must not store this mark, since Parquet declares its types. */
@@ -151,11 +158,11 @@ public final class NumbersAsText {
     /** @param operators all of one plan and its subqueries: analysed, and not yet optimized */
     static void requireUnorderedIn(List<LogicalPlan> operators) {
         NumbersAsText columns = new NumbersAsText();
-        int known;
+        Map<ExprId, Source> known;
         do {
-            known = columns.sources.size();
+            known = Map.copyOf(columns.sources);
             operators.forEach(operator -> columns.follow(operator, operators));
-        } while (columns.sources.size() > known);
+        } while (!columns.sources.equals(known));
         operators.forEach(operator -> asJava(operator.expressions()).forEach(columns::requireOnlyTextIn));
         operators.forEach(ImplicitCasts::requireNoRoundingIn);
     }
@@ -197,35 +204,35 @@ public final class NumbersAsText {
     }
 
     private void note(NamedExpression column, Expression value) {
-        sourceOf(value).ifPresent(source -> sources.put(column.exprId(), source));
+        sourceOf(value).ifPresent(source -> sources.merge(column.exprId(), source, Source::or));
     }
 
     /** Text that is computed from such a column, as by {@code trim}, has the same order. */
     private Optional<Source> sourceOf(Expression value) {
         Optional<Source> source;
         if (value instanceof Attribute column) {
-            source = column.metadata().contains(MARK)
-                    ? Optional.of(new Source(column.name(), column.metadata().getMetadata(MARK)))
-                    : Optional.ofNullable(sources.get(column.exprId()));
+            source = Stream.concat(Source.of(column).stream(), Stream.ofNullable(sources.get(column.exprId())))
+                    .reduce(Source::or);
         } else if (value instanceof NamedLambdaVariable parameter) {
             source = Optional.ofNullable(sources.get(parameter.exprId()));
         } else {
             source = partsOf(value).stream()
                     .flatMap(part -> sourceOf(part).stream())
-                    .filter(found -> !settles(value, found))
-                    .findFirst();
+                    .flatMap(found -> leftBy(value, found).stream())
+                    .reduce(Source::or);
         }
         return source.filter(any -> mayHoldText(value.dataType()));
     }
 
-    private static boolean settles(Expression value, Source source) {
+    private static Optional<Source> leftBy(Expression value, Source operand) {
         if (value instanceof GetStructField field) {
-            return source.isSound(field.childSchema().names()[field.ordinal()]);
+            return operand.field(field.childSchema().names()[field.ordinal()]);
         }
         if (value instanceof GetArrayStructFields fields) {
-            return source.isSound(fields.field().name());
+            return operand.field(fields.field().name());
         }
-        return value instanceof Cast cast && !source.isDeclarable() && !ImplicitCasts.isOne(cast);
+        boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
+        return isSettled ? Optional.empty() : Optional.of(operand);
     }
 
     private static boolean mayHoldText(DataType type) {
@@ -256,15 +263,41 @@ public final class NumbersAsText {
         operands.forEach(this::requireOnlyTextIn);
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
-                && sourceOf(cast.child()).isPresent()
+                && sourceOf(cast.child())
+                        .filter(source -> !source.mark().isTimeThatFits(cast.dataType()))
+                        .isPresent()
                 && ImplicitCasts.isOne(cast)) {
             requireUnmarked(cast.child(), "as " + cast.dataType().sql() + " different ones may become equal");
         } else if (expression instanceof MaxMinBy || expression instanceof MaxMinByK) {
-            requireUnmarked(operands.get(1), WRONG_ORDER);
+            requireOrderable(operands.subList(1, 2));
         } else if (ORDERING.contains(expression.getClass())) {
-            operands.forEach(operand -> requireUnmarked(operand, WRONG_ORDER));
+            requireOrderable(operands);
         }
         ImplicitCasts.requireNoRoundingIn(expression);
+    }
+
+    private void requireOrderable(List<Expression> operands) {
+        boolean haveOneSpelling = operands.stream()
+                .flatMap(operand -> sourceOf(operand).stream())
+                .reduce(Source::or)
+                .flatMap(source -> source.mark().spelling())
+                .filter(spelling -> operands.stream()
+                        .filter(operand -> mayHoldText(operand.dataType())
+                                && sourceOf(operand).isEmpty())
+                        .allMatch(operand -> isConstantIn(spelling, operand)))
+                .isPresent();
+        if (!haveOneSpelling) {
+            operands.forEach(operand -> requireUnmarked(operand, WRONG_ORDER));
+        }
+    }
+
+    private boolean isConstantIn(String spelling, Expression operand) {
+        if (operand instanceof Literal text) {
+            String form = TextMark.spellingOf(String.valueOf(text.value()));
+            return form.equals(spelling) || DATES.contains(form);
+        }
+        return operand instanceof CommonExpressionRef
+                && partsOf(operand).stream().anyMatch(part -> isConstantIn(spelling, part));
     }
 
     private void requireUnmarked(Expression operand, String danger) {

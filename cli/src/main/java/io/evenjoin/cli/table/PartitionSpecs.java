@@ -65,7 +65,7 @@ final class PartitionSpecs {
     private static StructField inferred(PartitionColumn column, int level, TableFiles table) {
         DataType type = DataType.fromDDL(column.type().name());
         return column.type() == PartitionType.STRING && mayBeMisordered(level, table)
-                ? NumbersAsText.undeclarable(column.name(), type, List.of())
+                ? NumbersAsText.ofFolders(column.name())
                 : DataTypes.createStructField(column.name(), type, true);
     }
 

@@ -2,10 +2,14 @@ package io.evenjoin.cli.text;
 
 import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
+import io.evenjoin.cli.schema.TextMark;
 import io.evenjoin.cli.schema.TextValues;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.types.DataType;
@@ -33,6 +37,9 @@ final class CsvColumn {
 
     private boolean hasEmptyText;
 
+    /** Up to two forms of its ISO times. */
+    private final Set<String> spellings = new HashSet<>();
+
     /** The type of a date or timestamp in ISO 8601, and STRING for any other text. */
     static DataType timeType(String value) {
         Matcher parts = TIME.matcher(value);
@@ -56,6 +63,9 @@ final class CsvColumn {
             include(DataTypes.DoubleType);
         } else {
             include(timeType(value));
+            if (spellings.size() < 2) {
+                spellings.add(TextMark.spellingOf(value));
+            }
         }
     }
 
@@ -63,6 +73,7 @@ final class CsvColumn {
         numbers.add(other.numbers);
         include(other.kind);
         texts.add(other.texts);
+        other.spellings.stream().filter(any -> spellings.size() < 2).forEach(spellings::add);
         hasEmptyText |= other.hasEmptyText;
     }
 
@@ -70,18 +81,14 @@ final class CsvColumn {
         if (kind instanceof NullType && !hasEmptyText) {
             return EmptyColumns.field(name);
         }
-        return type() instanceof StringType ? fieldOfText(name) : DataTypes.createStructField(name, type(), true);
+        return NumbersAsText.field(name, type(), markAsText().filter(any -> type() instanceof StringType));
     }
 
-    /** The column as text, whatever type would keep its values. */
-    StructField fieldOfText(String name) {
-        return mayBeNumbers()
-                ? NumbersAsText.field(name, type())
-                : DataTypes.createStructField(name, DataTypes.StringType, true);
-    }
-
-    boolean mayBeNumbers() {
-        return texts.mayBeNumbers();
+    /** Its mark if it is read as text, whatever type would keep its values. */
+    Optional<TextMark> markAsText() {
+        Optional<String> spelling =
+                spellings.stream().findAny().filter(any -> spellings.size() == 1 && !(kind instanceof StringType));
+        return texts.mayBeNumbers() ? Optional.of(new TextMark(type().sql(), spelling, Map.of())) : Optional.empty();
     }
 
     private DataType type() {

@@ -4,16 +4,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.evenjoin.cli.schema.EmptyColumns;
 import io.evenjoin.cli.schema.NumbersAsText;
+import io.evenjoin.cli.schema.TextMark;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -119,30 +118,18 @@ final class JsonShape {
         if (firstSeen.isEmpty()) {
             return EmptyColumns.field(name);
         }
-        if (firstSeen.containsKey(Kind.TEXT)) {
-            return strings.fieldOfText(name);
+        return NumbersAsText.field(name, type(), mark());
+    }
+
+    private Optional<TextMark> mark() {
+        if (firstSeen.containsKey(Kind.ARRAY)) {
+            return child("").mark();
         }
-        return hasNumbersAsText()
-                ? NumbersAsText.undeclarable(name, type(), soundFields())
-                : DataTypes.createStructField(name, type(), true);
-    }
-
-    private boolean hasNumbersAsText() {
-        return strings.mayBeNumbers() || children.values().stream().anyMatch(JsonShape::hasNumbersAsText);
-    }
-
-    private List<String> soundFields() {
-        Map<String, Boolean> isSound = new LinkedHashMap<>();
-        descendants()
-                .forEach(field ->
-                        isSound.merge(field.getKey(), !field.getValue().hasNumbersAsText(), Boolean::logicalAnd));
-        return isSound.keySet().stream().filter(isSound::get).toList();
-    }
-
-    private Stream<Map.Entry<String, JsonShape>> descendants() {
-        return children.entrySet().stream()
-                .flatMap(child ->
-                        Stream.concat(Stream.of(child), child.getValue().descendants()));
+        Map<String, Optional<TextMark>> fields = new LinkedHashMap<>();
+        children.forEach((name, shape) -> fields.put(name, shape.mark()));
+        return fields.values().stream().anyMatch(Optional::isPresent)
+                ? Optional.of(TextMark.ofFields(fields))
+                : strings.markAsText();
     }
 
     /** Parquet has no struct without fields, so that is the text {@code {}}. */

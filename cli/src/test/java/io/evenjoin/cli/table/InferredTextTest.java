@@ -4,10 +4,11 @@ import static io.evenjoin.core.error.ErrorCode.INCOMPARABLE_KEYS;
 import static io.evenjoin.core.error.ErrorCode.UNREADABLE_COLUMN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,11 @@ class InferredTextTest extends InputFixture {
                 "5 September 2027\nN/A",
                 "1 234\n(12.50)",
                 "9 kg\n10 kg\nunknown",
+                "9kg\n10kg\nunknown\npending\nlost",
+                "5-Jan\n10-Feb",
+                "Jan-27\nFeb-27",
+                "USD9.50\nUSD10.50",
+                "unknown\npending\nlost\n9\n10",
                 "unknown\n9\n10"
             })
     void isNotOrdered(String values) throws IOException {
@@ -38,7 +44,6 @@ class InferredTextTest extends InputFixture {
     }
 
     @Test
-    @KnownBug("K18")
     void aFewQuantitiesAmongWordsAreNotOrderedAsText() throws IOException {
         Path file = save("t.csv", "v\n9 kg\n10 kg\nunknown\nunknown\n");
 
@@ -47,17 +52,72 @@ class InferredTextTest extends InputFixture {
 
     @Test
     void namesAreOrdered() throws IOException {
-        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\nAbel\n")).selectExpr("max(v)")))
+        assertThat(rows(read(save("t.csv", "v\nAcme\n3M\n7-Eleven\n")).selectExpr("max(v)")))
                 .isEqualTo("[Acme]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "00000000-0000-4000-8000-000000000001\n550e8400-e29b-41d4-a716-446655440000",
+                "01ARZ3NDEKTSV4RRFFQ69G5FAV\n507f1f77bcf86cd799439011",
+                "A1\nSKU-00123\nuser_1234567",
+                "1984\nDune\nEmma",
+                "2027-01-05\n2027-01-10",
+                "2027-01-05T09:05:00.000Z\n2027-01-05T10:15:00.500Z"
+            })
+    void idsCodesAndIsoTimesAreOrdered(String values) throws IOException {
+        Path file = save("t.json", values.replaceAll(".+", "{\"v\": \"$0\", \"in\": [{\"v\": \"$0\", \"n\": \"9\"}]}"));
+        String last = values.substring(values.lastIndexOf('\n') + 1);
+        assertThat(rows(read(file).selectExpr("max(v)", "max(in[0].v)"))).isEqualTo("[" + last + "," + last + "]");
+    }
+
+    @Test
+    void aFewFiguresAmongManyTitlesAreOrdered() throws IOException {
+        String titles = IntStream.range(1, 50).mapToObj("z"::repeat).collect(Collectors.joining("\n"));
+        assertThat(rows(read(save("t.csv", "v\n1984\n300\n" + titles)).selectExpr("min(v)")))
+                .isEqualTo("[1984]");
+    }
+
+    @Test
+    void isoTimesAreComparedOnlyInOneSpelling() throws IOException {
+        Dataset<Row> table = read(save("t.json", """
+                {"day": "2027-01-05", "shown": "2027-01-05T09:05:00", "clicked": "2027-01-05T10:15:00", \
+                 "paid": "2027-01-05 11:00:00"}"""));
+        assertThat(rows(table.selectExpr(
+                        "day BETWEEN '2027-01-05' AND '2027-02'",
+                        "day = DATE '2027-01-05'",
+                        "shown < clicked",
+                        "shown >= '2027-01-05'",
+                        "shown < TIMESTAMP '2027-01-05 10:00:00'")))
+                .isEqualTo("[true,true,true,true,true]");
+        for (String wrong : List.of(
+                "shown < paid",
+                "shown < '2027-01-05 10:00:00'",
+                "shown > DATE '2027-01-05'",
+                "day > '2027-1-4'",
+                "array_max(array(shown, paid))")) {
+            assertRefused(() -> rows(table.selectExpr(wrong)), UNREADABLE_COLUMN, "looks like");
+        }
+        assertRefused(
+                () -> rows(table.select("shown").union(table.select("paid")).sort("shown")),
+                UNREADABLE_COLUMN,
+                "'shown'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"09:05:00Z\n09:05:00.5Z", "09:05:00+01:00\n09:15:00+02:00"})
+    void isoTimesInTwoSpellingsAreNotOrdered(String times) throws IOException {
+        Path file = save("t.json", times.replaceAll(".+", "{\"v\": \"2027-01-05T$0\"}"));
+        assertRefused(() -> rows(read(file).sort("v")), UNREADABLE_COLUMN, "'schema=v TIMESTAMP'");
     }
 
     @Test
     void theErrorShowsTheTypeOfIsoTimes() throws IOException {
         Path file = save("t.json", "{\"shown at\": \"2027-01-05T09:05:00Z\"}");
-
-        assertRefused(() -> rows(read(file).sort("shown at")), UNREADABLE_COLUMN, "'schema=`shown at` TIMESTAMP'");
-        assertThat(rows(read(file, "schema=`shown at` TIMESTAMP").sort("shown at")))
-                .isEqualTo("[2027-01-05T09:05:00Z]");
+        String early = "`shown at` < '2027-01-05 10:00:00'";
+        assertRefused(() -> rows(read(file).where(early)), UNREADABLE_COLUMN, "'schema=`shown at` TIMESTAMP'");
+        assertThat(rows(read(file, "schema=`shown at` TIMESTAMP").where(early))).isEqualTo("[2027-01-05T09:05:00Z]");
     }
 
     @Test
@@ -109,6 +169,11 @@ class InferredTextTest extends InputFixture {
                 "JOIN (TABLE numbers UNION TABLE texts)",
                 "JOIN (TABLE numbers EXCEPT TABLE texts)",
                 "JOIN texts WHERE coalesce(numbers.id, texts.id) IS NOT NULL",
+                "n JOIN texts t ON size(array_distinct(array(n.id, t.id))) = 1",
+                "n JOIN texts t ON struct(n.id) IN (struct(t.id))",
+                "n JOIN texts t ON map(1, n.id, 2, t.id)[1] > 0",
+                "JOIN (SELECT array(id) FROM numbers UNION SELECT array(id) FROM texts)",
+                "WHERE (id, 1) IN (SELECT id, 1 FROM texts)",
                 "WHERE id = '89014103211118510701'",
                 "WHERE id BETWEEN '89014103211118510701' AND '89014103211118510701'",
                 "WHERE id IN ('89014103211118510701', '1')",

@@ -1,0 +1,83 @@
+package io.evenjoin.cli.schema;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.MetadataBuilder;
+
+/**
+ * What the survey of a table has learnt about a value that holds {@link NumbersAsText}.
+ *
+ * @param likelyType in SQL. It keeps every value, and is STRING if no other does.
+ * @param spelling if all values are ISO times of one form and offset: that, with 0 for the other digits. Such text has the order of its times.
+ * @param fields those of a struct, or of an array's structs. One without such text has no mark.
+ */
+public record TextMark(String likelyType, Optional<String> spelling, Map<String, Optional<TextMark>> fields) {
+    public static final TextMark UNKNOWN = new TextMark("STRING", Optional.empty(), Map.of());
+
+    private static final String TYPE = "type";
+    private static final String SPELLING = "spelling";
+    private static final String FIELDS = "fields";
+    private static final String FIELD = "field.";
+
+    public static TextMark ofFields(Map<String, Optional<TextMark>> fields) {
+        return new TextMark(UNKNOWN.likelyType, Optional.empty(), fields);
+    }
+
+    /** What holds for a value that may come from either. */
+    TextMark or(TextMark other) {
+        Map<String, Optional<TextMark>> both = new HashMap<>(fields);
+        both.keySet().retainAll(other.fields.keySet());
+        both.replaceAll((name, mark) -> Stream.of(mark, other.fields.getOrDefault(name, mark))
+                .flatMap(Optional::stream)
+                .reduce(TextMark::or));
+        return new TextMark(
+                likelyType.equals(other.likelyType) ? likelyType : UNKNOWN.likelyType,
+                spelling.equals(other.spelling) ? spelling : Optional.empty(),
+                both);
+    }
+
+    Optional<TextMark> field(String name) {
+        return fields.getOrDefault(name, Optional.of(this));
+    }
+
+    /** Whether it is a time, of which the type keeps all. */
+    boolean isTimeThatFits(DataType type) {
+        return (likelyType.equals("DATE") && type.sql().matches("DATE|TIMESTAMP(_NTZ)?"))
+                || (likelyType.startsWith("TIMESTAMP") && type.sql().matches("TIMESTAMP|" + likelyType));
+    }
+
+    Metadata toMetadata() {
+        MetadataBuilder stored = new MetadataBuilder()
+                .putString(TYPE, likelyType)
+                .putStringArray(FIELDS, fields.keySet().stream().sorted().toArray(String[]::new));
+        spelling.ifPresent(form -> stored.putString(SPELLING, form));
+        fields.forEach((name, mark) -> mark.ifPresent(inner -> stored.putMetadata(FIELD + name, inner.toMetadata())));
+        return stored.build();
+    }
+
+    static TextMark of(Metadata stored) {
+        return new TextMark(
+                stored.getString(TYPE),
+                Optional.of(SPELLING).filter(stored::contains).map(stored::getString),
+                Stream.of(stored.getStringArray(FIELDS))
+                        .collect(Collectors.toMap(
+                                name -> name,
+                                name -> Optional.of(FIELD + name)
+                                        .filter(stored::contains)
+                                        .map(key -> of(stored.getMetadata(key))))));
+    }
+
+    /** The form of an ISO time: its offset, and 0 for each other digit. */
+    public static String spellingOf(String time) {
+        char[] form = time.toCharArray();
+        for (int i = 0; i < form.length && (i < "0000-00-00".length() || (form[i] != '+' && form[i] != '-')); i++) {
+            form[i] = form[i] >= '0' && form[i] <= '9' ? '0' : form[i];
+        }
+        return new String(form);
+    }
+}
