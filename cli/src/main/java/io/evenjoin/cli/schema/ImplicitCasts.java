@@ -64,7 +64,10 @@ final class ImplicitCasts {
                 || expression instanceof CreateArray
                 || expression instanceof CreateMap) {
             requireNoRounding(
-                    expression::sql, asJava(expression.children()).stream().flatMap(ImplicitCasts::valuesOf));
+                    expression::sql,
+                    asJava(expression.children()).stream()
+                            .flatMap(ImplicitCasts::valuesOf)
+                            .filter(value -> !(expression instanceof Predicate && isShortConstant(value))));
         }
     }
 
@@ -85,9 +88,7 @@ final class ImplicitCasts {
     private static void requireNoRounding(Supplier<String> operation, Stream<Expression> operands) {
         List<Cast> casts = operands.flatMap(ImplicitCasts::castsAt).toList();
         if (casts.stream().anyMatch(cast -> rounds(cast, ImplicitCasts::isLongDecimal))
-                && casts.stream()
-                        .anyMatch(
-                                cast -> !isShortConstant(cast.child()) && rounds(cast, StringType.class::isInstance))) {
+                && casts.stream().anyMatch(cast -> rounds(cast, StringType.class::isInstance))) {
             throw new EvenJoinException(
                     ErrorCode.INCOMPARABLE_KEYS,
                     operation.get() + " would compare a decimal and text as doubles, which keep only 15 digits.",
@@ -136,7 +137,10 @@ final class ImplicitCasts {
         return type instanceof DecimalType decimal && decimal.precision() > DIGITS_OF_A_DOUBLE;
     }
 
+    /** A double keeps such text, so a comparison with it is right. A merged value would still be the rounded decimal. */
     private static boolean isShortConstant(Expression value) {
-        return value instanceof Literal text && String.valueOf(text.value()).length() <= DIGITS_OF_A_DOUBLE;
+        return value instanceof Cast cast
+                && cast.child() instanceof Literal text
+                && String.valueOf(text.value()).length() <= DIGITS_OF_A_DOUBLE;
     }
 }

@@ -31,7 +31,7 @@ final class DeclaredTypes {
     private static final Pattern ALLOWED =
             Pattern.compile("string|boolean|(tiny|small|big)?int|float|double|decimal\\(.*|date|timestamp(_ntz)?");
 
-    private static final Pattern NOT_FINITE = Pattern.compile("NaN|-?Inf(inity)?");
+    private static final Pattern NOT_FINITE = Pattern.compile("NaN|[-+]?Inf(inity)?");
 
     /** Each holds the values of those before it. */
     private static final List<DataType> TIMES =
@@ -90,7 +90,7 @@ final class DeclaredTypes {
         return text -> {
             try {
                 Object value = converter.apply(text);
-                return value != null && isExact(text, value, type, pattern);
+                return value != null && isExact(pattern.isPresent() ? text : text.strip(), value, type, pattern);
             } catch (Exception rejected) { // Scala throws checked exceptions without declaring them.
                 return false;
             }
@@ -107,7 +107,10 @@ final class DeclaredTypes {
                                 StringUtils.abbreviate(value, 60),
                                 column,
                                 type.sql() + (type.equals(DataTypes.TimestampType) ? " in " + zone : "")),
-                "Correct it, or change the option schema. The options nullValue, dateFormat and timestampFormat allow other spellings.");
+                "Correct it, or change the option schema. The options nullValue, dateFormat and timestampFormat allow other spellings."
+                        + (type.equals(DataTypes.TimestampType)
+                                ? " A zone's abbreviation must be that of spark.sql.session.timeZone."
+                                : ""));
     }
 
     /** Spark would read 1,5 as the decimal 15, round a number, cut a time off a date, and move a time that the clocks skip. */
@@ -122,7 +125,8 @@ final class DeclaredTypes {
         if (!TIMES.contains(type)) {
             return true;
         }
-        DataType written = pattern.map(given -> given.typeOf(text)).orElseGet(() -> CsvColumn.timeType(text));
+        DataType written =
+                pattern.map(given -> given.typeOf(text, zone)).orElseGet(() -> TimePattern.typeWithoutPattern(text));
         boolean needsZone = type.equals(DataTypes.TimestampType) && !written.equals(type);
         return TIMES.subList(0, TIMES.indexOf(type) + 1).contains(written)
                 && !(needsZone && isSkippedByClocks((Long) valueInUtc));

@@ -1,7 +1,9 @@
 package io.evenjoin.cli.text;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Optional;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -42,10 +44,17 @@ final class NumberRange {
 
     /** Whether the nearest float or double gives a number back to its last digit. */
     static boolean keeps(Number nearest, BigDecimal number) {
-        return Double.isFinite(nearest.doubleValue())
-                && (new BigDecimal(nearest.toString()).compareTo(number) == 0
-                        || new BigDecimal(nearest.doubleValue(), new MathContext(number.precision())).compareTo(number)
-                                == 0);
+        if (!Double.isFinite(nearest.doubleValue())) {
+            return false;
+        }
+        String shortest = nearest instanceof Float narrow
+                ? NumberOutput.toString(narrow, true)
+                : NumberOutput.toString(nearest.doubleValue(), true);
+        return new BigDecimal(shortest).compareTo(number) == 0
+                || new BigDecimal(nearest.toString()).compareTo(number) == 0
+                || new BigDecimal(nearest.doubleValue(), new MathContext(number.precision(), RoundingMode.HALF_EVEN))
+                                .compareTo(number)
+                        == 0;
     }
 
     /** Notes a value that only a double has, such as NaN. */

@@ -4,6 +4,9 @@ import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.definition.ReadOptions;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
@@ -11,6 +14,8 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.types.DataType;
@@ -19,6 +24,12 @@ import org.apache.spark.sql.types.DataTypes;
 /** The option {@code dateFormat}, {@code timestampFormat} or {@code timestampNTZFormat}. */
 final class TimePattern {
     private static final int NANOS_PER_MICRO = 1000;
+
+    private static final Pattern YEAR_FIRST =
+            Pattern.compile("\\d{4}(-\\d\\d?){2}([T ](?<time>\\d\\d?(:\\d\\d?){1,2}(\\.\\d{1,6}0*)?)"
+                    + " ?(?<zone>Z|UTC|GMT|[-+][\\d:]+|\\w+/[-\\w/]+)?)?");
+
+    private static final DateTimeFormatter ZONE_NAME = DateTimeFormatter.ofPattern("z", Locale.US);
 
     private final DateTimeFormatter parser;
 
@@ -58,13 +69,13 @@ final class TimePattern {
     }
 
     /** As {@link CsvColumn#timeType}: the narrowest type that keeps all that the text says, or STRING if none does. */
-    DataType typeOf(String text) {
+    DataType typeOf(String text, ZoneId session) {
         TemporalAccessor parts = parser.parse(text);
         if (parts.isSupported(NANO_OF_SECOND) && parts.get(NANO_OF_SECOND) % NANOS_PER_MICRO != 0) {
             return DataTypes.StringType;
         }
         if (parts.query(TemporalQueries.zone()) != null) {
-            return DataTypes.TimestampType;
+            return hasCertainZone(text, parts, session) ? DataTypes.TimestampType : DataTypes.StringType;
         }
         boolean hasTime = Stream.of(
                         ChronoField.HOUR_OF_DAY,
@@ -73,5 +84,32 @@ final class TimePattern {
                         NANO_OF_SECOND)
                 .anyMatch(field -> parts.isSupported(field) && parts.getLong(field) != 0);
         return hasTime ? DataTypes.TimestampNTZType : DataTypes.DateType;
+    }
+
+    /** The same for a text that Spark has read without a pattern. */
+    static DataType typeWithoutPattern(String text) {
+        Matcher parts = YEAR_FIRST.matcher(text);
+        if (!parts.matches()) {
+            return DataTypes.StringType;
+        }
+        if (parts.group("zone") != null) {
+            return DataTypes.TimestampType;
+        }
+        return StringUtils.containsNone(parts.group("time"), "123456789")
+                ? DataTypes.DateType
+                : DataTypes.TimestampNTZType;
+    }
+
+    /** Java takes BST for Bougainville's time, and EST for New York's, even while that is EDT. */
+    private static boolean hasCertainZone(String text, TemporalAccessor parts, ZoneId session) {
+        ZoneId zone = parts.query(TemporalQueries.zone());
+        if (zone instanceof ZoneOffset
+                || (text.contains(zone.getId()) && zone.getId().matches(".*/.*|(UTC|GMT).*"))
+                || zone.normalized().equals(ZoneOffset.UTC)) {
+            return true;
+        }
+        ZonedDateTime read = ZonedDateTime.from(parts);
+        ZonedDateTime local = read.withZoneSameInstant(session);
+        return local.getOffset().equals(read.getOffset()) && text.contains(ZONE_NAME.format(local));
     }
 }

@@ -22,6 +22,8 @@ class DeclaredTypesTest extends InputFixture {
             2027-01-05 10:00:00.1234561 | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm:ss.SSSSSSS
             2027-01-05 10:00:00.1234561 | TIMESTAMP_NTZ | timestampNTZFormat=yyyy-MM-dd HH:mm:ss[.SSSSSSSSS]
             05.01.2027 09:05            | DATE          | dateFormat=dd.MM.yyyy HH:mm
+            2026-07-01 12:00 BST        | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm z
+            2026-07-01 12:00 MST        | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm z
             """)
     void namesAValueThatItsTypeWouldChange(String value, String type, String option) throws IOException {
         String json = "{}\n{\"v\": " + (option.isEmpty() ? value : '"' + value + '"') + "}";
@@ -40,6 +42,13 @@ class DeclaredTypesTest extends InputFixture {
             0.10000000000000001      | DOUBLE        | ''                                              | 0.1
             4.9E-324                 | DOUBLE        | ''                                              | 4.9E-324
             -0.0                     | DOUBLE        | ''                                              | -0.0
+            5.684341886080802e-14    | DOUBLE        | ''                                              | 5.6843418860808015E-14
+            ' 1.5'                   | DOUBLE        | ''                                              | 1.5
+            2027-01-05 9:05          | TIMESTAMP_NTZ | ''                                              | 2027-01-05T09:05
+            2027-01-05T09:05:00+0100 | TIMESTAMP     | ''                                              | 2027-01-05T08:05:00Z
+            2027-01-05 09:05:00 UTC  | TIMESTAMP     | ''                                              | 2027-01-05T09:05:00Z
+            5.7.2027 9:05 GMT        | TIMESTAMP     | timestampFormat=d.M.yyyy H:mm z                 | 2027-07-05T09:05:00Z
+            5.1.2027 9:05 Asia/Tokyo | TIMESTAMP     | timestampFormat=d.M.yyyy H:mm VV                | 2027-01-05T00:05:00Z
             NaN                      | DOUBLE        | ''                                              | NaN
             1/5/2027 0:00            | DATE          | dateFormat=M/d/yyyy H:mm                        | 2027-01-05
             05-JAN-27                | DATE          | dateFormat=dd-MMM-yy                            | 2027-01-05
@@ -59,6 +68,20 @@ class DeclaredTypesTest extends InputFixture {
                 () -> read(save("t.csv", "v\n" + value), "schema=v TIMESTAMP", "timestampFormat=" + pattern),
                 BAD_OPTION,
                 remedy);
+    }
+
+    @Test
+    void aZonesNameMustBeThatOfTheSessionAtThatTime() throws IOException {
+        Path file = save("t.csv", "v\n2026-01-05 09:00 EST\n2026-11-01 01:30 EDT\n2026-11-01 01:30 EST");
+        spark.conf().set("spark.sql.session.timeZone", "America/New_York");
+        try {
+            assertRefused(
+                    () -> read(file, "schema=v TIMESTAMP", "timestampFormat=yyyy-MM-dd HH:mm z"),
+                    MALFORMED_INPUT,
+                    "Line 4 ");
+        } finally {
+            spark.conf().set("spark.sql.session.timeZone", "UTC");
+        }
     }
 
     @Test

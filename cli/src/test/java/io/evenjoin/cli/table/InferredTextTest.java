@@ -174,6 +174,8 @@ class InferredTextTest extends InputFixture {
                 "n JOIN texts t ON map(1, n.id, 2, t.id)[1] > 0",
                 "JOIN (SELECT array(id) FROM numbers UNION SELECT array(id) FROM texts)",
                 "WHERE (id, 1) IN (SELECT id, 1 FROM texts)",
+                "WHERE coalesce(id, '') IS NOT NULL",
+                "WHERE if(id > 0, id, 'unknown') IS NOT NULL",
                 "WHERE id = '89014103211118510701'",
                 "WHERE id BETWEEN '89014103211118510701' AND '89014103211118510701'",
                 "WHERE id IN ('89014103211118510701', '1')",
