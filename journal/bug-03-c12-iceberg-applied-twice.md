@@ -19,3 +19,7 @@ The first form of this fix looked only for the snapshot. An independent test the
 **Tests.** Four new cases of the batch package's `OwnInputTest`. Its case of two joins under one id now expects the second to ask.
 
 **Cost.** A program that reloads a table and then repeats the same self-replacing join with the same other input must pass a run id. A commit of 0.3 whose snapshot has expired has left no trace.
+
+**Later.** An independent test applied the join twice after a compaction, a `chmod` or one late row in its *other* input, whose digest was part of the record's key. The key now has only the inputs' locations.
+We also considered marking a commit as acknowledged by a second commit, so that a nightly job over a changing folder needs no run id. A client can die after that one too, so it would only narrow the window. Such a job now passes `--run-id`.
+A retry also [no longer fills an empty target](bug-03-new-retry-after-iceberg-delete.md).

@@ -39,6 +39,9 @@ class DurableMetadataTest {
                     SPARK.range(3).join(SPARK.range(3), "id"),
                     new WriteRequest(RESULT, false, "left", "right", Map.of()),
                     JoinProgress.NONE);
+            // Nothing forces the files of this commit afterwards, so its client must do so before the catalog hears of
+            // them.
+            warehouse.result().updateProperties().set("owner", "ads").commit();
             recording.dump(events);
         }
 

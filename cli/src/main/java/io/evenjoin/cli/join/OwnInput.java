@@ -12,7 +12,7 @@ import java.util.Optional;
  * outcome, does not look like the same job, and would be applied to the first run's result.
  */
 record OwnInput(JoinDefinition given, JoinJob job) {
-    /** Throws if the same command, with the same other input, has ever committed to the table. */
+    /** Throws if the same command has ever committed to the table. */
     void requireNotAppliedYet() {
         if (!job.request().overwrite()
                 || job.request().options().containsKey(JobDescription.RUN_ID)

@@ -6,12 +6,18 @@ import io.evenjoin.storage.commit.StorageFailure;
 import io.evenjoin.storage.store.Concurrently;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.table.TableFiles;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -22,6 +28,10 @@ import org.apache.hadoop.fs.Path;
  */
 final class TableLogs {
     private static final List<String> LOGS = List.of("_delta_log", ".hoodie", "_spark_metadata");
+
+    private static final String ICEBERG_LOG = "metadata";
+    private static final Pattern ICEBERG_VERSION =
+            Pattern.compile("(v\\d+|\\d+-[-\\p{XDigit}]+)(\\.\\w+)?\\.metadata\\.json.*");
 
     private TableLogs() {}
 
@@ -38,7 +48,7 @@ final class TableLogs {
             }
             addWithAncestors(Location.of(table.root(), files.getConf()).path().getParent(), folders);
         }
-        Optional<Path> log = Concurrently.map(List.copyOf(folders), folder -> logOf(folder, table)).stream()
+        Optional<Path> log = Concurrently.map(List.copyOf(folders), folder -> logOf(folder, table, folders)).stream()
                 .flatMap(Optional::stream)
                 .findFirst();
         if (log.isPresent()) {
@@ -56,15 +66,18 @@ final class TableLogs {
         }
     }
 
-    private static Optional<Path> logOf(Path folder, TableFiles table) throws IOException {
-        FileSystem files = table.fileSystem();
+    private static Optional<Path> logOf(Path folder, TableFiles table, Set<Path> folders) throws IOException {
         try {
             for (String log : LOGS) {
-                if (table.listing().mayHaveHidden(folder, log) && files.exists(new Path(folder, log))) {
+                if (mayHave(folder, log, table) && isFolder(new Path(folder, log), table)) {
                     return Optional.of(new Path(folder, log));
                 }
             }
-            return folder.getName().equals("data") ? icebergMetadata(folder.getParent(), files) : Optional.empty();
+            Path metadata = new Path(folder, ICEBERG_LOG);
+            boolean mayExist = folders.contains(metadata) || mayHave(folder, ICEBERG_LOG, table);
+            return mayExist && isFolder(metadata, table) && hasIcebergVersion(metadata, table)
+                    ? Optional.of(metadata)
+                    : Optional.empty();
         } catch (IOException failure) {
             // A user may be allowed into only a part of a bucket.
             if (failure instanceof AccessDeniedException
@@ -75,11 +88,33 @@ final class TableLogs {
         }
     }
 
-    private static Optional<Path> icebergMetadata(Path table, FileSystem files) throws IOException {
-        Path metadata = new Path(table, "metadata");
-        return files.exists(metadata)
-                        && files.listStatus(metadata, file -> file.getName().contains(".metadata.json")).length > 0
-                ? Optional.of(metadata)
-                : Optional.empty();
+    /** A local listing lacks the names that could not be looked at. */
+    private static boolean mayHave(Path folder, String name, TableFiles table) {
+        return table.isLocal() || table.listing().mayHaveHidden(folder, name);
+    }
+
+    /** Hadoop reports any failure of a local disk as a missing file, so Java is asked there. */
+    private static boolean isFolder(Path path, TableFiles table) throws IOException {
+        try {
+            return table.isLocal()
+                    ? Files.readAttributes(local(path), BasicFileAttributes.class)
+                            .isDirectory()
+                    : table.fileSystem().getFileStatus(path).isDirectory();
+        } catch (NoSuchFileException | FileNotFoundException absent) {
+            return false;
+        }
+    }
+
+    private static boolean hasIcebergVersion(Path metadata, TableFiles table) throws IOException {
+        try (Stream<String> names = table.isLocal()
+                ? Files.list(local(metadata)).map(file -> file.toFile().getName())
+                : Stream.of(table.fileSystem().listStatus(metadata))
+                        .map(file -> file.getPath().getName())) {
+            return names.anyMatch(ICEBERG_VERSION.asMatchPredicate());
+        }
+    }
+
+    private static java.nio.file.Path local(Path path) {
+        return java.nio.file.Path.of(path.toUri().getPath());
     }
 }

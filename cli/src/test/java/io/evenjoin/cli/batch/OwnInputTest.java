@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +44,7 @@ class OwnInputTest {
     }
 
     @Test
-    void theSameCommandFailsUntilItsOtherInputChangesOrItNamesTheSnapshot() throws Exception {
+    void theSameCommandFailsUntilItNamesAnotherInputOrTheSnapshot() throws Exception {
         join("iceberg:db.totals", "k, v + w AS v").succeeded();
         Run again = join("iceberg:db.totals", "k, v + w AS v");
         again.failed(2, "AMBIGUOUS_RERUN", "iceberg:db.totals@");
@@ -52,7 +53,19 @@ class OwnInputTest {
         join(again.err().replaceFirst("(?s).*(iceberg:db.totals@\\d+).*", "$1"), "k, v + w AS v")
                 .succeeded();
         night.work().write("right/2.parquet", "SELECT -1::BIGINT k, 0::BIGINT w");
-        join("iceberg:db.totals", "k, v + w AS v").succeeded();
+        join("iceberg:db.totals", "k, v + w AS v").failed(2, "AMBIGUOUS_RERUN", "twice");
+        Path next = Files.move(night.work().path("right"), night.work().path("next"));
+        Run.of(
+                        "join",
+                        "iceberg:db.totals",
+                        next,
+                        "--select=k, v + w AS v",
+                        "--on=k",
+                        "--out-table=db.totals",
+                        "--overwrite",
+                        "--master=local[2]",
+                        catalog)
+                .succeeded();
         assertThat(total()).isEqualTo("2700");
     }
 
@@ -93,14 +106,33 @@ class OwnInputTest {
     }
 
     @Test
-    void aRetryFillsATableThatItsProgramHasEmptied() {
+    void aRetryDoesNotBringBackRowsThatWereDeleted() {
         String left = night.work().path("left").toString();
         join(left, "k, w AS v", "--run-id=monday").succeeded();
         table().newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        long emptied = table().currentSnapshot().snapshotId();
 
-        join(left, "k, w AS v", "--run-id=monday").succeeded();
+        join(left, "k, w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "a new --run-id");
+        assertThat(table().currentSnapshot().snapshotId()).isEqualTo(emptied);
 
+        join(left, "k, w AS v", "--run-id=monday-2").succeeded();
         assertThat(total()).isEqualTo("900");
+    }
+
+    @Test
+    void aRetryDoesNotReportRowsThatADeleteFileMayHaveRemoved() {
+        String left = night.work().path("left").toString();
+        join(left, "k, w AS v", "--run-id=monday").succeeded();
+        table().newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(table().spec())
+                        .ofEqualityDeletes(table().schema().findField("k").fieldId())
+                        .withPath("deletes.parquet")
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+
+        join(left, "k, w AS v", "--run-id=monday").failed(2, "AMBIGUOUS_RERUN", "monday");
     }
 
     /** Version 0.3 set no property. */

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.iceberg.catalog.Tables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +35,6 @@ class IcebergInputTest {
     }
 
     @Test
-    @KnownBug("A10")
     void aSnapshotsPartitionOutlivesARenameOfItsColumn() {
         table.updateSchema().renameColumn("day", "load_day").commit();
 
@@ -41,7 +44,6 @@ class IcebergInputTest {
     }
 
     @Test
-    @KnownBug("A11")
     void aFolderThatWasAddedToATableIsNotPlainParquet() throws Exception {
         Path file = work.write("lake/db/clicks/day=tue/1.parquet", "FROM range(3) t(k)")
                 .path("lake/db/clicks/day=tue/1.parquet");
@@ -56,6 +58,59 @@ class IcebergInputTest {
         table.newDelete().deleteFile(file.toString()).commit();
 
         join(file.getParent(), "--out=" + work.out()).failed(2, "MISSING_INPUT", "not plain Parquet");
+    }
+
+    @Test
+    void aPartitionIsFoundByItsFieldAfterTwoColumnsHaveSwappedNames() {
+        Schema schema = new Schema(
+                NestedField.optional(1, "k", Types.LongType.get()),
+                NestedField.optional(2, "a", Types.StringType.get()),
+                NestedField.optional(3, "b", Types.StringType.get()));
+        PartitionSpec spec = PartitionSpecParser.fromJson(schema, """
+                {"spec-id": 0, "fields": [
+                  {"name": "first", "transform": "identity", "source-id": 2},
+                  {"name": "second", "transform": "identity", "source-id": 3}]}""");
+        Table two = Tables.of(work.path("catalog"), new Configuration())
+                .catalog()
+                .createTable(Tables.identifier("db.two"), schema, spec);
+        join(work.path("left"), "--out-table=db.two", "--partition=a=x", "--partition=b=y", "--select=k")
+                .succeeded();
+        join(
+                        work.path("left"),
+                        "--out-table=db.two",
+                        "--partition=a=y",
+                        "--partition=b=x",
+                        "--left-filter=k = 0",
+                        "--select=k")
+                .succeeded();
+        two.refresh();
+        long snapshot = two.currentSnapshot().snapshotId();
+        two.updateSchema().renameColumn("a", "c").commit();
+        two.updateSchema().renameColumn("b", "a").commit();
+
+        Run old = join("iceberg:db.two@" + snapshot + "/a=x", "--out=" + work.path("old"));
+        assertThat(old.succeeded().get("rows").asLong()).isEqualTo(3);
+        Run now = join("iceberg:db.two/a=x", "--out=" + work.out());
+        assertThat(now.succeeded().get("rows").asLong()).isEqualTo(1);
+
+        two.newAppend().commit();
+        Run.of("verify", work.out(), "iceberg:db.two/a=x/c=y", "--catalog=" + work.path("catalog"))
+                .succeeded();
+    }
+
+    @Test
+    void aLogThatCannotBeLookedAtIsNotTakenForAbsent() throws Exception {
+        Path loop = work.path("left/_delta_log");
+        Files.createSymbolicLink(loop, loop);
+        Run run = join(work.path("left"), "--out=" + work.out());
+        assertThat(work.out()).doesNotExist();
+        assertThat(run.err()).contains("_delta_log");
+    }
+
+    @Test
+    void otherMetadataAboveAFolderDoesNotMakeItATable() throws Exception {
+        Files.writeString(Files.createDirectory(work.path("metadata")).resolve("left.metadata.json"), "{}");
+        join(work.path("left"), "--out=" + work.out()).succeeded();
     }
 
     private Run join(Object left, String... output) {

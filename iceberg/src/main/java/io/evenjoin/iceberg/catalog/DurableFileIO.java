@@ -31,12 +31,15 @@ public final class DurableFileIO extends ResolvingFileIO {
         }
     }
 
-    /** The class to use for the one that a catalog names, if any. Others may write elsewhere or otherwise, and stay. */
+    /** The class to use for the one that a catalog names, if any. Iceberg's others are for object stores, and stay. */
     static String inPlaceOf(String named) {
         if (named == null || named.equals(ResolvingFileIO.class.getName())) {
             return DurableFileIO.class.getName();
         }
-        return named.equals(HadoopFileIO.class.getName()) ? OverHadoop.class.getName() : named;
+        if (named.equals(HadoopFileIO.class.getName())) {
+            return OverHadoop.class.getName();
+        }
+        return named.startsWith("org.apache.iceberg.") ? named : ForcingFileIO.class.getName();
     }
 
     @Override
@@ -71,7 +74,7 @@ public final class DurableFileIO extends ResolvingFileIO {
         }
     }
 
-    private static final class CountingStream extends PositionOutputStream {
+    static class CountingStream extends PositionOutputStream {
         private final OutputStream out;
         private long position;
 

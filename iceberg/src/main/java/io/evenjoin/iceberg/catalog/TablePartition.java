@@ -2,6 +2,7 @@ package io.evenjoin.iceberg.catalog;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.spark.iceberg.UnboundedDeletes;
 import io.evenjoin.storage.table.PartitionColumn;
 import io.evenjoin.storage.table.PartitionType;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
@@ -34,9 +36,11 @@ import org.apache.spark.sql.types.DataType;
 /**
  * One partition of a table that is partitioned by the values of columns. Its path follows the table's name as it would
  * follow a folder's: {@code ads.joined/day=2027-01-05}. The empty path means the whole table.
+ *
+ * @param schemaId the schema that has these names of columns, unless that is the table's current one
  */
-public record TablePartition(List<Value> values) {
-    public static final TablePartition WHOLE_TABLE = new TablePartition(List.of());
+public record TablePartition(List<Value> values, Optional<Integer> schemaId) {
+    public static final TablePartition WHOLE_TABLE = new TablePartition(List.of(), Optional.empty());
 
     /** @param value in Iceberg's internal form; empty for null */
     public record Value(String column, Type type, Optional<Object> value) {
@@ -80,10 +84,31 @@ public record TablePartition(List<Value> values) {
     }
 
     private static TablePartition in(String location, Optional<Schema> schema) {
-        return new TablePartition(Stream.of(location.split("/", -1))
-                .skip(1)
-                .map(folder -> value(folder, schema))
-                .toList());
+        return new TablePartition(
+                Stream.of(location.split("/", -1))
+                        .skip(1)
+                        .map(folder -> value(folder, schema))
+                        .toList(),
+                Optional.empty());
+    }
+
+    /** The same for one of a table's own schemas. */
+    public static TablePartition pinned(String location, Schema schema) {
+        return new TablePartition(in(location, schema).values, Optional.of(schema.schemaId()));
+    }
+
+    /** The same partition, with the names that its fields have in another of the table's schemas. Empty if that lacks one. */
+    public Optional<TablePartition> namedAsIn(Schema other, Table table) {
+        Types.StructType own =
+                schemaId.map(table.schemas()::get).orElse(table.schema()).asStruct();
+        List<Value> renamed = values.stream()
+                .flatMap(value -> Optional.ofNullable(own.field(value.column))
+                        .map(field -> other.findColumnName(field.fieldId()))
+                        .map(name -> new Value(name, value.type, value.value))
+                        .stream())
+                .toList();
+        return Optional.of(new TablePartition(renamed, Optional.of(other.schemaId())))
+                .filter(any -> renamed.size() == values.size());
     }
 
     public boolean isWholeTable() {
@@ -127,11 +152,14 @@ public record TablePartition(List<Value> values) {
 
     /** The partition's data files in a snapshot, with their deletes. Throws if one may hold other rows too. */
     public List<FileScanTask> files(Table table, Snapshot snapshot) {
+        // Iceberg binds a filter on the current snapshot to the current schema, even if the scan names that snapshot.
+        TableScan scan = snapshot.equals(table.currentSnapshot())
+                ? table.newScan()
+                : table.newScan().useSnapshot(snapshot.snapshotId());
+        Optional<Expression> filter = namedAsIn(scan.schema(), table).map(TablePartition::filter);
         List<FileScanTask> files = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> planned = table.newScan()
-                .useSnapshot(snapshot.snapshotId())
-                .filter(filter())
-                .planFiles()) {
+        try (CloseableIterable<FileScanTask> planned =
+                filter.map(scan::filter).orElse(scan).planFiles()) {
             planned.forEach(files::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -143,14 +171,14 @@ public record TablePartition(List<Value> values) {
                     malformed);
         }
         for (FileScanTask task : files) {
-            if (task.residual().op() != Expression.Operation.TRUE) {
+            if (filter.isEmpty() || task.residual().op() != Expression.Operation.TRUE) {
                 throw new EvenJoinException(
                         ErrorCode.BAD_OPTION,
                         "The file " + task.file().location() + " is not partitioned by " + columns() + ".",
                         "Name the table's partition columns. If they have changed, rewrite its older files first.");
             }
         }
-        return files;
+        return new UnboundedDeletes(table).addTo(files, snapshot);
     }
 
     private static Value value(String folder, Optional<Schema> schema) {

@@ -57,6 +57,7 @@ public record Tables(Catalog catalog, Configuration hadoop) {
 
     public static Tables of(Map<String, String> given, Configuration hadoop) {
         Map<String, String> properties = new HashMap<>(given);
+        properties.compute(ForcingFileIO.DELEGATE, (key, any) -> given.get(CatalogProperties.FILE_IO_IMPL));
         properties.compute(CatalogProperties.FILE_IO_IMPL, (key, named) -> DurableFileIO.inPlaceOf(named));
         if (!properties.containsKey(CatalogProperties.CATALOG_IMPL)) {
             boolean jdbc = properties.getOrDefault(CatalogProperties.URI, "").startsWith("jdbc:");

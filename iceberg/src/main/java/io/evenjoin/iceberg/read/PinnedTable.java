@@ -6,7 +6,6 @@ import io.evenjoin.iceberg.catalog.ReservedTable;
 import io.evenjoin.iceberg.catalog.TablePartition;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.spark.iceberg.MetadataFolder;
-import io.evenjoin.spark.iceberg.UnboundedDeletes;
 import io.evenjoin.storage.commit.InputDescription;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,7 +70,7 @@ public record PinnedTable(
                         .map(older -> table.schemas().get(older.schemaId()))
                         .orElse(table.schema());
         String id = snapshot.map(found -> Long.toString(found.snapshotId())).orElse(EMPTY);
-        TablePartition partition = TablePartition.in(location, schema);
+        TablePartition partition = TablePartition.pinned(location, schema);
         return new PinnedTable(
                 SCHEME + parts[0] + "@" + id + "#" + schema.schemaId() + partition.path(),
                 table,
@@ -147,8 +146,7 @@ public record PinnedTable(
     }
 
     private static List<FileScanTask> files(Table table, Snapshot snapshot, TablePartition partition) {
-        List<FileScanTask> files =
-                new ArrayList<>(new UnboundedDeletes(table).addTo(partition.files(table, snapshot), snapshot));
+        List<FileScanTask> files = new ArrayList<>(partition.files(table, snapshot));
         if (files.stream().anyMatch(task -> task.file().format() == FileFormat.ORC)) {
             throw new EvenJoinException(
                     ErrorCode.MISSING_INPUT, table.name() + " has ORC files.", "Rewrite them as Parquet.");

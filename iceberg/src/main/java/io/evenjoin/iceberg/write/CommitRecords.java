@@ -63,13 +63,13 @@ record CommitRecords(TableIdentifier name, TablePartition partition) {
         Map<String, String> asGiven = new TreeMap<>(job.options());
         asGiven.keySet().removeIf(option -> option.endsWith(JobDescription.AS_RUN));
         return readsTheTable(job)
-                ? Optional.of(List.of(content(job.left()), content(job.right()), asGiven.toString()))
+                ? Optional.of(List.of(withoutVersion(job.left()), withoutVersion(job.right()), asGiven.toString()))
                 : Optional.empty();
     }
 
-    /** The job's own commit changes the table, so its snapshot says nothing about whether this is a repeat. */
-    private String content(InputDescription input) {
-        return isTheTable(input) ? "" : input.digest();
+    /** Its version says nothing about whether this is a repeat: the job changes its own table, and a compaction any other. */
+    private static String withoutVersion(InputDescription input) {
+        return input.path().replaceFirst("^(iceberg:[^@/]*)@[^/]*", "$1");
     }
 
     private boolean isTheTable(InputDescription input) {

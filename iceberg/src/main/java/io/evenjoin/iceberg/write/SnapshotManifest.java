@@ -59,7 +59,7 @@ public final class SnapshotManifest {
     /** The manifest of the last such job, whatever was written since. It need not be an ancestor: a replacement has no parent. */
     static Optional<Manifest> latest(Table table, TablePartition partition, Predicate<JobDescription> isWanted) {
         return StreamSupport.stream(table.snapshots().spliterator(), false)
-                .filter(snapshot -> wrote(snapshot, partition)
+                .filter(snapshot -> wrote(table, snapshot, partition)
                         && isWanted.test(withoutFiles(snapshot).job()))
                 .max(Comparator.comparingLong(Snapshot::timestampMillis))
                 .map(written -> decode(table, written, partition));
@@ -81,22 +81,25 @@ public final class SnapshotManifest {
      */
     private static Optional<Snapshot> writer(Table table, Snapshot snapshot, TablePartition partition) {
         if (snapshot == null || partition.isWholeTable()) {
-            return Optional.ofNullable(snapshot).filter(only -> wrote(only, partition));
+            return Optional.ofNullable(snapshot).filter(only -> wrote(table, only, partition));
         }
         return StreamSupport.stream(
                         SnapshotUtil.ancestorsOf(snapshot.snapshotId(), table::snapshot)
                                 .spliterator(),
                         false)
-                .filter(ancestor -> wrote(ancestor, partition))
+                .filter(ancestor -> wrote(table, ancestor, partition))
                 .findFirst()
                 .filter(written -> locations(table, written, partition).equals(locations(table, snapshot, partition)));
     }
 
-    private static boolean wrote(Snapshot snapshot, TablePartition partition) {
+    private static boolean wrote(Table table, Snapshot snapshot, TablePartition partition) {
         Map<String, String> summary = snapshot.summary();
         return summary != null
                 && summary.containsKey(MANIFEST)
-                && partition.path().equals(summary.getOrDefault(PARTITION, ""));
+                && partition
+                        .namedAsIn(SnapshotUtil.schemaFor(table, snapshot.snapshotId()), table)
+                        .map(TablePartition::path)
+                        .equals(Optional.of(summary.getOrDefault(PARTITION, "")));
     }
 
     private static Manifest decode(Table table, Snapshot snapshot, TablePartition partition) {

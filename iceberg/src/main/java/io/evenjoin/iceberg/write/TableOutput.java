@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
@@ -160,7 +161,7 @@ public final class TableOutput implements Output {
                 .toList());
     }
 
-    /** A client that the site or a REST server has chosen does not force them, as {@code DurableFileIO} does. */
+    /** A REST server forces none of them, and neither does a client that it has chosen. */
     UnforcedFiles metadataFiles(PendingMetadata pending) {
         return MetadataFolder.filesOf(pending.table(), tables.hadoop());
     }
@@ -204,22 +205,22 @@ public final class TableOutput implements Output {
         if (committedAt.isEmpty()) {
             return Optional.empty();
         }
-        Set<String> present =
-                SnapshotManifest.locations(table, table.currentSnapshot(), replacement.partition()).stream()
-                        .map(DataFile::baseName)
-                        .collect(Collectors.toSet());
+        Set<String> whole = Stream.ofNullable(table.currentSnapshot())
+                .flatMap(current -> replacement.partition().files(table, current).stream())
+                .filter(task -> task.deletes().isEmpty())
+                .map(task -> DataFile.baseName(task.file().location()))
+                .collect(Collectors.toSet());
         Optional<Committed> standing = records()
                 .manifest(table, job)
                 .filter(earlier -> job.differenceFrom(earlier.job()).isEmpty())
-                .filter(earlier -> earlier.files().stream().map(DataFile::name).allMatch(present::contains))
+                .filter(earlier -> earlier.files().stream().map(DataFile::name).allMatch(whole::contains))
                 .map(earlier -> new Committed(earlier, true));
-        // A program may delete a partition before it fills it. Writing again can then neither double nor remove a row.
-        if (standing.isPresent() || (present.isEmpty() && !records().readsTheTable(job))) {
+        if (standing.isPresent()) {
             return standing;
         }
         throw new EvenJoinException(
                 ErrorCode.AMBIGUOUS_RERUN,
-                "The run %s committed to %s at %s. That was another join, or its files or its snapshot are gone."
+                "The run %s committed to %s at %s. That was another join, or its rows have been deleted or rewritten, or its snapshot has expired."
                         .formatted(job.options().get(JobDescription.RUN_ID), this, committedAt.get()),
                 "Nothing was changed. If this job should replace what is there now, give it a new --run-id.");
     }
