@@ -11,3 +11,6 @@
 **Cost.** Such an overwrite is also refused where evenjoin's commit, or a cache, would have let it succeed.
 
 **Found by** an independent test of the reader of results.
+
+**The rest.** `saveAsTable` before Spark 4.1 is [now a command](bug-03-d06-save-as-table-before-spark-41.md), which the check sees. Without the extension, an ordinary result makes the check when Spark asks for its paths, which it does to describe a statement before it runs it. See `norByADataFrameWithoutTheExtension` and `norBySaveAsTable`.
+Without the extension, `saveAsTable` drops its table before it calls the reader at all, so the reader cannot refuse it.

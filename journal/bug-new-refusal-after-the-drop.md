@@ -15,4 +15,4 @@ by the outermost running statement, which inside `foreachBatch` is the stream's.
 
 **Test.** `RefusedReplacementTest`. Its `foreachBatch` case shows the fault only before Spark 4.1. Spark 4.3 plans the inner write of `saveAsTable` before the drop, so the `INTERSECT` did no harm there.
 
-**What is left.** Before Spark 4.1, such a `saveAsTable` cannot be refused. It runs with Spark's commit.
+**Since then.** The drop is [held back](bug-03-d06-save-as-table-before-spark-41.md), so such a `saveAsTable` is refused in time, and `DroppedTable` is gone.

@@ -28,6 +28,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   analyzer     ResolveHints                            Spark drops unknown hints afterwards.
  *      |         RestorePaths, RelistFolders             A DataFrame keeps the listing that its analysis has made,
  *      |         ReadWholeCommits.checkNewListings       so that is repaired first, and then checked.
+ *      |         PlanSaveAsTable, before Spark 4.1       Spark has not yet made its own command of the statement.
  *      |         KeepReadResults, CheckStoredSums        Nothing has been deleted yet, and no stream has started.
  *      v
  *   normalizer   KeepJoinUnderWrite.Before,              The optimizer would move a semi join away from its write,

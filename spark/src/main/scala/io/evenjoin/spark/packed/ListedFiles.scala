@@ -5,6 +5,7 @@ import java.util.Optional
 import scala.jdk.CollectionConverters._
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.FileKind
 import io.evenjoin.storage.scan.{Footer, InputFile, InputParquetFile}
 import org.apache.hadoop.conf.Configuration
@@ -40,7 +41,12 @@ private final case class ListedFiles(result: ResultFolder, files: Seq[FileStatus
   }
 
   /** Spark looks here for the folders that a query reads. It inserts into no relation that has several paths. */
-  override def rootPaths: Seq[Path] = result.path +: files.map(_.getPath)
+  override def rootPaths: Seq[Path] = {
+    // A session without the extension has not checked yet. Spark asks for these paths to describe a statement, before it runs it.
+    for (spark <- SparkSession.getActiveSession) RunningStatement.analyzed(spark).foreach(new KeepReadResults(spark))
+    result.path +: files.map(_.getPath)
+  }
+
   override def inputFiles: Array[String] = files.map(_.getPath.toUri.toString).toArray
   override def sizeInBytes: Long = files.map(_.getLen).sum
   override def partitionSchema: StructType = new StructType

@@ -4,7 +4,6 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.plan.FallbackCode.COLUMNS
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{CommittedInsert, OverwriteOfOwnInput, ReplaceTableStrategy, WritePolicy}
-import io.evenjoin.spark.sql.DroppedTable.isBeingRecreated
 import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.FolderOutput
 import org.apache.spark.sql.{SaveMode, SparkSession}
@@ -46,7 +45,7 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
       throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format")
     case _ =>
       val spark = SparkSession.active
-      def isTooLate = isBeingRecreated || RunningStatement.outermost(spark).exists(hasBegun(_, plan))
+      def isTooLate = RunningStatement.outermost(spark).exists(hasBegun(_, plan))
       for (reading <- new OverwriteOfOwnInput(spark).in(plan) if !keepsId(spark, plan) && !isTooLate) {
         throw refusal(s"$reading, and its commit cannot keep the id")
       }

@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.plan.{LateJoins, WholeStatements}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.spark.shim.SinceSpark41.creationBySaveAsTable
 import io.evenjoin.spark.shim.WriteCommands
 import java.util.Locale
 import org.apache.hadoop.fs.Path
@@ -12,7 +13,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{EXCEPT, INTERSECT, LATER
 import org.apache.spark.sql.catalyst.util.{removeInternalMetadata, CharVarcharUtils}
 import org.apache.spark.sql.execution.{CommandExecutionMode, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.command.{CreateDataSourceTableAsSelectCommand, ExecutedCommandExec}
-import org.apache.spark.sql.execution.datasources.{CreateTable, DataSource, DataSourceUtils, InsertIntoHadoopFsRelationCommand, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.{DataSource, DataSourceUtils, InsertIntoHadoopFsRelationCommand, LogicalRelation}
 import org.apache.spark.sql.types.StructType
 import scala.util.Try
 
@@ -24,10 +25,7 @@ object ReplaceTableStrategy extends SparkStrategy {
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = commandFor(plan).map(ExecutedCommandExec(_)).toSeq
 
-  /**
-   * Recognises Spark's command by its name, because it exists only since Spark 4.1. Before that, the table is
-   * dropped before any plan is made.
-   */
+  /** Recognises the command by its name, because it is Spark's only since Spark 4.1. */
   private[spark] def commandFor(plan: LogicalPlan): Option[ReplaceTable] =
     if (plan.nodeName != "SaveAsV1TableCommand") None
     else plan.productIterator.toList match {
@@ -62,7 +60,7 @@ object ReplaceTableStrategy extends SparkStrategy {
     def analysed(plan: LogicalPlan) = spark.sessionState.executePlan(plan, CommandExecutionMode.SKIP).analyzed
     for {
       // Analysis qualifies the location, and spells the columns of partitions, buckets and clusters as the query does.
-      table <- analysed(CreateTable(asked, SaveMode.Overwrite, Some(query))).collectFirst { case create: CreateDataSourceTableAsSelectCommand => create.table }
+      table <- analysed(creationBySaveAsTable(asked, query)).collectFirst { case create: CreateDataSourceTableAsSelectCommand => create.table }
       location = table.storage.locationUri.getOrElse(spark.sessionState.catalog.defaultTablePath(table.identifier))
       options = table.storage.properties + ("path" -> CatalogUtils.URIToString(location))
       files = DataSource(spark, table.provider.get, partitionColumns = table.partitionColumnNames, bucketSpec = table.bucketSpec, options = options)

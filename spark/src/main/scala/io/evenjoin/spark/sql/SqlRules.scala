@@ -1,7 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.plan.{OrderChains, UnlessOff}
-import io.evenjoin.spark.shim.SinceSpark40
+import io.evenjoin.spark.shim.{SinceSpark40, SinceSpark41}
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The strategies, and the rules for writes. `EvenJoinRules` says when they run. */
@@ -22,6 +22,7 @@ private[spark] object SqlRules {
   }
 
   def plan(extensions: SparkSessionExtensions): Unit = {
+    SinceSpark41.planSaveAsTable(extensions)
     extensions.injectPlannerStrategy(_ => ReplaceTableStrategy)
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectQueryStagePrepRule(_ => KeepWriteSafe)

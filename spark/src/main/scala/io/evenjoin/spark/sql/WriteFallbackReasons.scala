@@ -39,7 +39,6 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     def plannedLater(query: LogicalPlan) =
       note(plan, query, "The write and its joins are planned when the command runs, as a query of their own.")
     val nothingToWrite = (refusal ++ ofCommit).find(_.code == NOTHING_TO_WRITE)
-    DroppedTable.noteIfRecreates(plan)
     plan match {
       case write: InsertIntoHadoopFsRelationCommand if nothingToWrite.nonEmpty =>
         note(plan, write.query, nothingToWrite.get.after(s"$FallsBack, and changes nothing"))
@@ -72,7 +71,7 @@ private[spark] object WriteFallbackReasons extends AdaptiveSparkPlanHelper with 
     tag(plan, FormatsReason, reason)
   }
 
-  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted && !DroppedTable.isBeingRecreated) {
+  def failIfRequired(reason: String): Unit = if (WholeStatements.mustBeCommitted) {
     throw new EvenJoinException(ErrorCode.UNSUPPORTED_WRITE, reason, s"Change the statement, or set ${Setting.ON_WRITE_FALLBACK.key} to warn.")
   }
 

@@ -85,6 +85,29 @@ class ResultGuardsTest {
         assertThat(extended.table("joined").count()).isEqualTo(ROWS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norByADataFrameWithoutTheExtension(boolean packed) {
+        Path result = commit(folder.resolve("result"), packed, 3);
+
+        assertThatThrownBy(() -> stock.table("joined").write().mode("overwrite").parquet(result.toString()))
+                .hasMessageContaining("which it reads");
+        assertThat(stock.table("joined").count()).isEqualTo(9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norBySaveAsTable(boolean packed) {
+        extended.sql("CREATE DATABASE of_%s LOCATION '%s'".formatted(packed, folder));
+        extended.sql("CREATE TABLE of_%s.own (k long, a long, b long) USING parquet".formatted(packed));
+        commit(folder.resolve("own/result"), packed, 3);
+
+        assertThatThrownBy(
+                        () -> extended.table("joined").write().mode("overwrite").saveAsTable("of_" + packed + ".own"))
+                .hasMessageContaining("which it reads");
+        assertThat(extended.table("joined").count()).isEqualTo(9);
+    }
+
     @Test
     void anotherPartitionMayBeOverwrittenFromIt() {
         commit(folder.resolve("day=1"), false, 2);

@@ -11,7 +11,6 @@ import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.PackedRowCounts;
 import io.evenjoin.core.report.RowCounts;
 import io.evenjoin.core.report.WorkerLoad;
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.storage.commit.BeginResult;
@@ -99,7 +98,6 @@ class InterruptedOverwriteTest {
 
     @Test
     void aDeadSaveAsTableLeavesAllOfItsRowsInTheOldTablesFolder(@TempDir Path folder) throws IllegalAccessException {
-        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
         spark.sql(OLD)
                 .write()
                 .option("path", folder.toString())

@@ -177,7 +177,6 @@ class LateJoinsTest {
     @ParameterizedTest
     @ValueSource(strings = {"WHERE a IN (SELECT b FROM r)", "ASOF JOIN r MATCH_CONDITION (a >= b) ON l.k = r.k"})
     void saveAsTableKeepsTheOldTableIfItFails(String join) {
-        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
         assumeSyntax(join);
         spark.table("l").write().mode("overwrite").saveAsTable("saved");
         Dataset<Row> failing = spark.sql("SELECT a DIV (a - 1000) q FROM l " + join);

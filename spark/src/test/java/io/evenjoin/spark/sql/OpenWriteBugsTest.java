@@ -3,10 +3,8 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.evenjoin.core.KnownBug;
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -53,15 +51,6 @@ class OpenWriteBugsTest {
         spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
         ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
         assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
-    }
-
-    @Test
-    @KnownBug("K13")
-    void aFailedSaveAsTableKeepsTheOldTableOnAnOlderSpark() {
-        assumeFalse(SparkLine.isAtLeast("4.1"));
-        overwrite(OLD).saveAsTable(table);
-        requireFailure(() -> overwrite(FAILING).saveAsTable(table));
-        assertThat(spark.catalog().tableExists(table)).isTrue();
     }
 
     @Test

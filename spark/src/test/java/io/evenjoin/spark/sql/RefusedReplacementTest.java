@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -25,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A write that lacks a required commit is refused before Spark drops the old table, or not at all. */
+/** A write that lacks a required commit is refused before Spark drops the old table. */
 class RefusedReplacementTest {
     private static final String JOIN = "SELECT a, b FROM l JOIN r ON a = b";
 
@@ -54,7 +53,7 @@ class RefusedReplacementTest {
         VoidFunction2<Dataset<Row>, Long> replace = (batch, id) -> replaceTable(JOIN);
         spark.range(1).write().parquet(path("in"));
 
-        assertOldTableOrNew(catchThrowable(() -> spark.readStream()
+        assertRefusedInTime(catchThrowable(() -> spark.readStream()
                 .schema("id bigint")
                 .parquet(path("in"))
                 .writeStream()
@@ -96,7 +95,7 @@ class RefusedReplacementTest {
                 "SELECT a, (SELECT max(k) FROM r WHERE a = b) m FROM l"
             })
     void ifOnlyTheOptimizerMakesTheJoin(String query) {
-        assertOldTableOrNew(catchThrowable(() -> replaceTable(query)));
+        assertRefusedInTime(catchThrowable(() -> replaceTable(query)));
     }
 
     @Test
@@ -113,7 +112,7 @@ class RefusedReplacementTest {
 
     @Test
     void theNextWriteIsStillRefused() {
-        assertOldTableOrNew(catchThrowable(() -> replaceTable(JOIN)));
+        assertRefusedInTime(catchThrowable(() -> replaceTable(JOIN)));
 
         assertThatThrownBy(() -> spark.sql(JOIN)
                         .write()
@@ -130,13 +129,9 @@ class RefusedReplacementTest {
                 .saveAsTable(table);
     }
 
-    private void assertOldTableOrNew(Throwable refusal) {
-        assertThat(spark.table(table).count()).isEqualTo(refusal == null ? 2000 : 3);
-        if (SparkLine.isAtLeast("4.1")) {
-            assertThat(refusal).hasMessageContaining("UNSUPPORTED_WRITE");
-        } else {
-            assertThat(refusal).isNull();
-        }
+    private void assertRefusedInTime(Throwable refusal) {
+        assertThat(spark.table(table).count()).isEqualTo(3);
+        assertThat(refusal).hasMessageContaining("UNSUPPORTED_WRITE");
     }
 
     private String path(String name) {

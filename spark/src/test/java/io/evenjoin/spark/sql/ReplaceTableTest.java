@@ -4,7 +4,6 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -23,7 +22,6 @@ import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,9 +49,23 @@ class ReplaceTableTest {
         sessions = new TestSessions(tables);
     }
 
-    @BeforeEach
-    void requireACommand() {
-        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
+    @ParameterizedTest
+    @CsvSource({"price, false", "cost, false", "price, true"})
+    void aQueryThatFailsLeavesTheOldTable(String column, boolean moves) {
+        save("SELECT 1L price, 1L day", false).saveAsTable(table);
+        assertThatThrownBy(() -> save("SELECT IF(a + b = 14, raise_error('bad'), a) " + column + ", day" + FROM, moves)
+                        .saveAsTable(table))
+                .hasStackTraceContaining("bad");
+        assertThat(sorted(sessions.newSession().table(table))).containsExactly("[1,1]");
+    }
+
+    @Test
+    void sparkStillDropsWhatIsLeftToIt() {
+        save("SELECT 1L price, 1L day", false).saveAsTable(table);
+        save("SELECT 'x' name, 2L day", false).saveAsTable(table);
+        assertThat(sorted(spark.table(table))).containsExactly("[x,2]");
+        spark.sql("DROP TABLE " + table);
+        assertThat(spark.catalog().tableExists(table)).isFalse();
     }
 
     @ParameterizedTest

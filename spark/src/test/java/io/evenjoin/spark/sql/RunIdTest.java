@@ -3,7 +3,6 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -263,12 +262,7 @@ class RunIdTest {
                 .option("path", out.toString())
                 .saveAsTable("replaced");
 
-        // Before Spark 4.1, the table is dropped before there is a plan.
-        if (SparkLine.isAtLeast("4.1")) {
-            assertThatThrownBy(replace::run).hasMessageContaining("[UNSUPPORTED_WRITE]");
-        } else {
-            replace.run();
-        }
+        assertThatThrownBy(replace::run).hasMessageContaining("[UNSUPPORTED_WRITE]");
 
         assertThat(spark.table("replaced").count()).isOne();
     }

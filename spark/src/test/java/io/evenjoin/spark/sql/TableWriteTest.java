@@ -4,7 +4,6 @@ import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -352,7 +351,6 @@ class TableWriteTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void saveAsTableKeepsTheOldTableUntilTheNewOneIsCommitted(boolean external) {
-        SparkLine.assumeAtLeast("4.1", "saveAsTable is a command");
         BiConsumer<String, String> save = (table, columns) -> (table.equals(ours) ? spark : sparkAlone)
                 .sql("SELECT " + columns + ", day AS dt" + FROM)
                 .write()
