@@ -4,7 +4,8 @@
 
 **Cause.** The check is an operator over Spark's own scan.
 
-**Fix.** Beside such an extension, a join checks the filled caches of its logical plan with the job of `BlocksUnderShuffles`, when it starts and before it releases rows. A cache that was filled from a truncated one by such a scan is still not noticed.
+**Fix.** Beside such an extension, a join checks the filled caches of its logical plan with the job of `BlocksUnderShuffles`, when it starts and before it releases rows.
+Any other query makes that check when it is planned, also for the caches under one that it will fill. A block that is cut later still escapes it, since no operator of ours is among the other engine's.
 
 **Test.** `OtherExtensionsTest.aTruncatedBlockOfACacheIsFound`, with a stand-in for the extension. Gluten and Comet themselves were not run.
 

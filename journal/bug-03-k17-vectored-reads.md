@@ -4,7 +4,7 @@
 
 **Cause.** The extension changed only the default.
 
-**Fix.** Before each query it turns the setting off in the application's Hadoop configuration and in the session. An option on a single reader or table still turns it on.
+**Fix.** Before each query it turns the setting off in the application's Hadoop configuration and in the session. A query over a reader or a table with that option is refused, since the option would win over both.
 
 **Test.** `VectoredReadsTest`.
 

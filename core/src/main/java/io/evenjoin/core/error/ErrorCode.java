@@ -11,7 +11,7 @@ public enum ErrorCode {
     MISSING_CLASS(USER, "A file system or a setting needs a jar that is not installed."),
     NOT_AUTHENTICATED(USER, "A cluster or an object store got no credentials, or does not accept them."),
     MISSING_INPUT(USER, "An input path does not exist, may not be read, or holds no file."),
-    CORRUPT_INPUT(USER, "An input file is truncated or corrupt, or a block of a cache on disk is truncated."),
+    CORRUPT_INPUT(USER, "An input file, or a block of a cache on disk, is truncated or corrupt."),
     UNSUPPORTED_FORMAT(USER, "An input file has another format than its table, or one that cannot be read."),
     MALFORMED_INPUT(USER, "A CSV or JSON file does not hold a table in the form that its options say."),
     INCOMPLETE_INPUT(USER, "An input folder holds only a part of a write that was interrupted, or is slow to commit."),

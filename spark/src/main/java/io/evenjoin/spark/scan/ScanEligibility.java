@@ -81,6 +81,7 @@ record ScanEligibility(
         // vectors.
         FileFormat format = scan.relation().fileFormat();
         if (format.getClass() != ParquetFileFormat.class
+                && !(format instanceof GuardedParquet)
                 && !(format instanceof VersionedParquet)
                 && !(format instanceof SnapshotParquet)) {
             return Optional.empty();

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.scan;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
@@ -8,9 +10,19 @@ import org.apache.spark.sql.SparkSession;
  * DELTA_BYTE_ARRAY ignores where a slice begins, and so returns other bytes for a page that is not compressed.
  */
 public final class VectoredReads {
-    private static final String ENABLED = "parquet.hadoop.vectored.io.enabled";
+    static final String ENABLED = "parquet.hadoop.vectored.io.enabled";
 
     private VectoredReads() {}
+
+    /** Checks the value of a reader's or a table's own option, which would override {@link #turnOff}. */
+    static void requireOff(String option) {
+        if (!option.trim().equalsIgnoreCase("false")) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "An input has the option " + ENABLED + ", under which Spark's reader can return wrong text.",
+                    "Remove it from that reader or table.");
+        }
+    }
 
     /**
      * Turns them off for the whole application, whatever its settings, because any of its scans may fill a cache or a shuffle

@@ -31,6 +31,9 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
 
   protected def listed(): InMemoryFileIndex
 
+  /** Whether Spark has just read these folders, so that no query has seen their files yet. */
+  protected def isNew(listing: Listing): Boolean
+
   /** A refresh passes over the roots that are set aside, and [[RestorePaths]] has seen only the first listing. */
   protected def refreshedGlobs: Seq[Path] = Nil
 
@@ -39,8 +42,13 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
     val whole = wholeListingsOf(index)
     if (whole.contains(fingerprint(listing()))) None
     else {
-      val incomplete = WholeListing.settle(hadoop, last, this).toScala
-      LocalListing.requireNoneSkipped(last.roots, last.files)
+      var incomplete = WholeListing.settle(hadoop, last, this).toScala
+      // A file that the disk failed to describe for a moment looks like one that was added since, which a new listing may have.
+      if (LocalListing.lacksFiles(last.roots, last.files) && isNew(last)) {
+        refresh()
+        incomplete = WholeListing.settle(hadoop, listing(), this).toScala
+        LocalListing.lacksFiles(last.roots, last.files): Unit
+      }
       if (incomplete.isEmpty) whole.add(fingerprint(last))
       incomplete
     }
@@ -71,9 +79,14 @@ private object CheckedListing {
   /** For each index of some partitions of a table, what the catalog would select now. */
   private val selections = Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, () => Seq[Path]](WEAK, HARD))
 
+  /** For each table of the catalog, the partitions whose files Spark has cached. */
+  private val listedPartitions: java.util.Map[FileIndex, java.util.Set[Path]] =
+    Collections.synchronizedMap(new ReferenceIdentityMap[FileIndex, java.util.Set[Path]](WEAK, HARD))
+
   final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String], outputs: Seq[Path])
       extends CheckedListing(spark, scan, index, options, outputs) {
     private var isRefreshed = false
+    private val isFirstCheck: Boolean = !wholeListings.containsKey(index)
 
     /** A statement that does not read the files, such as DESCRIBE, must neither fail on them nor restore a table. */
     def settleIfNew(): Unit = if (!wholeListings.containsKey(index) && !isEmptyTable) {
@@ -115,6 +128,9 @@ private object CheckedListing {
 
     override protected def listed(): InMemoryFileIndex = index
 
+    /** [[RelistFolders]] has seen to a flat folder. */
+    override protected def isNew(listing: Listing): Boolean = isFirstCheck && index.partitionSchema.nonEmpty && !selections.containsKey(index)
+
     override protected def refreshedGlobs: Seq[Path] =
       if (wholeListingsOf(index).isEmpty || selections.containsKey(index)) Nil else patterns.qualified(hadoop)
 
@@ -139,6 +155,7 @@ private object CheckedListing {
       val incomplete = partitions.settle()
       for (part <- incomplete if !part.isBeingRepaired) throw part.error
       val selected = partitions.selected
+      listedPartitionsOf(sparks).addAll(selected.rootPaths.asJava)
       if (incomplete.isEmpty) wholeListingsOf(selected).add(fingerprint(listingOf(selected)))
       val table = sparks
       selections.put(selected, () => table.filterPartitions(filters).rootPaths)
@@ -155,6 +172,8 @@ private object CheckedListing {
       val known = spark.sessionState.catalog.listPartitions(index.table.identifier).map(_.location.getPath).toSet
       folders.asScala.forall(folder => known(folder.toUri.getPath))
     }
+
+    override protected def isNew(listing: Listing): Boolean = !listedPartitionsOf(index).containsAll(listing.roots)
 
     override protected def listed(): InMemoryFileIndex = {
       selected = index.filterPartitions(filters)
@@ -174,6 +193,8 @@ private object CheckedListing {
   }
 
   private def wholeListingsOf(index: FileIndex) = wholeListings.computeIfAbsent(index, _ => ConcurrentHashMap.newKeySet[Long]())
+
+  private def listedPartitionsOf(table: FileIndex): java.util.Set[Path] = listedPartitions.computeIfAbsent(table, _ => ConcurrentHashMap.newKeySet[Path]())
 
   def listingOf(index: InMemoryFileIndex) = new Listing(index.rootPaths.toSet.asJava, index.allFiles().map(_.getPath).toSet.asJava)
 

@@ -1,8 +1,10 @@
 package io.evenjoin.spark.rerun
 
+import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.{BlockFiles, CachedBlocks, MapOutputs}
 import org.apache.spark.SparkContext
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.storage.{BlockManagerId, RDDBlockId}
 import org.slf4j.LoggerFactory
@@ -30,13 +32,19 @@ private object BlocksUnderShuffles {
   }
 
   /** The same check for caches that another extension may scan, with no operator of ours in its tasks. */
-  def requireWhole(caches: Seq[InMemoryRelation]): Unit = {
-    val filled = caches.filter(BlockFiles.mayHold).flatMap(BlockFiles.rddIfFilled(_))
+  def requireWholeIn(query: LogicalPlan): Unit = {
+    val filled = filledCachesOf(query)
     for (spark <- filled.headOption.map(_.context)) {
       BlockFiles.answerTasks(spark)
       findTruncated(spark, filled, Set.empty, Rounds).foreach(block => throw CheckCachedBlocksExec.truncated(block))
     }
   }
+
+  /** A cache that is not yet filled reads those of its own query. */
+  private def filledCachesOf(query: LogicalPlan): Seq[RDD[_]] = query.collectWithSubqueries { case cache: InMemoryRelation =>
+    def scans = StaleBroadcasts.nodes(cache.cachedPlan).filter(_.children.isEmpty).flatMap(_.logicalLink).map(ScannedFiles.withoutStages)
+    BlockFiles.rddIfFilled(cache).fold(scans.flatMap(filledCachesOf))(blocks => if (BlockFiles.mayHold(cache)) Seq(blocks) else Nil)
+  }.flatten
 
   @tailrec
   private def findTruncated(spark: SparkContext, caches: Seq[RDD[_]], asked: Set[BlockManagerId], rounds: Int): Option[RDDBlockId] = {

@@ -1,7 +1,7 @@
 package io.evenjoin.spark.rerun
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
-import io.evenjoin.spark.plan.UnlessOff
+import io.evenjoin.spark.plan.{OtherExtensions, UnlessOff}
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.BlockFiles
 import org.apache.spark.NarrowDependency
@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.{CodegenSupport, ColumnarRule, ExternalRDDScanExec, RDDScanExec, SparkPlan}
-import org.apache.spark.sql.execution.adaptive.TableCacheQueryStageExec
+import org.apache.spark.sql.execution.adaptive.{LogicalQueryStage, TableCacheQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.vectorized.ColumnarBatch
 import org.apache.spark.storage.RDDBlockId
@@ -37,7 +37,10 @@ object CheckCachedBlocks extends ColumnarRule {
 
   private val tagLeaves = UnlessOff(TagLeaves)
 
-  def beforePlanning(query: LogicalPlan): Unit = if (tagLeaves.needsAHint) tagLeaves(query): Unit
+  def beforePlanning(query: LogicalPlan): Unit =
+    if (tagLeaves.needsAHint) tagLeaves(query): Unit
+    // Another extension may replace the scans, and then no operator of ours is in the query.
+    else if (OtherExtensions.areInActiveSession && !query.exists(_.isInstanceOf[LogicalQueryStage])) BlocksUnderShuffles.requireWholeIn(query)
 
   override def postColumnarTransitions: Rule[SparkPlan] = checked(_)
 

@@ -3,7 +3,6 @@ package io.evenjoin.spark.rerun
 import io.evenjoin.spark.plan.{OtherExtensions, TagSharedSides}
 import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
-import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.exchange.BroadcastExchangeLike
 
 /**
@@ -26,7 +25,7 @@ private[spark] final class SideReruns(join: JoinOperator) {
     if (alsoCollected.exists(_.freeze())) throw StaleBroadcasts.lossUnderResult
     StaleBroadcasts.nodes(join).collect { case scan: CheckCachedBlocksExec => scan }.foreach(_.checkUnderShuffles())
     for (query <- join.logicalLink if OtherExtensions.areIn(join.session))
-      BlocksUnderShuffles.requireWhole(ScannedFiles.withoutStages(query).collectWithSubqueries { case cache: InMemoryRelation => cache })
+      BlocksUnderShuffles.requireWholeIn(ScannedFiles.withoutStages(query))
     StaleBroadcasts.requireNoUnseenLoss(join)
   }
 

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.settings.Setting;
@@ -28,6 +29,20 @@ class VectoredReadsTest {
     @AfterEach
     void stop() {
         spark.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void aReadersOwnOptionIsRefused(String firstVersionSources, @TempDir Path folder) {
+        String table = folder.resolve("table").toString();
+        String option = "parquet.hadoop.vectored.io.enabled";
+        spark.range(ROWS).write().parquet(table);
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstVersionSources);
+
+        assertThatThrownBy(
+                        () -> spark.read().option(option, true).parquet(table).collectAsList())
+                .hasMessageContainingAll("BAD_OPTION", option);
+        assertThat(spark.read().option(option, false).parquet(table).count()).isEqualTo(ROWS);
     }
 
     /** Spark reads the list alone, and under ignoreMissingFiles the whole table. */

@@ -10,10 +10,12 @@ import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation$;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.Test;
@@ -26,16 +28,27 @@ class ChangedCacheBlockTest {
 
     @Test
     void theChecksumOfACompressedBlockShowsIt() throws IOException {
-        assertNoRowChanges(true);
+        assertNoRowChanges(true, side -> side.persist(StorageLevel.DISK_ONLY()));
     }
 
     @Test
-    @KnownBug("truncated-cache-of-the-user")
     void itIsNoticedInAnUncompressedBlockToo() throws IOException {
-        assertNoRowChanges(false);
+        assertNoRowChanges(false, side -> side.persist(StorageLevel.DISK_ONLY()));
     }
 
-    private void assertNoRowChanges(boolean compressed) throws IOException {
+    @Test
+    @KnownBug("K5")
+    void andInOneOfAnRdd() throws IOException {
+        assertNoRowChanges(false, ChangedCacheBlockTest::asPersistedRdd);
+    }
+
+    private static Dataset<Row> asPersistedRdd(Dataset<Row> side) {
+        return side.sparkSession().createDataFrame(side.javaRDD().persist(StorageLevel.DISK_ONLY()), side.schema());
+    }
+
+    private void assertNoRowChanges(boolean compressed, UnaryOperator<Dataset<Row>> caching) throws IOException {
+        // A JVM keeps the serializer of its first cache.
+        InMemoryRelation$.MODULE$.clearSerializer();
         try (SparkSession spark = SparkSession.builder()
                 .master("local[2]")
                 .config("spark.log.level", "OFF")
@@ -43,8 +56,8 @@ class ChangedCacheBlockTest {
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config(Setting.MODE.key(), "always")
                 .getOrCreate()) {
-            Dataset<Row> side = spark.range(0, 20, 1, 1).selectExpr("id", "'sound' AS word");
-            side.persist(StorageLevel.DISK_ONLY()).count();
+            Dataset<Row> side = caching.apply(spark.range(0, 20, 1, 1).selectExpr("id", "'sound' AS word"));
+            side.count();
             int cache = spark.sparkContext().getPersistentRDDs().values().head().id();
             Path file = SparkEnv.get()
                     .blockManager()

@@ -80,6 +80,7 @@ class OtherExtensionsTest {
         SparkSession spark = session(isNamedFirst);
         spark.conf().set("spark.sql.adaptive.enabled", isAdaptive);
         Dataset<Row> side = spark.range(0, 20, 1, 2).toDF().persist(StorageLevel.DISK_ONLY());
+        Dataset<Row> derived = side.selectExpr("id * 2").cache();
         try {
             assertThat(side.join(spark.table("r"), "id").collectAsList()).hasSize(20);
             int cache = spark.sparkContext()
@@ -100,7 +101,12 @@ class OtherExtensionsTest {
                             .parquet(
                                     folder.resolve(UUID.randomUUID().toString()).toString()))
                     .hasStackTraceContaining("shorter on disk");
+            assertThatThrownBy(() -> side.selectExpr("id + 1").collectAsList())
+                    .hasStackTraceContaining("shorter on disk");
+            assertThatThrownBy(() -> derived.selectExpr("*").collectAsList())
+                    .hasStackTraceContaining("shorter on disk");
         } finally {
+            derived.unpersist(true);
             side.unpersist(true);
         }
     }

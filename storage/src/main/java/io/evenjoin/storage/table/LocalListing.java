@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,19 +34,25 @@ public final class LocalListing {
 
     private LocalListing() {}
 
-    /** Throws if the local trees have a visible name that is not among the listed files, and cannot be looked at. */
-    public static void requireNoneSkipped(Set<Path> roots, Set<Path> listed) {
+    /**
+     * Whether the local trees have a visible file with data that is not among the listed ones. Throws if
+     * a name that is not listed cannot be looked at.
+     */
+    public static boolean lacksFiles(Set<Path> roots, Set<Path> listed) {
         Set<File> known = localFiles(listed).collect(Collectors.toSet());
         Deque<File> folders = localFiles(roots).filter(not(known::contains)).collect(toCollection(ArrayDeque::new));
+        boolean lacks = false;
         while (!folders.isEmpty()) {
-            Stream.ofNullable(folders.pop().listFiles())
-                    .flatMap(Arrays::stream)
-                    .filter(entry -> TableFiles.isVisible(entry.getName()) && !known.contains(entry))
-                    .filter(entry -> lookAt(entry)
-                            .filter(BasicFileAttributes::isDirectory)
-                            .isPresent())
-                    .forEach(folders::add);
+            for (File entry : Objects.requireNonNullElse(folders.pop().listFiles(), new File[0])) {
+                if (TableFiles.isVisible(entry.getName()) && !known.contains(entry)) {
+                    Optional<BasicFileAttributes> found = lookAt(entry);
+                    found.filter(BasicFileAttributes::isDirectory).ifPresent(folder -> folders.add(entry));
+                    lacks |= found.filter(file -> file.isRegularFile() && file.size() > 0)
+                            .isPresent();
+                }
+            }
         }
+        return lacks;
     }
 
     /** Empty only if the system says that the entry does not exist. */
@@ -53,6 +60,9 @@ public final class LocalListing {
         try {
             return Optional.of(Files.readAttributes(entry.toPath(), BasicFileAttributes.class));
         } catch (NoSuchFileException gone) {
+            if (Files.isSymbolicLink(entry.toPath()) && !entry.exists()) {
+                throw SymbolicLinks.invalid(entry.toPath(), "nothing");
+            }
             return Optional.empty();
         } catch (IOException | InvalidPathException failure) {
             throw new EvenJoinException(

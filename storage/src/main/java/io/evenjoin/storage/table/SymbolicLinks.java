@@ -54,7 +54,7 @@ final class SymbolicLinks {
         }
     }
 
-    private static EvenJoinException invalid(Path link, String target) {
+    static EvenJoinException invalid(Path link, String target) {
         return new EvenJoinException(
                 ErrorCode.MISSING_INPUT,
                 link + " is a link to " + target + ".",

@@ -1,0 +1,113 @@
+package io.evenjoin.spark.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query without a join or a write gets all of its table's rows. The table has two partitions of two files of two rows. */
+class SparksOwnScanTest {
+    private static final AtomicReference<String> SKIPPED_ONCE = new AtomicReference<>();
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+
+    @TempDir
+    private Path table;
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @BeforeEach
+    void writeTable() {
+        spark.conf().set("fs.file.impl", FlakyDisk.class.getName());
+        spark.conf().set("fs.file.impl.disable.cache", true);
+        spark.range(0, 8, 1, 2)
+                .selectExpr("if(id % 4 < 2, 'least', 'most') word", "id % 2 day")
+                .write()
+                .mode("append")
+                .option("compression", "none")
+                .partitionBy("day")
+                .parquet(table.toString());
+    }
+
+    /** Only the first "most" of a file is its value. The others are bounds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theBoundsOfAnUnknownWriterSkipNothing(boolean adaptive) throws IOException {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        try (Stream<Path> all = Files.walk(table)) {
+            for (Path file :
+                    all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+                String falsified = bytes.replace("most", "lost")
+                        .replaceFirst("lost", "most")
+                        .replace("parquet-mr", "any-writer");
+                Files.writeString(file, falsified, StandardCharsets.ISO_8859_1);
+            }
+        }
+
+        assertThat(spark.read().parquet(table.toString()).where("word = 'most'").count())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void aDanglingLinkIsAnError() throws IOException {
+        Files.createSymbolicLink(table.resolve("day=1/linked.parquet"), table.resolve("unmounted/file"));
+
+        assertThatThrownBy(() -> spark.read().parquet(table.toString()).count())
+                .hasMessageContainingAll("MISSING_INPUT", "linked.parquet is a link to nothing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"part-00001", "day=1"})
+    void whatTheDiskFailedToDescribeOnceIsRead(String name) {
+        SKIPPED_ONCE.set(name);
+
+        assertThat(spark.read().parquet(table.toString()).count()).isEqualTo(8);
+        assertThat(SKIPPED_ONCE).hasNullValue();
+    }
+
+    @Test
+    void alsoInAPartitionOfACatalogsTable() {
+        spark.sql("CREATE TABLE days (word string, day int) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                .formatted(table));
+        spark.sql("MSCK REPAIR TABLE days");
+        SKIPPED_ONCE.set("part-00001");
+
+        assertThat(spark.table("days").where("day = 1").count()).isEqualTo(4);
+        assertThat(SKIPPED_ONCE).hasNullValue();
+    }
+
+    /** Hadoop leaves out a name whose stat fails. */
+    public static final class FlakyDisk extends RawLocalFileSystem {
+        @Override
+        public FileStatus[] listStatus(org.apache.hadoop.fs.Path folder) throws IOException {
+            String name = SKIPPED_ONCE.get();
+            return Stream.of(super.listStatus(folder))
+                    .filter(entry -> name == null
+                            || !entry.getPath().getName().startsWith(name)
+                            || !SKIPPED_ONCE.compareAndSet(name, null))
+                    .toArray(FileStatus[]::new);
+        }
+    }
+}
