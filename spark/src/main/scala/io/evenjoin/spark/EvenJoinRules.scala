@@ -6,11 +6,12 @@ import io.evenjoin.spark.compatibility.Compatibility
 import io.evenjoin.spark.delta.{DeltaInputs, DeltaStrategy}
 import io.evenjoin.spark.guard.GuardRules
 import io.evenjoin.spark.iceberg.{IcebergInputs, IcebergStrategy, PinIcebergWriteInputs, RestateUuidFilters, StagedTableStrategy}
+import io.evenjoin.spark.input.ComputedOnceStrategy
 import io.evenjoin.spark.operator.OperatorRules
-import io.evenjoin.spark.plan.{AddInFixedPoint, CheckStoredSums, PlanRules, UnlessOff}
+import io.evenjoin.spark.plan.{CheckStoredSums, MarkUses, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
-import io.evenjoin.spark.rerun.RerunRules
-import io.evenjoin.spark.scan.{VectoredReads, VersionedScans}
+import io.evenjoin.spark.rerun.{ChecksummedCache, RerunRules}
+import io.evenjoin.spark.scan.{SparksParquetScans, VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
 import io.evenjoin.spark.stage.QueryWatch
@@ -32,13 +33,14 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |         KeepReadResults, CheckStoredSums        Nothing has been deleted yet, and no stream has started.
  *      v
  *   normalizer   KeepJoinUnderWrite.Before,              The optimizer would move a semi join away from its write,
- *      |         SparksAsOfJoin                          and turn an as-of join into a subquery.
+ *      |         MarkUses, SparksAsOfJoin                make two uses unlike, and turn an as-of join into a subquery.
  *      v
  *   optimizer    ReadWholeCommits.InCatalog              Spark has not yet pruned partitions,
  *      |         RestateFilters, SparksAsOfJoin          nor pushed filters into scans.
  *      v
- *   pre-CBO,     1 ReplanFailedCaches, RestoreOutput,    These may replace leaves and listings, which all later rules read.
- *   once           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
+ *   pre-CBO,     0 ComputeOnce                           It shows the later rules the subqueries that it had parked.
+ *   once         1 ReplanFailedCaches, RestoreOutput,    These may replace leaves and listings, which all later rules read.
+ *      |           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
  *      |           OrderChains                           It makes joins anew, so it runs before they are tagged.
@@ -63,7 +65,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *                  FetchInOrder, JoinBeforeOverwrite     Spark runs their postColumnarTransitions in reverse order.
  *                  CheckCachedBlocks,                    So these four, which are injected before FillCaches, run last,
  *                  ChecksumSharedShuffles,               and no other rule meets their operators.
- *                  RecordWrittenShuffles, AddInFixedPoint
+ *                  RecordWrittenShuffles, SparksParquetScans
  * }}}
  */
 private object EvenJoinRules {
@@ -71,11 +73,15 @@ private object EvenJoinRules {
     // These check nothing, but run before each query.
     extensions.injectCheckRule(session => _ => QueryWatch.start(session.sparkContext))
     extensions.injectCheckRule(session => _ => VectoredReads.turnOff(session))
+    extensions.injectCheckRule(session => _ => ChecksummedCache.install(session))
+
+    PlanRules.computeOnce(extensions) // 0
 
     RerunRules.replanCaches(extensions) // 1
     SqlRules.restoreOutput(extensions)
     GuardRules.inject(extensions)
-    extensions.injectOptimizerRule(_ => UnlessOff(RestateFilters))
+    extensions.injectPreCBORule(_ => SparksParquetScans.RefuseVectoredReads)
+    extensions.injectOptimizerRule(_ => UnlessOff(new RestateFilters(MarkUses.areUnder)))
 
     SqlRules.prepareWrite(extensions) // 2
 
@@ -95,10 +101,11 @@ private object EvenJoinRules {
     SqlRules.plan(extensions) // 6
     AggregateRules.plan(extensions)
     AsOfRules.plan(extensions)
+    extensions.injectPlannerStrategy(_ => ComputedOnceStrategy)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
+    extensions.injectColumnar(_ => SparksParquetScans)
     extensions.injectColumnar(_ => CheckStoredSums)
-    extensions.injectColumnar(_ => AddInFixedPoint)
     RerunRules.checkRows(extensions)
     RerunRules.fillCaches(extensions)
     SqlRules.fillLateCaches(extensions)

@@ -1,8 +1,5 @@
 package io.evenjoin.spark.plan;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.math.BigInteger;
 
 /** An integer times a power of two. Every finite double is one, and so are their sums and products, without rounding. */
@@ -13,18 +10,7 @@ record Dyadic(BigInteger digits, int exponent) {
     static final Dyadic NOT_FINITE = new Dyadic(BigInteger.ZERO, Short.MIN_VALUE);
 
     static final int FRACTION_BITS = 52;
-    private static final int LEAST_EXPONENT = Double.MIN_EXPONENT - FRACTION_BITS;
-
-    /** A power of two has the digit 1. */
-    static Dyadic of(double value) {
-        if (value == 0 || !Double.isFinite(value)) {
-            return value == 0 ? ZERO : NOT_FINITE;
-        }
-        int exponent = Math.getExponent(value) - FRACTION_BITS;
-        long digits = (long) Math.scalb(value, -exponent);
-        int zeros = Long.numberOfTrailingZeros(digits);
-        return new Dyadic(BigInteger.valueOf(digits >> zeros), exponent + zeros);
-    }
+    static final int LEAST_EXPONENT = Double.MIN_EXPONENT - FRACTION_BITS;
 
     Dyadic plus(Dyadic other) {
         if (!isFinite() || !other.isFinite()) {
@@ -59,19 +45,6 @@ record Dyadic(BigInteger digits, int exponent) {
         int dropped = Math.min(excess, Long.SIZE - 1);
         long rounded = (quotient + (1L << (dropped - 1)) - 1 + ((quotient >>> dropped) & 1)) >>> dropped;
         return digits.signum() * Math.scalb((double) rounded, exponent - shift + dropped);
-    }
-
-    void write(DataOutput out) throws IOException {
-        byte[] bytes = digits.toByteArray();
-        out.writeShort(bytes.length);
-        out.write(bytes);
-        out.writeShort(exponent);
-    }
-
-    static Dyadic read(DataInput in) throws IOException {
-        byte[] bytes = new byte[in.readShort()];
-        in.readFully(bytes);
-        return new Dyadic(new BigInteger(bytes), in.readShort());
     }
 
     private boolean isFinite() {

@@ -45,8 +45,8 @@ public enum FallbackCode {
             "The query uses a side twice that may come out differently, and Spark would broadcast it, the join has no key, or another extension may shuffle it.",
             "Write that side as Parquet first."),
     PICKED_TWICE(
-            "The query has two uses of a `first`, `row_number`, `LIMIT` or the like over the join, which read different columns"
-                    + " or rows. They must pick the same of the rows that tie.",
+            "The query has a `first`, `row_number`, `LIMIT` or the like over the join twice, with different columns or rows, and cannot"
+                    + " compute it once. Both must get their rows in one order.",
             "Write that part as Parquet first, or cache it."),
     SPECIAL_SIDE(
             "A side is under `observe` or runs as a barrier stage, or the sides ask for different resource profiles.",

@@ -1,117 +1,96 @@
 package io.evenjoin.spark.plan;
 
-import static io.evenjoin.spark.plan.Dyadic.FRACTION_BITS;
-
 import java.math.BigInteger;
-import org.apache.spark.sql.catalyst.util.ArrayData;
+import org.apache.spark.sql.catalyst.InternalRow;
 
 /**
- * Adds doubles that have one {@link #unit}, or products of such doubles, in a few longs and without rounding. Each is a whole
- * number of units, of two digits. See journal/sums-of-fixed-width.md.
+ * The exact sum of products of finite doubles, as an integer multiple of the least such product. Its digits are fields of a
+ * row, the lowest first. Only the highest has a sign, so a sum has the same digits in any order of its terms.
+ *
+ * @param start the ordinal of the lowest digit
+ * @param degree how many factors a term has
  */
-public final class FixedPointSum {
+record FixedPointSum(int start, int degree) {
     private static final int DIGIT_BITS = 62;
-    private static final long BASE = 1L << DIGIT_BITS;
-    private static final int EXPONENTS_PER_UNIT = 2 * DIGIT_BITS - FRACTION_BITS;
+    private static final long DIGIT_MASK = (1L << DIGIT_BITS) - 1;
+    private static final int RANGE_BITS = Double.MAX_EXPONENT + 1 - Dyadic.LEAST_EXPONENT;
 
-    /** So one unit serves from 1.5e-8 to 7e13. */
-    private static final int LEAST_USUAL_EXPONENT = -26;
-
-    private static final double USUAL_UNIT = Math.scalb(1.0, LEAST_USUAL_EXPONENT - FRACTION_BITS);
-
-    /** The digits, from the lowest. The last has the sign, and room for 2^63 terms. Generated code loads and reads them. */
-    public final long[] state;
-
-    /** The digits that {@link #addTerm} adds, or the state of another sum. */
-    public final long[] term;
-
-    private long sign = 1;
-    private int length;
-
-    public FixedPointSum(int width) {
-        state = new long[width];
-        term = new long[width];
+    /** The ordinal after the highest digit. There is room for 2^63 terms. */
+    int end() {
+        return start + (degree * RANGE_BITS + Long.SIZE) / DIGIT_BITS + 1;
     }
 
-    static int width(int factors) {
-        return 2 * factors + 1;
+    /** Adds x to the given power, times y to the rest of the degree. */
+    void add(InternalRow row, double x, int power, double y) {
+        int position = power * positionOf(x) + (degree - power) * positionOf(y);
+        addProduct(
+                row,
+                start + position / DIGIT_BITS,
+                1L << position % DIGIT_BITS,
+                integerOf(x),
+                power,
+                integerOf(y),
+                degree);
     }
 
-    /** One of 30 powers of two. An infinity or a NaN is its own unit, and its digits mean nothing. */
-    public static double unit(double value) {
-        int steps = value == 0 ? 0 : Math.floorDiv(Math.getExponent(value) - LEAST_USUAL_EXPONENT, EXPONENTS_PER_UNIT);
-        if (steps == 0) {
-            return USUAL_UNIT;
-        }
-        return Double.isFinite(value)
-                ? Math.max(Math.scalb(USUAL_UNIT, steps * EXPONENTS_PER_UNIT), Double.MIN_VALUE)
-                : value;
-    }
-
-    public static long digit(FixedPointSum sum, int index) {
-        return sum.state[index];
-    }
-
-    static BigInteger units(ArrayData state) {
-        BigInteger units = BigInteger.ZERO;
-        for (int i = state.numElements() - 1; i >= 0; i--) {
-            units = units.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(state.getLong(i)));
-        }
-        return units;
-    }
-
-    /** Every term of one sum has the same number of factors. */
-    public void setTerm(double value) {
-        double units = Math.abs(value) / unit(value);
-        term[0] = lowDigit(units);
-        term[1] = highDigit(units);
-        length = 2;
-        sign = signOf(value);
-    }
-
-    public void multiplyTerm(double value) {
-        double units = Math.abs(value) / unit(value);
-        long low = lowDigit(units);
-        long high = highDigit(units);
-        long previous = 0;
+    void addAll(InternalRow row, FixedPointSum other, InternalRow otherRow) {
         long carry = 0;
-        for (int i = 0; i < length + 2; i++) {
-            long digit = i < length ? term[i] : 0;
-            // It fits if read as unsigned.
-            long column = ((digit * low) & (BASE - 1)) + ((previous * high) & (BASE - 1)) + carry;
-            carry = (column >>> DIGIT_BITS) + overflow(digit, low) + overflow(previous, high);
-            term[i] = column & (BASE - 1);
-            previous = digit;
+        int highest = end() - 1;
+        for (int digit = start; digit <= highest; digit++) {
+            long sum = row.getLong(digit) + otherRow.getLong(digit - start + other.start) + carry;
+            row.setLong(digit, digit == highest ? sum : sum & DIGIT_MASK);
+            carry = sum >> DIGIT_BITS;
         }
-        length += 2;
-        sign *= signOf(value);
     }
 
-    public void addTerm() {
-        long carry = 0;
-        int last = state.length - 1;
-        for (int i = 0; i < last; i++) {
-            long column = state[i] + sign * term[i] + carry;
-            state[i] = column & (BASE - 1);
-            carry = column >> DIGIT_BITS;
+    Dyadic value(InternalRow row) {
+        int lowest = start;
+        int digit = end() - 1;
+        while (lowest < digit && row.getLong(lowest) == 0) {
+            lowest++;
         }
-        state[last] += term[last] + carry;
+        BigInteger digits = BigInteger.valueOf(row.getLong(digit));
+        while (--digit >= lowest) {
+            digits = digits.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(row.getLong(digit)));
+        }
+        return digits.signum() == 0
+                ? Dyadic.ZERO
+                : new Dyadic(digits, degree * Dyadic.LEAST_EXPONENT + (lowest - start) * DIGIT_BITS);
     }
 
-    private static long signOf(double value) {
-        return (Double.doubleToRawLongBits(value) >> (Long.SIZE - 1)) | 1;
+    /** Multiplies a value by the first factors of a term, of which {@code power} are x. Each product has two digits. */
+    private void addProduct(InternalRow row, int digit, long value, long x, int power, long y, int factors) {
+        if (factors == 0) {
+            addAt(row, digit, value);
+        } else if (value != 0) {
+            long factor = factors > power ? y : x;
+            long low = value * factor;
+            long high = (Math.multiplyHigh(value, factor) << (Long.SIZE - DIGIT_BITS)) | (low >>> DIGIT_BITS);
+            addProduct(row, digit, low & DIGIT_MASK, x, power, y, factors - 1);
+            addProduct(row, digit + 1, high, x, power, y, factors - 1);
+        }
     }
 
-    private static long highDigit(double units) {
-        return (long) (units / (double) BASE);
+    private void addAt(InternalRow row, int lowest, long value) {
+        long carry = value;
+        int highest = end() - 1;
+        for (int digit = lowest; carry != 0 && digit <= highest; digit++) {
+            long sum = row.getLong(digit) + carry;
+            row.setLong(digit, digit == highest ? sum : sum & DIGIT_MASK);
+            carry = sum >> DIGIT_BITS;
+        }
     }
 
-    private static long lowDigit(double units) {
-        return (long) (units - (double) highDigit(units) * (double) BASE);
+    /** How many bits the value's last one lies above that of the least double. */
+    private static int positionOf(double value) {
+        return Math.max(Math.getExponent(value) - Double.MIN_EXPONENT, 0);
     }
 
-    /** The high digit of a product of two. */
-    private static long overflow(long one, long other) {
-        return Math.multiplyHigh(2 * one, 2 * other);
+    /** The value in units of its last bit. */
+    private static long integerOf(double value) {
+        long hidden = 1L << Dyadic.FRACTION_BITS;
+        long magnitude =
+                (Double.doubleToRawLongBits(value) & (hidden - 1)) | (Math.abs(value) < Double.MIN_NORMAL ? 0 : hidden);
+        return value < 0 ? -magnitude : magnitude;
     }
 }

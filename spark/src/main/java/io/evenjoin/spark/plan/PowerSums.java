@@ -1,20 +1,17 @@
 package io.evenjoin.spark.plan;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import org.apache.spark.sql.catalyst.util.ArrayData;
+import java.util.function.BiFunction;
+import org.apache.spark.sql.catalyst.InternalRow;
 
-/** Exact sums of the powers of x and y, from which follows the state of each of Spark's aggregates that add doubles. */
-public final class PowerSums {
-    /** The factors of each sum's terms. A function of one argument has 0 for y. */
+/**
+ * Exact sums of the powers of x and y, from which follows the state of each of Spark's aggregates that add doubles. They are
+ * longs in a row: the count, each variable's infinities and NaNs, and a {@link FixedPointSum} for each product.
+ */
+final class PowerSums {
+    /** The factors of each sum's terms. */
     static final List<String> PRODUCTS = List.of("x", "xx", "y", "xy", "yy", "xxx", "xxxx");
 
     private static final int X = PRODUCTS.indexOf("x");
@@ -26,115 +23,134 @@ public final class PowerSums {
     private static final int XXXX = PRODUCTS.indexOf("xxxx");
 
     /** A field of Spark's state, which needs the sums up to {@code lastSum}. */
-    record Field(int lastSum, Function<PowerSums, Object> value) {}
+    record Field(int lastSum, BiFunction<PowerSums, InternalRow, Object> value) {}
 
     /** By their names in Spark. Each is the double nearest to its true value. */
     static final Map<String, Field> FIELDS = Map.ofEntries(
-            field("count", X, all -> all.count),
-            field("n", X, all -> (double) all.count),
-            field("sum", X, all -> all.total(1)),
-            field("avg", X, all -> all.total(all.count)),
-            field("xAvg", X, all -> all.perRow(all.sums[X], 1)),
-            field("yAvg", Y, all -> all.perRow(all.sums[Y], 1)),
-            field("m2", XX, all -> all.comoment(XX, X, X)),
-            field("xMk", XX, all -> all.comoment(XX, X, X)),
-            field("ck", XY, all -> all.comoment(XY, X, Y)),
-            field("yMk", YY, all -> all.comoment(YY, Y, Y)),
-            field("m3", XXX, all -> all.moment(new int[] {X, XX, XXX}, 2, -3, 1)),
-            field("m4", XXXX, all -> all.moment(new int[] {X, XX, XXX, XXXX}, -3, 6, -4, 1)));
+            field("count", X, PowerSums::count),
+            field("n", X, (all, row) -> (double) all.count(row)),
+            field("sum", X, (all, row) -> all.total(row, 1)),
+            field("avg", X, (all, row) -> all.total(row, all.count(row))),
+            field("xAvg", X, (all, row) -> all.perRow(row, all.sum(row, X), 1)),
+            field("yAvg", Y, (all, row) -> all.perRow(row, all.sum(row, Y), 1)),
+            field("m2", XX, (all, row) -> all.comoment(row, XX, X, X)),
+            field("xMk", XX, (all, row) -> all.comoment(row, XX, X, X)),
+            field("ck", XY, (all, row) -> all.comoment(row, XY, X, Y)),
+            field("yMk", YY, (all, row) -> all.comoment(row, YY, Y, Y)),
+            field("m3", XXX, (all, row) -> all.moment(row, new int[] {X, XX, XXX}, 2, -3, 1)),
+            field("m4", XXXX, (all, row) -> all.moment(row, new int[] {X, XX, XXX, XXXX}, -3, 6, -4, 1)));
 
-    private final Dyadic[] sums;
-    private long count;
+    private final int start;
+    private final int end;
 
-    /** The sum of x's infinities and NaNs, which is the same in any order. */
-    private double notFinite;
+    /** Null for a product with y, if there is only x. */
+    private final FixedPointSum[] sums;
 
-    PowerSums(int lastSum) {
-        sums = new Dyadic[lastSum + 1];
-        Arrays.fill(sums, Dyadic.ZERO);
-    }
+    private final int[] powersOfX;
 
-    /** The bytes for rows whose values have these units, from the state of a {@link FixedPointSum} for each product. */
-    public static byte[] ofFixedPoint(long count, double xUnit, double yUnit, ArrayData states) throws IOException {
-        PowerSums all = new PowerSums(states.numElements() - 1);
-        all.add(xUnit, yUnit);
-        all.count = count;
-        Arrays.setAll(all.sums, sum -> all.sums[sum].times(FixedPointSum.units(states.getArray(sum))));
-        return all.toBytes();
-    }
-
-    void add(double x, double y) {
-        count++;
-        notFinite += Double.isFinite(x) ? 0 : x;
-        Dyadic[] variables = {Dyadic.of(x), Dyadic.of(y)};
-        for (int sum = 0; sum < sums.length; sum++) {
-            String factors = PRODUCTS.get(sum);
-            Dyadic term = variables[factors.charAt(0) - 'x'];
-            for (int i = 1; i < factors.length(); i++) {
-                term = term.times(variables[factors.charAt(i) - 'x']);
-            }
-            sums[sum] = sums[sum].plus(term);
-        }
-    }
-
-    void addAll(PowerSums other) {
-        count += other.count;
-        notFinite += other.notFinite;
-        Arrays.setAll(sums, sum -> sums[sum].plus(other.sums[sum]));
-    }
-
-    /** A stream's checkpoint may hold these bytes. */
-    byte[] toBytes() throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        DataOutputStream out = new DataOutputStream(bytes);
-        out.writeLong(count);
-        out.writeFloat((float) notFinite);
-        for (Dyadic sum : sums) {
-            sum.write(out);
-        }
-        return bytes.toByteArray();
-    }
-
-    static PowerSums fromBytes(int lastSum, byte[] bytes) throws IOException {
-        DataInputStream in = new DataInputStream(new ByteArrayInputStream(bytes));
-        PowerSums all = new PowerSums(lastSum);
-        all.count = in.readLong();
-        all.notFinite = in.readFloat();
+    /** @param start the ordinal of the first field. All fields are 0 at first. */
+    PowerSums(int start, int variables, int lastSum) {
+        this.start = start;
+        sums = new FixedPointSum[lastSum + 1];
+        powersOfX = new int[lastSum + 1];
+        int next = start + 3;
         for (int sum = 0; sum <= lastSum; sum++) {
-            all.sums[sum] = Dyadic.read(in);
+            String factors = PRODUCTS.get(sum);
+            powersOfX[sum] = factors.lastIndexOf('x') + 1;
+            if (variables == 2 || !factors.contains("y")) {
+                sums[sum] = new FixedPointSum(next, factors.length());
+                next = sums[sum].end();
+            }
         }
-        return all;
+        end = next;
     }
 
-    private Double total(long divisor) {
-        if (count == 0) {
+    int width() {
+        return end - start;
+    }
+
+    void add(InternalRow row, double x, double y) {
+        row.setLong(start, count(row) + 1);
+        double finiteX = finitePart(row, 0, x);
+        double finiteY = finitePart(row, 1, y);
+        for (int sum = 0; sum < sums.length; sum++) {
+            if (sums[sum] != null) {
+                sums[sum].add(row, finiteX, powersOfX[sum], finiteY);
+            }
+        }
+    }
+
+    void addAll(InternalRow row, PowerSums other, InternalRow otherRow) {
+        row.setLong(start, count(row) + other.count(otherRow));
+        addNotFinite(row, 0, other.notFinite(otherRow, 0));
+        addNotFinite(row, 1, other.notFinite(otherRow, 1));
+        for (int sum = 0; sum < sums.length; sum++) {
+            if (sums[sum] != null) {
+                sums[sum].addAll(row, other.sums[sum], otherRow);
+            }
+        }
+    }
+
+    private long count(InternalRow row) {
+        return row.getLong(start);
+    }
+
+    /** The sum of a variable's infinities and NaNs, which is the same in any order. */
+    private double notFinite(InternalRow row, int variable) {
+        return Double.longBitsToDouble(row.getLong(start + 1 + variable));
+    }
+
+    private void addNotFinite(InternalRow row, int variable, double value) {
+        row.setLong(start + 1 + variable, Double.doubleToLongBits(notFinite(row, variable) + value));
+    }
+
+    /** Records a value that is not finite, and gives 0 in its place. */
+    private double finitePart(InternalRow row, int variable, double value) {
+        if (Double.isFinite(value)) {
+            return value;
+        }
+        addNotFinite(row, variable, value);
+        return 0;
+    }
+
+    private Dyadic sum(InternalRow row, int sum) {
+        String factors = PRODUCTS.get(sum);
+        boolean isFinite = (!factors.contains("x") || notFinite(row, 0) == 0)
+                && (!factors.contains("y") || notFinite(row, 1) == 0);
+        return isFinite ? sums[sum].value(row) : Dyadic.NOT_FINITE;
+    }
+
+    private Double total(InternalRow row, long divisor) {
+        if (count(row) == 0) {
             return null;
         }
-        return notFinite == 0 ? sums[X].dividedBy(BigInteger.valueOf(divisor)) : notFinite;
+        return notFinite(row, 0) == 0 ? sum(row, X).dividedBy(BigInteger.valueOf(divisor)) : notFinite(row, 0);
     }
 
     /** The sum of the products of two variables' distances from their means. */
-    private double comoment(int product, int one, int other) {
-        Dyadic ofMeans = sums[one].times(sums[other]).times(BigInteger.valueOf(-1));
-        return perRow(sums[product].times(BigInteger.valueOf(count)).plus(ofMeans), 1);
+    private double comoment(InternalRow row, int product, int one, int other) {
+        Dyadic ofMeans = sum(row, one).times(sum(row, other)).times(BigInteger.valueOf(-1));
+        return perRow(
+                row, sum(row, product).times(BigInteger.valueOf(count(row))).plus(ofMeans), 1);
     }
 
     /** The sum of a power of x's distance from its mean, by the binomial theorem and Horner's rule. */
-    private double moment(int[] powers, int... coefficients) {
+    private double moment(InternalRow row, int[] powers, int... coefficients) {
         Dyadic scaled = Dyadic.ZERO;
         for (int i = 0; i < powers.length; i++) {
-            BigInteger factor = BigInteger.valueOf(count).pow(i).multiply(BigInteger.valueOf(coefficients[i]));
-            scaled = scaled.times(sums[X]).plus(sums[powers[i]].times(factor));
+            BigInteger factor = BigInteger.valueOf(count(row)).pow(i).multiply(BigInteger.valueOf(coefficients[i]));
+            scaled = scaled.times(sum(row, X)).plus(sum(row, powers[i]).times(factor));
         }
-        return perRow(scaled, powers.length - 1);
+        return perRow(row, scaled, powers.length - 1);
     }
 
     /** Divides by a power of the count. */
-    private double perRow(Dyadic value, int power) {
-        return value.dividedBy(BigInteger.valueOf(Math.max(count, 1)).pow(power));
+    private double perRow(InternalRow row, Dyadic value, int power) {
+        return value.dividedBy(BigInteger.valueOf(Math.max(count(row), 1)).pow(power));
     }
 
-    private static Map.Entry<String, Field> field(String name, int lastSum, Function<PowerSums, Object> value) {
+    private static Map.Entry<String, Field> field(
+            String name, int lastSum, BiFunction<PowerSums, InternalRow, Object> value) {
         return Map.entry(name, new Field(lastSum, value));
     }
 }

@@ -3,11 +3,12 @@ package io.evenjoin.spark.plan
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{AttributeReference, BindReferences, Expression, Literal}
 import org.apache.spark.sql.catalyst.expressions.aggregate._
-import org.apache.spark.sql.types.{DataType, DoubleType}
+import org.apache.spark.sql.types.{DataType, DoubleType, LongType, StructField, StructType}
 
 /**
  * A sum, an average or a moment of doubles that rounds only at its end, and so is the same in any order of its rows.
- * [[AddInFixedPoint]] makes most of its partial results faster.
+ * Its state has a fixed width, as that of Spark's own has. So Spark chooses the same operator for it, and a `first` beside it
+ * gets its rows in the same order.
  *
  * @param function Spark's own, without its arguments. It makes the result from the state that [[PowerSums]] gives it.
  */
@@ -16,7 +17,7 @@ final case class ExactAggregate(
     children: Seq[Expression],
     mutableAggBufferOffset: Int = 0,
     inputAggBufferOffset: Int = 0)
-    extends TypedImperativeAggregate[PowerSums] {
+    extends ImperativeAggregate {
 
   /** Spark's average divides a sum that has been rounded, or has overflowed. */
   @transient private lazy val formula =
@@ -24,10 +25,11 @@ final case class ExactAggregate(
   @transient private lazy val state = formula.references.toSeq
   @transient private lazy val fields = state.map(field => PowerSums.FIELDS.get(field.name))
   @transient private lazy val result = BindReferences.bindReference(formula, state)
-  @transient private[plan] lazy val lastSum: Int = fields.map(_.lastSum).max
+  @transient private lazy val sums: PowerSums = sumsAt(mutableAggBufferOffset)
+  @transient private lazy val partialSums: PowerSums = sumsAt(inputAggBufferOffset)
 
   /** x, and then y if there is one. */
-  @transient private[plan] lazy val variables: Seq[Expression] = if (ExactAggregate.isRegression(function)) children.reverse else children
+  @transient private lazy val variables: Seq[Expression] = if (ExactAggregate.isRegression(function)) children.reverse else children
 
   private[plan] def sparks: AggregateFunction = function.withNewChildren(children).asInstanceOf[AggregateFunction]
 
@@ -39,25 +41,25 @@ final case class ExactAggregate(
 
   override protected def stringArgs: Iterator[Any] = children.iterator
 
-  override def createAggregationBuffer(): PowerSums = new PowerSums(lastSum)
+  override val aggBufferAttributes: Seq[AttributeReference] = Vector.fill(sums.width)(AttributeReference("digit", LongType, nullable = false)())
 
-  override def update(sums: PowerSums, row: InternalRow): PowerSums = {
+  override val inputAggBufferAttributes: Seq[AttributeReference] = aggBufferAttributes.map(_.newInstance())
+
+  override def aggBufferSchema: StructType = StructType(aggBufferAttributes.map(digit => StructField(digit.name, LongType, nullable = false)))
+
+  override def initialize(buffer: InternalRow): Unit = (0 until sums.width).foreach(digit => buffer.setLong(mutableAggBufferOffset + digit, 0))
+
+  override def update(buffer: InternalRow, row: InternalRow): Unit = {
     val x = variables.head.eval(row)
     val y = if (x == null) null else if (children.size == 1) 0.0 else variables.last.eval(row)
-    if (y != null) sums.add(x.asInstanceOf[Number].doubleValue, y.asInstanceOf[Number].doubleValue)
-    sums
+    if (y != null) sums.add(buffer, x.asInstanceOf[Number].doubleValue, y.asInstanceOf[Number].doubleValue)
   }
 
-  override def merge(sums: PowerSums, other: PowerSums): PowerSums = {
-    sums.addAll(other)
-    sums
-  }
+  override def merge(buffer: InternalRow, partial: InternalRow): Unit = sums.addAll(buffer, partialSums, partial)
 
-  override def eval(sums: PowerSums): Any = result.eval(InternalRow.fromSeq(fields.map(_.value.apply(sums))))
+  override def eval(buffer: InternalRow): Any = result.eval(InternalRow.fromSeq(fields.map(_.value.apply(sums, buffer))))
 
-  override def serialize(sums: PowerSums): Array[Byte] = sums.toBytes
-
-  override def deserialize(bytes: Array[Byte]): PowerSums = PowerSums.fromBytes(lastSum, bytes)
+  private def sumsAt(start: Int): PowerSums = new PowerSums(start, children.size, fields.map(_.lastSum).max)
 
   override def withNewMutableAggBufferOffset(offset: Int): ExactAggregate = copy(mutableAggBufferOffset = offset)
 

@@ -1,10 +1,11 @@
 package io.evenjoin.spark.plan
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction, TypedImperativeAggregate}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, AggregateFunction}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, UNION, WINDOW}
+import org.apache.spark.sql.types.{ByteType, IntegerType, LongType, ShortType}
 import scala.annotation.tailrec
 
 /**
@@ -17,9 +18,10 @@ import scala.annotation.tailrec
  * {{{
  *   a sum must stay Spark's if it is      because
  *   a stream's                            its state is stored, and each micro-batch is optimized anew
- *   beside first, max_by and the like     an exact sum changes the order in which its operator merges a group's rows
  *   equated with a column                 that may hold a sum that Spark has computed, and has cached or written
  * }}}
+ *
+ * Such a sum is computed once, if [[MarkUses]] finds its uses. Otherwise they get their rows from Spark's own joins.
  */
 object MakeComparedSumsExact extends Rule[LogicalPlan] {
 
@@ -31,6 +33,12 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (LateJoins.mayJoin(plan) && plan.containsAnyPattern(AGGREGATE, WINDOW)) new Query(plan).rewritten else plan
+
+  /** Whether an operator of this plan has a sum that is compared with itself, and yet must stay Spark's. */
+  private[plan] def keepsASum(plan: LogicalPlan): LogicalPlan => Boolean = {
+    val kept = new Query(plan).kept.flatten.toSet
+    node => kept.nonEmpty && node.expressions.exists(_.exists(PartialFunction.cond(_) { case sum: AggregateExpression => kept(sum.resultId) }))
+  }
 
   private final class Query(plan: LogicalPlan) {
     private val lineage = new ColumnLineage(plan)
@@ -45,8 +53,9 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
 
     def rewritten: LogicalPlan = {
       for (use <- uses if use.operator.isStreaming && compared.exists(_(use.id))) CheckStoredSums.tag(use.operator)
-      val (kept, changed) = comparedWithThemselves.map(withPartners).partition(_.exists(mustStay))
-      val (sparks, exact) = (kept.flatten.toSet, changed.flatten.toSet)
+      for (sums <- comparedWithThemselves if kept.exists(_.exists(sums)))
+        TagPickedRows.unlessAlike(uses.filter(use => sums(use.id)).map(_.operator).filterNot(_.isStreaming))
+      val (sparks, exact) = (kept.flatten.toSet, linked.diff(kept).flatten.toSet)
       // A subquery has been optimized alone, without the comparisons that keep its sums Spark's.
       def functionOf(sum: AggregateExpression): AggregateFunction = sum.aggregateFunction match {
         case function: ExactAggregate if sparks(sum.resultId) => function.sparks
@@ -57,6 +66,10 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
         node.transformExpressions { case sum: AggregateExpression => sum.copy(aggregateFunction = functionOf(sum)) }
       }
     }
+
+    lazy val kept: Seq[Set[ExprId]] = linked.filter(_.exists(mustStay))
+
+    private lazy val linked: Seq[Set[ExprId]] = comparedWithThemselves.map(withPartners)
 
     /** For each such sum, its uses. Those of one operator get their rows in one order. */
     private lazy val comparedWithThemselves: Seq[Set[ExprId]] =
@@ -69,16 +82,12 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     }
 
     private lazy val mustStay: Set[ExprId] =
-      uses.filter(use => use.operator.isStreaming || wouldPickOtherRows(use.operator)).map(_.id).toSet ++
-        tests.flatMap(equated).map(_.filterNot(_.foldable).map(value => sumsBehind(Seq(value)))).filter(_.exists(_.isEmpty)).flatten.flatten
+      uses.filter(_.operator.isStreaming).map(_.id).toSet ++ tests.flatMap(equated).filter(_.exists(mayBeStoredSum)).flatMap(sumsBehind)
 
-    /** Beside a function such as `collect_list`, Spark's operator is already the one that an exact sum needs. So is a window's. */
-    private def wouldPickOtherRows(operator: LogicalPlan): Boolean =
-      operator.isInstanceOf[Aggregate] && TagPickedRows.picks(operator) && !operator.expressions.exists(_.exists {
-        case call: AggregateExpression =>
-          !call.isDistinct && call.aggregateFunction.isInstanceOf[TypedImperativeAggregate[_]] && !call.aggregateFunction.isInstanceOf[ExactAggregate]
-        case _ => false
-      })
+    private def mayBeStoredSum(value: Expression): Boolean = value match {
+      case cast: Cast => mayBeStoredSum(cast.child)
+      case _ => !value.foldable && !Seq(ByteType, ShortType, IntegerType, LongType).contains(value.dataType) && sumsBehind(Seq(value)).isEmpty
+    }
 
     private def equated(test: Expression): Seq[Seq[Expression]] = test match {
       case _: EqualTo | _: EqualNullSafe | _: In | _: ArrayContains => Seq(test.children)
@@ -93,7 +102,9 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     private lazy val compared: Seq[Set[ExprId]] = comparisons.map(_.flatten.toSet) ++ groupsOverUnions
 
     private lazy val tests: Seq[Expression] =
-      nodes.flatMap(_.expressions).flatMap(_.collect { case test @ (_: BinaryComparison | _: In | _: InSubquery | _: ArrayContains) => test })
+      nodes.flatMap(_.expressions).flatMap(_.collect {
+        case test @ (_: BinaryComparison | _: In | _: InSubquery | _: ArrayContains | _: UserDefinedExpression) => test
+      })
 
     /** For each comparison, the sums behind each of its columns and subqueries. */
     private lazy val comparisons: Seq[Seq[Set[ExprId]]] =

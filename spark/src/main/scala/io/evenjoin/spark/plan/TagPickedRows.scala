@@ -25,11 +25,15 @@ object TagPickedRows extends Rule[LogicalPlan] with PredicateHelper {
         uses <- TagOrderedFetches.usesAmong(sameTies)
         use <- uses
         if uses.exists(other => !readTheSame(use, other) && !hasOwnFilter(use, other, lineage) && !hasOwnFilter(other, use, lineage))
-        input <- use.children
-      } input.foreach(_.setTagValue(Picked, ()))
+      } tagInputs(use)
     }
     plan
   }
+
+  /** Does the same for the uses of a sum that depends on the order of its rows, unless all are the very same plan. */
+  private[plan] def unlessAlike(uses: Seq[LogicalPlan]): Unit = if (!uses.forall(TagSharedSides.isSame(_, uses.head))) uses.foreach(tagInputs)
+
+  private def tagInputs(use: LogicalPlan): Unit = use.children.foreach(_.foreach(_.setTagValue(Picked, ())))
 
   /** It looks at the sides too, since several rules make a join anew. */
   def isTagged(join: Join): Boolean = (join +: join.children).exists(hasTag)

@@ -171,7 +171,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
   private def repeats(node: LogicalPlan): Boolean = node match {
     // Spark sorts the rows before it deals them out in turn. Another engine may not.
     case _: Repartition => !OtherExtensions.areInActiveSession
-    case _: Project | _: Filter | _: Join | _: Union | _: Expand | _: Generate | _: Sort | _: RepartitionOperation => true
+    case _: Project | _: Filter | _: Join | _: Union | _: Expand | _: Generate | _: Sort | _: RepartitionOperation | _: ComputedOnce => true
     case _: Range | _: LocalRelation | _: OneRowRelation | _: HiveTableRelation | _: SubqueryAlias | _: View => true
     // Two executors may each compute a partition that is not yet cached, and each keeps its own.
     case cached: InMemoryRelation => !mayDiffer(CachedPlans.of(cached))

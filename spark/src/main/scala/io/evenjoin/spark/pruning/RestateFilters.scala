@@ -15,8 +15,10 @@ import org.apache.spark.sql.sources.CatalystScan
  * too, since one may fill a cache, a checkpoint or an RDD that a join reads later.
  *
  * Spark derives further filters after this rule. So every condition is restated, and not only those on a table.
+ *
+ * @param isHeldUp whether a condition has yet to move down. It waits, since a column may turn into a computation that needs its guard.
  */
-object RestateFilters extends Rule[LogicalPlan] {
+final class RestateFilters(isHeldUp: LogicalPlan => Boolean) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = withHiddenLists(plan).transformUp {
     case filter: Filter => filter.mapExpressions(condition => SafeFilters.withNullTests(condition, restate(condition, filter)))
     case join: Join => join.mapExpressions(restate(_, join))
@@ -50,7 +52,7 @@ object RestateFilters extends Rule[LogicalPlan] {
       Seq(list).collect { case project: Project => hiddenBy(project.child) }.flatten
 
   private def restate(condition: Expression, node: LogicalPlan): Expression =
-    SafeFilters.restate(condition, mayHaveStatistics(_, node), coversNaN = false)
+    if (isHeldUp(node)) condition else SafeFilters.restate(condition, mayHaveStatistics(_, node), coversNaN = false)
 
   /** A column that is not a table's own may be another name for any column below it. */
   private def mayHaveStatistics(column: Attribute, node: LogicalPlan): Boolean = {

@@ -1,6 +1,6 @@
 package io.evenjoin.spark.rerun
 
-import io.evenjoin.spark.plan.OtherExtensions
+import io.evenjoin.spark.plan.{ComputedOnce, OtherExtensions}
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -17,7 +17,7 @@ private[spark] object NewPlan {
   /** Other extensions' columnar rules are left out, since evenjoin's write and its checks know only Spark's operators. */
   def of(spark: SparkSession, query: LogicalPlan): SparkPlan =
     if (OtherExtensions.areIn(spark)) new WithoutOtherExtensions(spark, query).executedPlan
-    else ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, query))
+    else ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, ComputedOnce.anewIn(query)))
 
   /** With adaptive execution, where the session uses it and has no other extension's columnar rules. */
   def adaptive(spark: SparkSession, query: LogicalPlan): SparkPlan =
@@ -25,7 +25,7 @@ private[spark] object NewPlan {
 
   private class Optimized(spark: SparkSession, query: LogicalPlan) extends QueryExecution(spark, query, mode = CommandExecutionMode.SKIP) {
     override lazy val analyzed: LogicalPlan = query
-    override lazy val optimizedPlan: LogicalPlan = query
+    override lazy val optimizedPlan: LogicalPlan = ComputedOnce.anewIn(query)
   }
 
   private final class WithoutOtherExtensions(spark: SparkSession, query: LogicalPlan) extends Optimized(spark, query) {

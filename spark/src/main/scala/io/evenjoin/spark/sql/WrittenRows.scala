@@ -4,7 +4,7 @@ import io.evenjoin.spark.aggregate.AggregateBeforeJoin
 import io.evenjoin.spark.asof.PartialFirstRows
 import io.evenjoin.spark.plan.Fallback
 import io.evenjoin.spark.plan.FallbackCode.OPERATOR
-import io.evenjoin.spark.plan.{JoinPolicy, UnbuiltScans, WholeStatements}
+import io.evenjoin.spark.plan.{ComputedOnce, JoinPolicy, UnbuiltScans, WholeStatements}
 import io.evenjoin.spark.rerun.RecordWrittenShuffles
 import io.evenjoin.storage.parquet.FileOptions
 import org.apache.spark.rdd.RDD
@@ -76,7 +76,7 @@ private[sql] object WrittenRows {
     case _: Aggregate | _: Expand | _: Window | _: WindowGroupLimit | _: PartialFirstRows => true
     case _: Sort | _: Repartition | _: RepartitionByExpression | _: RebalancePartitions => true
     case _: GlobalLimit | _: LocalLimit | _: Offset => true
-    case _: Join | _: Union | _: WithCTE | _: CTERelationDef => true
+    case _: Join | _: Union | _: WithCTE | _: CTERelationDef | _: ComputedOnce => true
     case leaf: LeafNode => !leaf.isStreaming
     case _ => AggregateBeforeJoin.hasMade(node)
   }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.statement
 
+import io.evenjoin.spark.plan.ComputedOnce
 import io.evenjoin.spark.rows.{JavaSerialized, NullOnError}
 import io.evenjoin.spark.scan.{PinnedScans, ScannedFiles}
 import io.evenjoin.spark.shim.PythonFunctions
@@ -134,7 +135,7 @@ private[spark] final class StatementDigest(
         all(code, udf.dataType, udf.children)
       case udf: PythonUDF => all(PythonFunctions.pickled(udf), udf.evalType, udf.dataType, udf.children)
       case guarded: NullOnError => all(guarded.nodeName, guarded.child, guarded.errors.nonEmpty)
-      case _: JoinHint =>
+      case _: JoinHint | _: ComputedOnce.Result =>
       case leaf: LeafNode => addSource(leaf)
       case metadata: Metadata => text(metadata.json)
       case kind: Class[_] if isKnown(kind) => text(kind.getName)

@@ -8,7 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,8 +22,16 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RulesFuzzTest {
     private static final int CASES = 8;
-    private static final List<String> REWRITES =
-            List.of("greatest(", "exact_", "fixed_point_sums", "EvenJoinAggregate");
+    private static final List<String> REWRITES = List.of(
+            "greatest(",
+            "exact_",
+            "ComputedOnce",
+            "EvenJoinAggregate",
+            "ChecksumRows",
+            "CheckCachedBlocks",
+            "InMemoryTableScan",
+            "ExistingRDD",
+            "as of");
 
     private final Set<String> reached = ConcurrentHashMap.newKeySet();
 
@@ -54,9 +66,22 @@ class RulesFuzzTest {
                 FROM (SELECT id, pmod(hash(id, %dL), 12) h FROM range(0, 900, 1, 1))""".formatted(dice.pick(3, 40, 300), dice.number());
         sessions.table("t", rows);
         sessions.table("u", "SELECT g, x y FROM (%s)".formatted(rows));
+        declareOtherSource(sessions, dice);
+        if (dice.oneIn(4)) {
+            sessions.set(Setting.RUN_ID.key(), "run" + dice.seed());
+        }
 
         for (String query : List.of(
-                guarded(dice), guarded(dice), guarded(dice), comparedSums(dice), comparedSums(dice), overJoin(dice))) {
+                guarded(dice),
+                guarded(dice),
+                guarded(dice),
+                comparedSums(dice),
+                comparedSums(dice),
+                overJoin(dice),
+                usedTwice(dice),
+                usedTwice(dice),
+                movedJoin(dice),
+                latest(dice))) {
             Outcome stock = sessions.ofStock(query);
             Outcome ours = sessions.ofOurs(query, dice.oneIn(4));
             REWRITES.stream().filter(sessions.plan()::contains).forEach(reached::add);
@@ -67,6 +92,74 @@ class RulesFuzzTest {
         String stream = stream(dice);
         sessions.set("spark.sql.shuffle.partitions", "1");
         assertSame(stream, sessions.ofStream("t", stream, false), sessions.ofStream("t", stream, true));
+    }
+
+    /** The view v has t's rows, from a cache, a checkpoint, a persisted RDD or a glob. */
+    private static void declareOtherSource(Sessions sessions, Dice dice) {
+        sessions.view("v", spark -> {
+            Dataset<Row> rows = spark.table("t").where("id >= 0");
+            return switch (Math.floorMod(dice.seed(), 4)) {
+                // Sessions share their caches, so each gets a query of its own.
+                case 0 -> rows.where("id > " + -System.identityHashCode(spark)).persist(StorageLevel.DISK_ONLY());
+                case 1 -> rows.localCheckpoint(false);
+                case 2 ->
+                    spark.createDataFrame(
+                            rows.javaRDD().persist(StorageLevel.DISK_ONLY()).repartition(1), rows.schema());
+                default -> spark.read().parquet(rows.inputFiles()[0].replaceFirst("part-.*", "part-*"));
+            };
+        });
+    }
+
+    /** Each use has its own columns and filter. */
+    private static String usedTwice(Dice dice) {
+        String picked = dice.pick(
+                "SELECT g, first(id) f, max(x) x, sum(n) n FROM v GROUP BY g",
+                "SELECT g, max_by(id, id) f, sum(y) x, count(*) n FROM v JOIN u USING (g) WHERE id < 99 GROUP BY g",
+                "SELECT g, id f, x, n FROM (SELECT *, row_number() OVER (PARTITION BY g ORDER BY n) r FROM v) WHERE r = 1",
+                "SELECT g, lag(id) OVER (PARTITION BY g ORDER BY id) f, x, row_number() OVER (ORDER BY id) n FROM v WHERE id < 99",
+                "SELECT g, id f, x, n FROM v ORDER BY n, id LIMIT 50",
+                "SELECT n g, last(id) f, 6 / n x, n FROM v GROUP BY n");
+        Supplier<String> use = () -> "(SELECT * FROM c WHERE %s)"
+                .formatted(dice.pick(
+                        "true",
+                        "g = 1",
+                        "n > 0",
+                        "g % 2 = 1 AND x > 1",
+                        "g < 9 OR f > 20",
+                        "n > 0 AND 6 / n > 1",
+                        "false"));
+        String query = dice.pick(
+                "SELECT a.g, a.x, b.n FROM %s a JOIN %s b USING (f)",
+                "SELECT a.f, b.x FROM %s a FULL JOIN %s b USING (g)",
+                "SELECT g FROM %s a LEFT JOIN %s b USING (g)",
+                "SELECT x FROM %s WHERE g = 2 OR f IN (SELECT f FROM %s)",
+                "SELECT x FROM %s a WHERE NOT EXISTS (SELECT 1 FROM %s b WHERE a.f = b.f + 1)",
+                "SELECT f, (SELECT count(*) FROM %s b WHERE a.f = b.f) same FROM %s a",
+                "SELECT y FROM u JOIN %s USING (g) WHERE f = (SELECT max(f) FROM %s JOIN u USING (g))",
+                "SELECT g, f FROM %s EXCEPT SELECT g, f FROM %s");
+        return "WITH c AS (%s) %s".formatted(picked, query.formatted(use.get(), use.get()));
+    }
+
+    /** Spark moves this join under its left side's last operator. */
+    private static String movedJoin(Dice dice) {
+        return "SELECT * FROM (%s) l %s JOIN (SELECT * FROM u WHERE y > 5) r USING (g)"
+                .formatted(
+                        dice.pick(
+                                "SELECT DISTINCT g, n FROM v",
+                                "SELECT g, max(at) at FROM v GROUP BY g",
+                                "SELECT g, at FROM v UNION ALL SELECT g, at FROM t",
+                                "SELECT g, rank() OVER (PARTITION BY g ORDER BY n) r FROM v"),
+                        dice.pick("SEMI", "ANTI"));
+    }
+
+    /** An as-of join, as it is written without a keyword. */
+    private static String latest(Dice dice) {
+        String join = "(SELECT * FROM v WHERE id % 9 = 0) a " + dice.pick("", "LEFT")
+                + " JOIN t b ON a.g = b.g AND b.at < a.at";
+        return dice.pick(
+                        "SELECT a.id, max_by(b.x, b.at) x FROM %s GROUP BY a.id",
+                        "SELECT id, x FROM (SELECT a.id, b.x, row_number() OVER (PARTITION BY a.id ORDER BY b.at DESC) r FROM %s) WHERE r = 1")
+                .formatted(join);
     }
 
     private static void assertSame(String query, Outcome stock, Outcome ours) {

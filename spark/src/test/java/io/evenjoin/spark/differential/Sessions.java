@@ -3,12 +3,15 @@ package io.evenjoin.spark.differential;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.UnfinishedWrite;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.suites.Suites;
+import io.evenjoin.spark.write.CommittedJoin;
+import io.evenjoin.spark.write.WriteRequest;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -118,6 +121,33 @@ final class Sessions {
         String path = files.toString();
         stock.read().parquet(path).createOrReplaceTempView(name);
         ours.read().schema(stock.table(name).schema()).parquet(path).createOrReplaceTempView(name);
+    }
+
+    /**
+     * Gives the table three copies of each row of the kind 'n', by a join. The extension reads its committed result through
+     * {@code format("evenjoin")}, and the stock session a copy of its own.
+     *
+     * @return whether the result has a packed product
+     */
+    boolean replaceByResult(String name, boolean packed) {
+        String join = "SELECT %s FROM %s l JOIN VALUES 'n', 'n', 'n', 'x' r(kind) ON l.kind = r.kind"
+                .formatted(String.join(", ", stock.table(name).columns()).replace("kind", "r.kind"), name);
+        Path result = newPath();
+        SparkSession writer = ourParent.newSession();
+        writer.conf().set(Setting.MIN_PACKED_PAIRS.key(), 1);
+        writer.conf().set(Setting.MIN_TASK_ROWS.key(), 4);
+        writer.read().parquet(stock.table(name).inputFiles()).createOrReplaceTempView(name);
+        Map<String, String> options = packed ? Map.of(WriteRequest.PACKED, "true") : Map.of();
+        CommittedJoin.run(
+                writer.sql(join), new WriteRequest(result.toString(), false, "l", "r", options), JoinProgress.NONE);
+        table(name, join);
+        ours.read().format("evenjoin").load(result.toString()).createOrReplaceTempView(name);
+        return Stream.of(result.toFile().list()).anyMatch(file -> file.startsWith("_left-"));
+    }
+
+    /** Makes a view in each session. */
+    void view(String name, Function<SparkSession, Dataset<Row>> rows) {
+        List.of(stock, ours).forEach(session -> rows.apply(session).createOrReplaceTempView(name));
     }
 
     Dataset<Row> planned(String query) {

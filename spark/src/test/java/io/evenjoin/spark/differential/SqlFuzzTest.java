@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SqlFuzzTest {
     private static final int CASES = 22;
+    private static final int CASES_OVER_RESULTS = 1;
     private static final Map<String, Object> WAVES_OF_TINY_TASKS = Map.of(
             Setting.EVEN_WAVES.key(),
             true,
@@ -43,6 +44,7 @@ class SqlFuzzTest {
     private static final String LOST_IN_READER = "Spark's own rows change with Parquet's filters";
 
     private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+    private boolean overResults;
 
     @TempDir
     Path folder;
@@ -69,6 +71,22 @@ class SqlFuzzTest {
         }
     }
 
+    /** A saved case lacks the step that makes the results. */
+    @Test
+    void alsoOverOrdinaryAndPackedResults() {
+        SparkSession context = Sessions.start();
+        try {
+            overResults = true;
+            Dice.check(CASES_OVER_RESULTS, Sessions.THREADS, this::runCase);
+        } finally {
+            System.out.println("Queries over results: " + new TreeMap<>(counts));
+            context.stop();
+        }
+        if (Dice.runsAllCases()) {
+            assertThat(counts).containsKeys("packed", "flat");
+        }
+    }
+
     private void runCase(Dice dice) {
         Sessions sessions = new Sessions(folder);
         List<String> tables = new ArrayList<>();
@@ -78,6 +96,9 @@ class SqlFuzzTest {
         for (int number = 0; number < 2; number++) {
             String query = RandomTable.query(dice, 100 + number);
             sessions.table("t" + number, query);
+            if (overResults) {
+                count(sessions.replaceByResult("t" + number, (dice.seed() + number) % 3 > 0) ? "packed" : "flat");
+            }
             tables.add("table t" + number + "\n" + query);
         }
         assertAll(IntStream.range(0, QUERIES_PER_CASE + STATEMENTS_PER_CASE + REWRITES_PER_CASE)
@@ -122,6 +143,9 @@ class SqlFuzzTest {
                 ? isRewrite ? queries.rewrittenStatement() : queries.statement()
                 : unusual ? queries.unusual() : written ? queries.selection() : queries.any();
         String query = Fallible.RAISING.spell(marked);
+        if (overResults && query.contains("input_file_")) {
+            return; // A packed row comes from two files.
+        }
         Outcome stock = sessions.ofStock(query);
         Outcome ours = unusual && !written && dice.oneIn(2)
                 ? sessions.ofOurs(query, rows -> rows.javaRDD().collect())

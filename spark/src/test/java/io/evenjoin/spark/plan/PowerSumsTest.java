@@ -2,16 +2,12 @@ package io.evenjoin.spark.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.apache.spark.sql.catalyst.expressions.UnsafeArrayData;
-import org.apache.spark.sql.catalyst.util.GenericArrayData;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.junit.jupiter.api.Test;
 
 class PowerSumsTest {
@@ -22,7 +18,7 @@ class PowerSumsTest {
     @Test
     void aSumAndAMeanAreRoundedOnce() {
         for (int trial = 0; trial < 1000; trial++) {
-            PowerSums sums = new PowerSums(0);
+            Sums sums = new Sums(0);
             BigDecimal exact = BigDecimal.ZERO;
             int count = 1 + random.nextInt(9);
             int least = trial % 4 == 0 ? -1130 : random.nextInt(-1100, 900);
@@ -43,7 +39,7 @@ class PowerSumsTest {
         for (int trial = 0; trial < 50_000; trial++) {
             double one = Double.longBitsToDouble(random.nextLong());
             double other = Math.scalb(random.nextGaussian(), Math.getExponent(one) - random.nextInt(56));
-            PowerSums sums = new PowerSums(0);
+            Sums sums = new Sums(0);
             sums.add(one, 0);
             sums.add(other, 0);
 
@@ -53,27 +49,48 @@ class PowerSumsTest {
 
     /** The widest ranges of exponents also give zeros and infinities. */
     @Test
-    void partialResultsInFixedPointLoseNothing() throws IOException {
+    void partialResultsAddUpToTheSameDigits() {
         for (int trial = 0; trial < 500; trial++) {
             int exponents = 1 + random.nextInt(trial % 2 == 0 ? 100 : 2200);
-            PowerSums whole = new PowerSums(LAST_SUM);
-            Map<List<Double>, Partial> partials = new HashMap<>();
+            Sums whole = new Sums(LAST_SUM);
+            Sums[] partials = {new Sums(LAST_SUM), new Sums(LAST_SUM), new Sums(LAST_SUM)};
             for (int row = random.nextInt(30); row >= 0; row--) {
                 double x = draw(exponents);
                 double y = draw(exponents);
                 whole.add(x, y);
-                partials.computeIfAbsent(List.of(FixedPointSum.unit(x), FixedPointSum.unit(y)), units -> new Partial())
-                        .add(x, y);
+                partials[random.nextInt(3)].add(x, y);
             }
 
-            PowerSums merged = new PowerSums(LAST_SUM);
-            for (var partial : partials.entrySet()) {
-                merged.addAll(PowerSums.fromBytes(LAST_SUM, partial.getValue().toBytes(partial.getKey())));
+            Sums merged = new Sums(LAST_SUM);
+            for (Sums partial : partials) {
+                merged.layout.addAll(merged.row, partial.layout, partial.row);
             }
 
-            for (String name : PowerSums.FIELDS.keySet()) {
-                assertThat(field(merged, name)).as(name).isEqualTo(field(whole, name));
+            assertThat(merged.row).isEqualTo(whole.row);
+        }
+    }
+
+    @Test
+    void sumsOfProductsAreExactOverTheWholeRange() {
+        double[] ends = {Double.MAX_VALUE, -Double.MAX_VALUE, Double.MIN_VALUE, -Double.MIN_NORMAL, -0.0};
+        for (int trial = 0; trial < 400; trial++) {
+            FixedPointSum sum = new FixedPointSum(0, 1 + trial % 4);
+            InternalRow row = zeros(sum.end());
+            int power = random.nextInt(sum.degree() + 1);
+            BigDecimal exact = BigDecimal.ZERO;
+            for (int term = 0; term < 6; term++) {
+                double x = random.nextBoolean() ? ends[random.nextInt(ends.length)] : draw(2000);
+                double y = random.nextBoolean() ? ends[random.nextInt(ends.length)] : draw(2000);
+                sum.add(row, x, power, y);
+                exact = exact.add(new BigDecimal(x).pow(power).multiply(new BigDecimal(y).pow(sum.degree() - power)));
             }
+            for (int doubling = 0; doubling < 60; doubling++) {
+                sum.addAll(row, sum, row.copy());
+            }
+
+            Dyadic found = sum.value(row);
+            assertThat(new BigDecimal(found.digits().shiftLeft(found.exponent() + 5000)))
+                    .isEqualByComparingTo(exact.multiply(BigDecimal.valueOf(2).pow(5060)));
         }
     }
 
@@ -82,7 +99,7 @@ class PowerSumsTest {
         for (int exponent = -60; exponent < 60; exponent++) {
             double low = Math.scalb(1 + random.nextDouble(), exponent) * (exponent % 2 == 0 ? 1 : -1);
             double step = Math.ulp(low);
-            PowerSums sums = new PowerSums(LAST_SUM);
+            Sums sums = new Sums(LAST_SUM);
             Stream.of(low, low, low + 3 * step).forEach(x -> sums.add(x, 0));
 
             assertThat(Stream.of("m2", "m3", "m4").map(name -> field(sums, name)))
@@ -90,39 +107,32 @@ class PowerSumsTest {
         }
     }
 
-    /** Some have the greatest digits that their unit allows. */
+    /** Some have only ones for bits. */
     private double draw(int exponents) {
         return random.nextInt(4) == 0
                 ? Math.copySign(Math.nextDown(0x1p46), random.nextGaussian())
                 : Math.scalb(random.nextGaussian(), random.nextInt(exponents) - exponents / 2);
     }
 
-    private static Object field(PowerSums sums, String name) {
-        return PowerSums.FIELDS.get(name).value().apply(sums);
+    private static Object field(Sums sums, String name) {
+        return PowerSums.FIELDS.get(name).value().apply(sums.layout, sums.row);
     }
 
-    private static final class Partial {
-        private final List<FixedPointSum> sums = PowerSums.PRODUCTS.stream()
-                .map(product -> new FixedPointSum(FixedPointSum.width(product.length())))
-                .toList();
-        private long count;
+    private static InternalRow zeros(int width) {
+        return new GenericInternalRow(Stream.generate(() -> 0L).limit(width).toArray());
+    }
 
-        void add(double x, double y) {
-            count++;
-            for (int i = 0; i <= LAST_SUM; i++) {
-                String factors = PowerSums.PRODUCTS.get(i);
-                FixedPointSum sum = sums.get(i);
-                sum.setTerm(factors.startsWith("x") ? x : y);
-                factors.chars().skip(1).forEach(factor -> sum.multiplyTerm(factor == 'x' ? x : y));
-                sum.addTerm();
-            }
+    private static final class Sums {
+        final PowerSums layout;
+        final InternalRow row;
+
+        Sums(int lastSum) {
+            layout = new PowerSums(1, 2, lastSum);
+            row = zeros(1 + layout.width());
         }
 
-        byte[] toBytes(List<Double> units) throws IOException {
-            Object[] states = sums.stream()
-                    .map(sum -> UnsafeArrayData.fromPrimitiveArray(sum.state))
-                    .toArray();
-            return PowerSums.ofFixedPoint(count, units.get(0), units.get(1), new GenericArrayData(states));
+        void add(double x, double y) {
+            layout.add(row, x, y);
         }
     }
 }

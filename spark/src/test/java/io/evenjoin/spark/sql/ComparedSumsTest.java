@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,8 +119,8 @@ class ComparedSumsTest {
 
         assertThat(both.collectAsList()).hasToString("[[11.0,1.25]]");
         assertThat(both.queryExecution().executedPlan().toString().split("Initial Plan", -1)[0])
-                .contains("exact_sum", "partial_fixed_point_sums")
-                .doesNotContain("partial_exact_sum", "SortAggregate");
+                .contains("partial_exact_sum")
+                .doesNotContain("ObjectHashAggregate", "SortAggregate");
     }
 
     @ParameterizedTest
@@ -194,25 +194,45 @@ class ComparedSumsTest {
         assertThat(TestSessions.sorted(spark.sql(alone))).isEqualTo(sessions.sparksRows(alone));
     }
 
-    /** Spark's operator for it is already the one that an exact sum needs. */
-    @Test
-    void noGroupIsLostBesideAList() {
-        String query =
-                "WITH c AS (SELECT k, sum(y) s, collect_list(y) f FROM t GROUP BY k) SELECT c.f FROM c JOIN c d USING (k, s)";
+    /** The two uses are written apart, so that nothing shares their work. */
+    @ParameterizedTest
+    @ValueSource(strings = {"collect_list(y)", "first(y)", "max_by(x, y)", "any_value(string(y))"})
+    void noGroupIsLostBesideAFunctionThatPicksRows(String function) {
+        String query = """
+                SELECT f FROM (SELECT k, sum(y) s, %s f FROM t GROUP BY k)
+                JOIN (SELECT k, sum(y) s FROM t GROUP BY k) USING (k, s)""".formatted(function);
 
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
-    @Test
-    @KnownBug("K10")
-    void noGroupIsLostBesideAFunctionThatPicksRows() {
-        String query =
-                "WITH c AS (SELECT k, sum(y) s, first(y) f FROM t GROUP BY k) SELECT c.f FROM c JOIN c d USING (k, s)";
+    @ParameterizedTest
+    @ValueSource(strings = {"a.other = b.other AND a.other <> k", "same(a.other, b.other)"})
+    void norBesideATestAgainstAnIntegerOrInsideAUdf(String condition) {
+        spark.udf().register("same", (Double one, Double other) -> one.equals(other), DataTypes.BooleanType);
 
-        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+        assertThat(spark.sql("SELECT a.s FROM sums a JOIN sums b USING (k) WHERE " + condition)
+                        .collectAsList())
+                .hasSize(GROUPS);
     }
 
-    /** The first has a value in another unit, and the second more groups than an object aggregate holds. */
+    /** The last sum stays Spark's, since e might be a stored total. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            max_by(a, b)      | true
+            first(text)       | true
+            max_by(cos(a), b) | s <> e
+            """)
+    void theTopGroupOverAHotKeyIsFound(String beside, String condition) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        String query = """
+                SELECT * FROM (SELECT day, %s e, sum(sin(a)) s FROM l JOIN r USING (k) GROUP BY day)
+                WHERE s = (SELECT max(s) FROM (SELECT sum(sin(a)) s FROM l JOIN r USING (k) GROUP BY day)) AND %s""";
+
+        assertThat(spark.sql(query.formatted(beside, condition)).collectAsList())
+                .hasSize(1);
+    }
+
+    /** The first has values that lie far apart, and the second more groups than an object aggregate holds. */
     @ParameterizedTest
     @ValueSource(strings = {"0 k, if(id = 1, 1e-9, 5D) x", "id % 300 k, double(id % 7) x"})
     void functionsBesideASumGetTheirRowsInSparksOrder(String columns) {

@@ -1,7 +1,6 @@
 package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.explain;
-import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.spark.SparkLine;
@@ -17,9 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The view {@code picked} takes one of several rows that tie. Its two uses must agree wherever they do without evenjoin. */
+/** The view {@code picked} takes one of several rows that tie. Its two uses must agree. */
 class PickedRowsTest {
-    /** Only one use reads e, so Spark computes them apart. */
+    /** Only one use reads e, so stock Spark computes them apart. */
     private static final String BOTH_USES = "SELECT x.d, y.d d2, x.e FROM picked x FULL JOIN picked y ON x.g <=> y.g";
 
     @AutoClose
@@ -83,10 +82,9 @@ class PickedRowsTest {
 
     @Test
     void aFilterOfTheGroupsDoesNotHideASecondUse() {
-        spark.sql("SELECT s.k, first(a) FROM shuffled s JOIN r ON s.k = b GROUP BY 1")
-                .createOrReplaceTempView("picked");
+        String picked = "SELECT s.k, first(a) FROM shuffled s JOIN r ON s.k = b %s GROUP BY 1";
 
-        assertThat(explain(spark, "SELECT * FROM picked UNION ALL SELECT * FROM picked WHERE k < 99"))
+        assertThat(explain(spark, picked.formatted("") + " UNION ALL " + picked.formatted("WHERE s.k < 99")))
                 .doesNotContain("EvenJoin INNER");
     }
 
@@ -102,10 +100,10 @@ class PickedRowsTest {
 
     /** Spark deals whole rows out by their content, so the use that reads one more column gets other partitions. */
     @Test
-    void whereSparksOwnUsesDifferOursDifferInTheSameRows() {
+    void theUsesAgreeWhereSparksOwnDiffer() {
         spark.sql("SELECT k g, first(a) d, max(text) e FROM (SELECT /*+ REPARTITION(3) */ * FROM l) GROUP BY k")
                 .createOrReplaceTempView("picked");
-        assertSparksOwnDisagreement();
+        assertOnlySparksOwnDisagree();
     }
 
     /** Only the use with a set spills, since its aggregate sorts its rows once it has 128 groups. */
@@ -113,7 +111,7 @@ class PickedRowsTest {
     void alsoIfSparkSpillsOnlyOne() {
         spark.sql("SELECT a % 300 g, first(a) d, size(collect_set(text)) e FROM l GROUP BY 1")
                 .createOrReplaceTempView("picked");
-        assertSparksOwnDisagreement();
+        assertOnlySparksOwnDisagree();
     }
 
     private long disagreements() {
@@ -122,12 +120,11 @@ class PickedRowsTest {
                 .count();
     }
 
-    private void assertSparksOwnDisagreement() {
+    private void assertOnlySparksOwnDisagree() {
         assertThat(explain(spark, BOTH_USES)).contains("EvenJoin FULL");
-        var ours = sorted(spark.sql(BOTH_USES));
+        assertThat(disagreements()).isZero();
         spark.conf().set(Setting.MODE.key(), "never");
 
         assertThat(disagreements()).as("between Spark's own uses").isPositive();
-        assertThat(ours).isEqualTo(sorted(spark.sql(BOTH_USES)));
     }
 }

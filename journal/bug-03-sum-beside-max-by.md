@@ -1,0 +1,17 @@
+# A sum beside `max_by` no longer equalled itself
+
+**How it showed.** `WHERE s = (SELECT max(s) FROM totals)` gave no row if `max_by` or `any_value` stood beside the sum, or with `AND s <> e` for an integer e. Version 0.3.0 gave the row. Over a hot key, stock Spark did too.
+
+**Cause.** [Narrowing the exact sums](narrow-exact-sums.md) had left these sums to Spark. `AggregateBeforeJoin` then split the use without the `max_by`, which added in another order.
+
+**Fix.** The reason for the exception is gone. An exact sum's state is now 38 longs that cover every double, so Spark gives it the operator that its own sum gets, and a `first` beside it sees Spark's order.
+That deletes `AddInFixedPoint`, `FixedPointSums` and the serialized form. An integer is no longer taken for a stored total, and a UDF counts as a comparison of its arguments.
+A sum that must still be Spark's is [computed once](computed-once.md). If its uses are not the same plan, the joins under them stay Spark's and are not split.
+
+Digits with signs of their own would save carries, but would depend on the order of the terms, and so change a shuffle's checksum in a rerun.
+
+**Test.** In `ComparedSumsTest`: `noGroupIsLostBesideAFunctionThatPicksRows` and the two after it.
+
+**Cost.** Spark generates no code for such an aggregate, and its wider state spills sooner.
+
+**Found by** an independent test of the narrowed exact sums.

@@ -1,0 +1,130 @@
+package io.evenjoin.spark.plan
+
+import io.evenjoin.spark.rows.{Expressions, Infallible}
+import io.evenjoin.spark.shim.FixedPointRules
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.dsl.plans.DslLogicalPlan
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.{CollapseProject, ColumnPruning, RemoveNoopOperators}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.CTE
+
+/**
+ * Gives the uses that [[MarkUses]] has found one result, with the columns and rows that any of them needs.
+ *
+ * {{{
+ *   a.k, a.x WHERE k = 1     b.y WHERE k = 2           a.k, a.x WHERE k = 1     b.y WHERE k = 2
+ *            |                      |                           |                      |
+ *           Use                    Use           -->            +---- ComputedOnce ----+
+ *            |                      |                                      |
+ *        operator               operator                operator: k, x, y WHERE k = 1 OR k = 2
+ * }}}
+ *
+ * Spark optimizes a subquery to its end before the main query, when the other uses' needs are unknown. So a subquery with a
+ * use is parked before its scans are built, and the main query has it optimized again.
+ */
+final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with PredicateHelper with ConstraintHelper {
+  import ComputeOnce._
+
+  override def apply(plan: LogicalPlan): LogicalPlan = plan match {
+    case Subquery(Use(WholePlan, whole), _) => plan.withNewChildren(Seq(Parked(whole)))
+    case _ if !hasUses(plan) => plan
+    // The optimizer prunes a common table to what its visible readers need.
+    case _: Subquery if plan.containsPattern(CTE) =>
+      plan.mapChildren(query => optimizedUpToHere(unparked(query).transformUpWithSubqueries { case use: Use => use.child }))
+    // Spark must see its aggregate, to make a join of it.
+    case Subquery(_, true) => plan.transformDown { case use: Use => Parked(use) }
+    case _: Subquery => plan.mapChildren(Parked)
+    case _ => apply(optimizedUpToHere(withoutOutermostUses(unparked(plan))))
+  }
+
+  /** What an outer operator needs of an inner one shows only once the outer one has been narrowed. */
+  private def withoutOutermostUses(plan: LogicalPlan): LogicalPlan = {
+    val needs = needsIn(plan)
+    val inner = needs.flatMap(need => needsIn(need.use.child)).map(_.use.operator).toSet
+    val replacements = needs.groupBy(_.use.operator).collect { case (operator, all) if !inner(operator) => operator -> replacement(all) }
+    plan.transformUpWithSubqueries { case Filter(condition, use: Use) => Filter(withoutImpliedNullTests(condition), use) }
+      .transformUpWithSubqueries { case Use(operator, rows) if replacements.contains(operator) => replacements(operator)(rows) }
+  }
+
+  /** Spark puts them first, when it has pushed a filter as far as it can. Pushed further, they would compute a value ahead of its guard. */
+  private def withoutImpliedNullTests(condition: Expression): Expression = {
+    val tests = splitConjunctivePredicates(condition)
+    val implied = constructIsNotNullConstraints(ExpressionSet(tests.filterNot(_.isInstanceOf[IsNotNull])), Nil)
+    tests.filterNot(implied.contains).reduce(And(_, _))
+  }
+
+  private def replacement(needs: Seq[Need]): LogicalPlan => LogicalPlan = {
+    val first = needs.head.use.child
+    val columns = (needs.flatMap(_.columns) ++ ordinals(first, AttributeSet(orderOf(first)))).distinct.sorted
+    val pruned = FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(first.output), first))
+    val filters = needs.map(need => ExpressionSet(need.filtersOn(first)))
+    val hasFurtherRows = filters.exists(own => own != filters.head || !own.forall(Infallible(_)))
+    val result = new ComputedOnce.Result
+    if (needs.size == 1 || !pruned.exists(TagSharedSides.dependsOnOrder) || (hasFurtherRows && mayFail(pruned))) identity
+    else { rows =>
+      val shared = ComputedOnce.of(result, Project(columns.map(rows.output), Filter(anyOf(needs, rows), rows)))
+      if (orderOf(rows).isEmpty || !AttributeSet(orderOf(rows)).subsetOf(shared.outputSet)) shared else shared.sortBy(orderOf(rows): _*)
+    }
+  }
+
+  /** Users count on a window's order in a later `collect_list`. Spark drops our sort where no order matters, as under a join. */
+  private def orderOf(rows: LogicalPlan): Seq[SortOrder] = rows match {
+    case window: Window => window.partitionSpec.map(SortOrder(_, Ascending)) ++ window.orderSpec
+    case Project(_, child) => orderOf(child).takeWhile(_.references.subsetOf(rows.outputSet))
+    case _ => Nil
+  }
+
+  /** It also says what follows for each column alone, since Spark moves only whole conjuncts through an aggregate or a window. */
+  private def anyOf(needs: Seq[Need], rows: LogicalPlan): Expression = {
+    val any = needs.map(_.filtersOn(rows).filter(Infallible(_)).foldLeft[Expression](Literal.TrueLiteral)(And(_, _))).reduce(Or(_, _))
+    any.references.toSeq.flatMap(column => extractPredicatesWithinOutputSet(any, AttributeSet(column))).foldLeft(any)(And(_, _))
+  }
+
+  private def mayFail(rows: LogicalPlan): Boolean =
+    rows.exists(_.expressions.exists(each => Infallible.refusesValues(each) || Expressions.callsUdf(each)))
+
+  private def needsIn(plan: LogicalPlan): Seq[Need] = {
+    def under(node: LogicalPlan, read: AttributeSet, filters: Seq[Expression]): Seq[Need] = node.subqueries.flatMap(needsIn) ++ (node match {
+      case use: Use => Need(use, ordinals(use, read), filters) +: needsIn(use.child)
+      case Project(_, child) => under(child, node.references, Nil)
+      case Filter(condition, child) => under(child, read ++ node.references, splitConjunctivePredicates(condition))
+      case _ => node.children.flatMap(needsIn)
+    })
+    under(plan, plan.outputSet, Nil)
+  }
+
+  /** Runs the optimizer until it reaches this rule, which parks the plan. Its subqueries are optimized to their end. */
+  private def optimizedUpToHere(plan: LogicalPlan): LogicalPlan =
+    if (plan.exists(_.isInstanceOf[Command])) plan.mapChildren(optimizedUpToHere)
+    else spark.sessionState.optimizer.execute(Subquery(Use(WholePlan, plan), correlated = false)).collectFirst { case Parked(whole) => whole }.get
+}
+
+private object ComputeOnce {
+  private val WholePlan: Int = -1
+  private val Pruning: Seq[Rule[LogicalPlan]] = Seq(ColumnPruning, CollapseProject, RemoveNoopOperators)
+
+  /** @param columns the ordinals of those that the use reads */
+  private final case class Need(use: Use, columns: Seq[Int], filters: Seq[Expression]) {
+    def filtersOn(rows: LogicalPlan): Seq[Expression] = {
+      val same = AttributeMap(use.output.zip(rows.output))
+      filters.map(_.transform { case column: Attribute => same.getOrElse(column, column) })
+    }
+  }
+
+  /** Hides a plan from the optimizer. */
+  private final case class Parked(plan: LogicalPlan) extends LeafNode {
+    override def output: Seq[Attribute] = plan.output
+
+    override lazy val deterministic: Boolean = plan.deterministic
+
+    override def computeStats(): Statistics = Statistics(conf.defaultSizeInBytes)
+  }
+
+  private def ordinals(plan: LogicalPlan, columns: AttributeSet): Seq[Int] = plan.output.indices.filter(i => columns.contains(plan.output(i)))
+
+  private def hasUses(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case _: Use | _: Parked => () }.nonEmpty
+
+  private def unparked(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries { case Parked(hidden) => unparked(hidden) }
+}

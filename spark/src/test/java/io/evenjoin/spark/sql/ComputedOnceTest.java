@@ -1,0 +1,169 @@
+package io.evenjoin.spark.sql;
+
+import static io.evenjoin.spark.sql.TestSessions.explain;
+import static io.evenjoin.spark.sql.TestSessions.sorted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenjoin.spark.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All uses of an operator that depends on the order of its rows get one result. Each scan of t has another order. */
+class ComputedOnceTest {
+    private static final int GROUPS = 30;
+    private static final String FIRST = "SELECT k, first(x) d, max(y) e FROM t GROUP BY k";
+
+    /** Only one use reads e, so Spark computes them apart. */
+    private static final String BOTH_USES = "SELECT a.e FROM picked a JOIN picked b USING (k, d)";
+
+    @AutoClose
+    private static TestSessions sessions;
+
+    private final SparkSession spark = sessions.newSession();
+
+    @BeforeAll
+    static void start(@TempDir Path tables) {
+        sessions = new TestSessions(tables);
+    }
+
+    @BeforeEach
+    void declareRows() {
+        spark.conf().set(Setting.MODE.key(), "always");
+        Dataset<Row> drawn = spark.sql("""
+                SELECT id %% %d k, tan(id) x, cos(id) y
+                FROM (SELECT explode(array_sort(transform(sequence(0, 899), id -> (java_method('java.lang.Math', 'random'), id))).id) id
+                      FROM range(1))""".formatted(GROUPS));
+        spark.createDataFrame(drawn.rdd(), drawn.schema()).createOrReplaceTempView("t");
+        spark.sql(FIRST).createOrReplaceTempView("picked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                FIRST,
+                "SELECT k, collect_list(x) d, max(y) e FROM t GROUP BY k",
+                "SELECT k, x d, y e FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY k) n FROM t) WHERE n = 1",
+                "SELECT k, x d, y e FROM t ORDER BY k % 2 LIMIT 30",
+                "SELECT k, first(d) d, max(e) e FROM (SELECT k, lag(x, 1, 0) OVER (ORDER BY k) d, y e FROM t) GROUP BY k",
+                "WITH c AS (SELECT * FROM t) SELECT k, first(x) d, max(y) e FROM c GROUP BY k"
+            })
+    void aJoinOfTwoUsesLosesNoRow(String picked) {
+        spark.sql("CREATE OR REPLACE TEMP VIEW picked AS " + picked);
+
+        assertThat(spark.sql(BOTH_USES).collectAsList()).hasSize(GROUPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                BOTH_USES,
+                "SELECT e FROM picked WHERE d IN (SELECT d FROM picked)",
+                "SELECT e FROM picked WHERE k < 0 OR d IN (SELECT d FROM picked WHERE d IN (SELECT d FROM picked WHERE k < 99))",
+                "SELECT e FROM picked a WHERE EXISTS (SELECT 1 FROM picked b WHERE a.d = b.d)",
+                "SELECT e FROM picked a WHERE 1 = (SELECT count(*) FROM picked b WHERE a.d = b.d) AND k IN (SELECT id FROM range(99))",
+                "SELECT e FROM picked JOIN range(30) ON k = 7 + id DIV 30 WHERE d = (SELECT max(d) FROM picked WHERE k = 7)",
+                "SELECT e FROM picked JOIN (SELECT d FROM picked WHERE k < 9 UNION ALL SELECT d FROM picked WHERE k >= 9) USING (d)",
+                "SELECT k, d FROM picked WHERE e < 2 INTERSECT SELECT k, d FROM picked",
+                "SELECT a.e FROM again a JOIN again b USING (k, d) JOIN picked USING (k, d)"
+            })
+    void whereverTheUsesAre(String query) {
+        String tables = "WITH picked AS (%s), again AS (SELECT k, last(d) d, min(e) e FROM picked GROUP BY k) "
+                .formatted(FIRST);
+
+        for (boolean adaptive : List.of(true, false)) {
+            spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+            assertThat(spark.sql(tables + query).collectAsList()).hasSize(GROUPS);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "spark.sql.exchange.reuse, false",
+        "spark.sql.adaptive.localShuffleReader.enabled, false",
+        "spark.evenjoin.mode, auto"
+    })
+    void underAnySetting(String setting, String value) {
+        spark.conf().set(setting, value);
+
+        assertThat(spark.sql(BOTH_USES).collectAsList()).hasSize(GROUPS);
+    }
+
+    @Test
+    void aWriteOfTwoUsesOfADataFrameStaysOurs(@TempDir Path folder) {
+        Dataset<Row> unique = spark.table("t").dropDuplicates("k");
+        Path out = folder.resolve("out");
+
+        unique.join(unique.select("x"), "x").write().parquet(out.toString());
+
+        assertThat(out.resolve("_manifest.json")).exists();
+        assertThat(spark.read().parquet(out.toString()).count()).isEqualTo(GROUPS);
+    }
+
+    @Test
+    void soIsASumThatMustKeepSparksDigits() {
+        spark.sql("SELECT k, sum(x) d, max(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
+
+        assertThat(spark.sql(BOTH_USES + " WHERE a.d <> a.e").collectAsList()).hasSize(GROUPS);
+        assertThat(explain(spark, BOTH_USES)).doesNotContain("ComputedOnce");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void onlyWhatSomeUseNeedsIsReadAndOnlyOnce(String firstVersionSources, @TempDir Path folder) {
+        String table = folder.resolve("table").toString();
+        spark.table("t").selectExpr("*", "1 unread").write().parquet(table);
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstVersionSources);
+        spark.read().parquet(table).createOrReplaceTempView("t");
+        Dataset<Row> query = spark.sql("""
+                WITH c AS (SELECT k, first(x) d, max(y) e, max(unread) FROM t GROUP BY k)
+                SELECT e, (SELECT max(d) FROM c WHERE k = 2) FROM c JOIN range(9) ON k = id WHERE k = 1""");
+
+        assertThat(query.collectAsList()).hasSize(1);
+        assertThat(query.queryExecution().executedPlan().toString())
+                .contains("ComputedOnce", "ReusedExchange", "Or(EqualTo(k,")
+                .doesNotContain("unread");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"""
+                WITH c AS (SELECT k, a, row_number() OVER (PARTITION BY k ORDER BY a DESC) n FROM l)
+                SELECT * FROM (SELECT k, collect_list(n) FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
+                WITH c AS (SELECT day, first(a) f, 6 / min(day) q, min(day) m FROM l GROUP BY day)
+                SELECT x.q, y.f FROM c x JOIN c y USING (day) WHERE x.m <> 0""", """
+                WITH c AS (SELECT day, first(a) f FROM l GROUP BY day)
+                SELECT day, (SELECT count(*) FROM c WHERE day > 0) FROM c JOIN c y USING (day)""", """
+                WITH drawn AS (SELECT * FROM l WHERE rand() < day + 1), c AS (SELECT day, max_by(a, a) f FROM drawn GROUP BY day)
+                SELECT k FROM drawn JOIN c USING (day) WHERE day = 1 AND a <= (SELECT min(f) FROM c WHERE day = 2)""", """
+                WITH c AS (SELECT max_by(a, a) f FROM l)
+                SELECT b, (SELECT f FROM c WHERE f > 9 * b), g FROM r JOIN c ON b < f, LATERAL (SELECT count(*) g FROM c WHERE f = b)""", """
+                WITH c AS (SELECT day, max_by(a, a) f FROM l GROUP BY day)
+                SELECT b, (SELECT count(f) FROM c WHERE day = b), (SELECT max(f) FROM c WHERE day = b + 1) FROM r"""})
+    void theRowsAreSparks(String query) {
+        spark.conf().set("spark.sql.ansi.enabled", true);
+
+        assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(sessions.sparksRows(query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE picked", BOTH_USES})
+    void aCacheIsStillFound(String cached) {
+        Dataset<Row> cache = spark.sql(cached).cache();
+        try {
+            assertThat(explain(spark, BOTH_USES)).contains("InMemoryTableScan");
+            assertThat(spark.sql(BOTH_USES).collectAsList()).hasSize(GROUPS);
+        } finally {
+            cache.unpersist();
+        }
+    }
+}
