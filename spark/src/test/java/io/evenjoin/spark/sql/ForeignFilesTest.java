@@ -51,7 +51,6 @@ class ForeignFilesTest {
     }
 
     @Test
-    @KnownBug("K8")
     void sparksScanInAQueryIgnoresFalseBounds() {
         assertThat(spark.sql(QUERY).collectAsList()).hasSize(1);
     }
