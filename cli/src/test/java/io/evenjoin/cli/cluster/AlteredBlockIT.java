@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cluster.client.ClusterClient;
-import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -34,7 +33,6 @@ class AlteredBlockIT {
     private TestCluster cluster;
 
     @Test
-    @KnownBug("S2")
     void aReaderGetsTheTrueBytesOrAnError(@TempDir Path scratch) throws Exception {
         cluster = new TestCluster(scratch);
         if (cluster.run("cluster", "up", "--workers=1", "--memory=1g").exitCode() != 0) {
@@ -48,6 +46,8 @@ class AlteredBlockIT {
         hadoop.set("hadoop.rpc.socket.factory.class.default", AlteringSockets.class.getName());
         hadoop.setInt("dfs.client.max.block.acquire.failures", 0);
 
+        offset = Integer.MAX_VALUE;
+        assertThat(read(hadoop).orElseThrow()).isEqualTo(ZEROS);
         // One of the two may lie across the end of a chunk.
         for (int each : new int[] {40_000, 40_100}) {
             offset = each;

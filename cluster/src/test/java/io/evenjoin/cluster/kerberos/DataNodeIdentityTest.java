@@ -18,6 +18,6 @@ class DataNodeIdentityTest {
         conf.set("dfs.datanode.hostname", "127.0.0.6");
 
         assertThat(identity.getServerProperties(InetAddress.getLoopbackAddress()))
-                .containsValue("evenjoin@127.0.0.5");
+                .containsValue("evenjoin-sealed@127.0.0.5");
     }
 }
