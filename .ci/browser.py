@@ -28,7 +28,8 @@ def join_on_hostile_keys(work):
     table, result = work / "table.parquet", work / "result"
     rows = duckdb.sql("SELECT unnest(?) AS k FROM range(8000)", params=[KEYS])
     rows.write_parquet(str(table))
-    evenjoin("join", table, table, "--on", "k", "--never-match", "<i>secret", "--out", result)
+    shown = "--conf=spark.evenjoin.shownKeys=5"
+    evenjoin("join", table, table, "--on", "k", "--never-match", "<i>secret", "--out", result, shown)
     return result
 
 

@@ -36,6 +36,9 @@ with warnings.catch_warnings():
     evenjoin.configure(SparkSession.builder)
 
 value = heaviest["value"].strip("'")
-assert value in evenjoin.report("from-spark")._repr_html_()
-assert value not in evenjoin.report("from-spark", redact=True).html
+assert value not in evenjoin.report("from-spark").html
+spark.conf.set("spark.evenjoin.shownKeys", 5)
+joined.write.parquet("with-keys")
+assert value in evenjoin.report("with-keys")._repr_html_()
+assert value not in evenjoin.report("with-keys", redact=True).html
 print(f"The wheel works on Spark {spark.version}:\n{explanation}")

@@ -5,6 +5,7 @@ import io.evenjoin.cli.console.JsonSummary;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.report.HotKeyTable;
+import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,6 +61,8 @@ final class DemoCommand implements Callable<Integer> {
                         "full",
                         "--out",
                         out,
+                        "--conf",
+                        Setting.SHOWN_KEYS.key() + "=5",
                         "--master",
                         "local[*]"),
                 List.of("verify", out));

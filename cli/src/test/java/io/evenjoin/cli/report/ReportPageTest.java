@@ -23,7 +23,8 @@ class ReportPageTest {
     static void joinOnAHostileKey(@TempDir Path folder) throws Exception {
         String table = "SELECT if(i < 20000, '<script>${job}%s', i::VARCHAR) k FROM range(30000) t(i)";
         work = new Workspace(folder).tables(table, table);
-        work.join("--on", "k", "--never-match", "secret").succeeded();
+        work.join("--on", "k", "--never-match", "secret", "--conf=spark.evenjoin.shownKeys=5")
+                .succeeded();
     }
 
     @Test

@@ -61,10 +61,13 @@ public enum Setting {
             "warn",
             "What a statement does if it writes a query with a join, and cannot use evenjoin's"
                     + " commit: warn in the log if the join is large, or fail before it runs."),
+    // The values explain a skew. They are off because a log or a manifest may have readers who may not read the keys.
+    // Turn them on
+    // where it has none: journal/bug-03-k32-hot-keys-values.md.
     SHOWN_KEYS(
             "shownKeys",
-            "5",
-            "How many hot keys Spark's SQL tab and event log show by value; 0 keeps all out of them and the manifest."),
+            "0",
+            "How many hot keys Spark's SQL tab and event log show by value. Above 0, a manifest has the values of all."),
     DELTA_ENCODINGS(
             "deltaEncodings",
             "true",

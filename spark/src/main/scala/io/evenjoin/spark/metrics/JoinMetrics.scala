@@ -20,6 +20,8 @@ object JoinMetrics {
       value: JoinReport => Long,
       create: (SparkContext, String) => SQLMetric = SQLMetrics.createMetric)
 
+  private val FewestKeys = 5
+
   private val ofPlan = Seq(
     Metric("keysHotInBoth", "keys hot in both", _.keysOn(KeyPath.HOT_IN_BOTH)),
     Metric("keysHotInOne", "keys hot in one", _.keysOn(KeyPath.HOT_IN_ONE)),
@@ -43,12 +45,14 @@ object JoinMetrics {
 
   /** The metrics of the heaviest keys. A metric holds only a number, so the key is in its label. */
   def ofKeys(spark: SparkContext, conf: SQLConf, report: JoinReport): Map[String, SQLMetric] = {
-    val shown = report.hotKeys.asScala.take(Setting.SHOWN_KEYS.number(conf).min(Int.MaxValue).toInt)
+    val byValue = Setting.SHOWN_KEYS.number(conf).min(Int.MaxValue).toInt
+    val shown = report.hotKeys.asScala.take(byValue.max(FewestKeys))
     val metrics = for {
       (key, rank) <- shown.zip(1 to shown.size)
       (side, rows) <- Seq("left" -> key.leftRows, "right" -> key.rightRows)
     } yield {
-      val metric = SQLMetrics.createMetric(spark, s"hot key $rank [${sanitized(key.value, conf)}], $side rows")
+      val value = if (rank <= byValue) s" [${sanitized(key.value, conf)}]" else ""
+      val metric = SQLMetrics.createMetric(spark, s"hot key $rank$value, $side rows")
       metric.set(rows)
       s"hotKey$rank$side" -> metric
     }

@@ -14,7 +14,7 @@ import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.{LocalTempView, UnresolvedIdentifier, UnresolvedRelation, UnresolvedTable}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
-import org.apache.spark.sql.execution.command.CreateViewCommand
+import org.apache.spark.sql.execution.command.{CreateViewCommand, SetCommand}
 import org.apache.spark.sql.execution.datasources.CreateTempViewUsing
 import org.apache.spark.sql.internal.VariableSubstitution
 import scala.collection.mutable
@@ -119,7 +119,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   private def newSession(preamble: Seq[String], hasSpareViews: Boolean = false): ClassicSession = {
     val session = base.newSession()
     for (text <- preamble) {
-      try session.sql(text)
+      try Script.define(session, text)
       catch {
         case failure: AnalysisException if hasSpareViews && !session.sessionState.conf.storeAnalyzedPlanForView =>
           session.withActive(session.sessionState.sqlParser.parsePlan(text)) match {
@@ -167,7 +167,7 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   }
 
   private def addSetting(text: String): Option[Statement] = {
-    spark.sql(text)
+    Script.define(spark, text)
     settings += definitions.size
     definitions += text
     None
@@ -256,6 +256,14 @@ object Script {
       case mistake: AnalysisException =>
         throw new EvenJoinException(ErrorCode.BAD_QUERY, JobFailures.gist(mistake), "Correct the statement.", mistake)
     }
+
+  /** As a query, a SET would put its value, which may be a secret, into the event log. Among a query's settings, Spark redacts it. */
+  private def define(session: ClassicSession, text: String): Unit = session.withActive {
+    session.sessionState.sqlParser.parsePlan(text) match {
+      case setting: SetCommand => setting.run(session): Unit
+      case _ => session.sql(text): Unit
+    }
+  }
 
   /** A view that fails the analysis of whatever reads it. Without it, its name might mean a table. */
   private def defineBrokenView(session: ClassicSession, name: String): Unit = {

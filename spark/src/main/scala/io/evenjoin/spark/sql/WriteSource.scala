@@ -22,7 +22,8 @@ trait WriteSource {
 
   def fileOptions(asked: FileOptions): FileOptions = asked
 
-  def text: String = s"${join.joinType.sql} JOIN ON ${join.condition.get.sql}"
+  /** It names only columns, since a constant may be a cipher's key or a salt. */
+  def text: String = s"${join.joinType.sql} JOIN on ${join.condition.get.references.toSeq.map(_.sql).mkString(", ")}"
 }
 
 object WriteSource {

@@ -3,7 +3,6 @@ package io.evenjoin.spark.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +14,6 @@ class ManifestSecretsTest {
     private static final String KEY = "0123456789abcdef";
 
     @Test
-    @KnownBug("O4")
     void theKeyOfACipherIsNotStored(@TempDir Path folder) throws IOException {
         try (TestSessions sessions = new TestSessions(folder)) {
             sessions.newSession()

@@ -36,22 +36,23 @@ class PrivateResultTest {
     }
 
     @Test
-    void byDefaultTheManifestHasKeysAndLiterals() throws IOException {
-        assertThat(manifest()).contains("user-0", "salt-1");
+    void byDefaultTheManifestHasNoKeyAndNoConstant() throws IOException {
+        assertThat(manifest()).contains("l.k").doesNotContain("user-", "salt-1");
     }
 
     @Test
-    void aRedactionPatternKeepsBothOut() throws IOException {
+    void itHasKeysOnRequest() throws IOException {
+        spark.conf().set(Setting.SHOWN_KEYS.key(), 5);
+
+        assertThat(manifest()).contains("user-0").doesNotContain("salt-1");
+    }
+
+    @Test
+    void aRedactionPatternKeepsThemOutEvenThen() throws IOException {
+        spark.conf().set(Setting.SHOWN_KEYS.key(), 5);
         spark.conf().set("spark.sql.redaction.string.regex", "user-\\d+|salt-\\d+");
 
         assertThat(manifest()).doesNotContain("user-0", "salt-1");
-    }
-
-    @Test
-    void showingNoKeysKeepsThemOut() throws IOException {
-        spark.conf().set(Setting.SHOWN_KEYS.key(), 0);
-
-        assertThat(manifest()).doesNotContain("user-0");
     }
 
     @Test

@@ -277,8 +277,8 @@ class StrategyTest {
                 .containsEntry("number of output rows", String.format(Locale.US, "%,d", rows))
                 .containsEntry("keys hot in both", "1")
                 .containsEntry("rows of keys hot in both", "20,000")
-                .containsEntry("hot key 1 [0], left rows", "200")
-                .containsEntry("hot key 1 [0], right rows", "100")
+                .containsEntry("hot key 1, left rows", "200")
+                .containsEntry("hot key 1, right rows", "100")
                 .containsEntry("busiest worker's load, % of the average", "100")
                 .containsKeys("rounds", "spill size");
     }
@@ -287,6 +287,7 @@ class StrategyTest {
     void theSqlTabShowsSanitizedKeysUnderAnyPlan(@TempDir Path folder) throws TimeoutException {
         String join = "SELECT /*+ EVENJOIN */ a, b FROM l JOIN r ON '<b>pin ' || l.k = '<b>pin ' || r.k";
         spark.conf().set("spark.sql.redaction.string.regex", "pin");
+        spark.conf().set(Setting.SHOWN_KEYS.key(), 5);
         for (boolean adaptive : List.of(true, false)) {
             spark.conf().set("spark.sql.adaptive.enabled", adaptive);
 
@@ -299,9 +300,9 @@ class StrategyTest {
             assertThat(shownOnOurNode()).containsEntry("hot key 1 [?b?(redacted) 0], left rows", "200");
         }
 
-        spark.conf().set(Setting.SHOWN_KEYS.key(), 0);
+        spark.conf().unset(Setting.SHOWN_KEYS.key());
         spark.sql(join).collectAsList();
-        assertThat(shownOnOurNode().keySet()).isNotEmpty().noneMatch(label -> label.startsWith("hot key"));
+        assertThat(shownOnOurNode().keySet()).isNotEmpty().noneMatch(label -> label.contains("["));
     }
 
     @Test
