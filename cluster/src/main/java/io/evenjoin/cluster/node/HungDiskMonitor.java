@@ -5,6 +5,9 @@ import io.evenjoin.resilience.disk.DiskProbe;
 import io.evenjoin.resilience.disk.DiskProbe.Health;
 import io.evenjoin.resilience.disk.Idleness;
 import io.evenjoin.storage.store.DaemonThreads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -12,9 +15,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Kills a node's daemons while its disk hangs; they cannot restart until the disk responds.
+ * Kills a node's daemons while its disk hangs or is dead; they cannot restart until the disk responds.
  * Heartbeats need no disk, so the name node would otherwise keep sending writers there, and each
- * would wait for a timeout. And a coordinator would keep the lead, with its standbys idle.
+ * would wait for a timeout. And a coordinator would keep the lead, with its standbys idle. The copies on a
+ * dead disk would go on counting.
  */
 final class HungDiskMonitor {
     /**
@@ -23,14 +27,20 @@ final class HungDiskMonitor {
      */
     private static final int SECONDS_UNTIL_HUNG = 20;
 
+    private static final long FULL_BELOW_BYTES = 16 << 20;
+
     private final BooleanSupplier secondCounts;
-    private final DiskProbe disk;
+    private final Path store;
+    private final DiskProbe storeDisk;
+    private final DiskProbe scratchDisk;
     private final Consumer<String> log;
     private boolean hung;
 
     private HungDiskMonitor(NodeFolder folder, BooleanSupplier secondCounts, Consumer<String> log) {
         this.secondCounts = secondCounts;
-        this.disk = new DiskProbe(List.of(folder.store(), folder.scratch()), SECONDS_UNTIL_HUNG);
+        this.store = folder.store();
+        this.storeDisk = new DiskProbe(List.of(store), SECONDS_UNTIL_HUNG);
+        this.scratchDisk = new DiskProbe(List.of(folder.scratch()), SECONDS_UNTIL_HUNG);
         this.log = log;
     }
 
@@ -52,14 +62,32 @@ final class HungDiskMonitor {
                 .scheduleWithFixedDelay(this::poll, 1, 1, TimeUnit.SECONDS);
     }
 
+    /** Only the store's disk can be broken, and not by being full, since its blocks can then still be read. */
     Health pollDisk() {
-        return disk.poll(secondCounts.getAsBoolean());
+        boolean counts = secondCounts.getAsBoolean();
+        Health ofStore = storeDisk.poll(counts);
+        if (scratchDisk.poll(counts) == Health.HUNG) {
+            return Health.HUNG;
+        }
+        return ofStore == Health.BROKEN && storeIsFull() ? Health.HEALTHY : ofStore;
     }
 
-    private void poll() {
+    private boolean storeIsFull() {
+        try {
+            return Files.getFileStore(store).getUsableSpace() < FULL_BELOW_BYTES;
+        } catch (IOException dead) {
+            return false;
+        }
+    }
+
+    void poll() {
         boolean before = hung;
-        hung = pollDisk() == Health.HUNG;
-        if (hung) {
+        Health health = pollDisk();
+        hung = health == Health.HUNG;
+        if (health == Health.BROKEN) {
+            DaemonSupervisor.killDescendants();
+            log.accept("The daemons were ended, because " + store + " cannot be written.");
+        } else if (hung) {
             DaemonSupervisor.killDescendants();
         } else if (before) {
             // Logged only now, because the log is on that disk.

@@ -45,6 +45,23 @@ class HungDiskMonitorTest {
         }
     }
 
+    @Test
+    void aStoreThatHasRoomAndTakesNoWritesEndsTheDaemons(@TempDir Path root) throws Exception {
+        NodeFolder folder = new NodeFolder(root);
+        Files.createDirectories(folder.store().resolve("evenjoin-probe"));
+        HungDiskMonitor worker = HungDiskMonitor.ofWorker(folder, line -> {});
+
+        Process daemon = new ProcessBuilder("cat").start();
+        try {
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                worker.poll();
+                return !daemon.isAlive();
+            });
+        } finally {
+            daemon.destroyForcibly();
+        }
+    }
+
     /** Until the process has done more than an idle one does between two polls. */
     private static void awaitWork(Process process) {
         Duration enough = cpuTime(process).plusMillis(100);
