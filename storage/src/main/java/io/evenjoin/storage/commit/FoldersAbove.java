@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.store.Location;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -28,6 +29,21 @@ public final class FoldersAbove {
             }
         } catch (IOException e) {
             throw StorageFailure.opening(path, e);
+        }
+    }
+
+    /** Waits for the jobs of a table above that are replacing the partition which has this path. It would make them stop halfway. */
+    static void awaitReplacements(Configuration hadoop, Path path) throws IOException {
+        Path written = path.getName().equals(InPlaceOutput.NAME) ? path.getParent() : path;
+        for (Path table : mayHaveMoved(hadoop, written)) {
+            try {
+                FolderOutput.of(hadoop, new Path(table, InPlaceOutput.NAME).toString())
+                        .writers()
+                        .awaitMoves(moves -> moves.replaced().stream()
+                                .anyMatch(partition -> overlap(Location.child(table, partition), written)));
+            } catch (AccessDeniedException | AccessControlException denied) {
+                // Such a job still compares what it sets aside.
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Polling;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,7 +81,11 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         try (InPlaceCommit commit = new InPlaceCommit(output, statement, dead)) {
             new ConcurrentWriters(dead.folder())
                     .outlastOverlapping(run.moves(), run.manifest().files());
-            commit.moveIntoPlace(run.moves(), run.manifest().files(), Set.copyOf(lost));
+            commit.moveIntoPlace(
+                    run.moves(),
+                    commit.partitions(run.moves()).oldFiles(),
+                    run.manifest().files(),
+                    Set.copyOf(lost));
             return new Committed(run.manifest(), true);
         }
     }
@@ -111,10 +116,12 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
             while (!beginAlone(moves, files)) {
                 moves = prepare(files);
             }
+            // At that step, the caller makes sure that it may replace these.
+            Set<Store.Entry> old = partitions(moves).oldFiles();
             steps.accept(CommitStep.CHECKED);
             Committed committed = apply(earlier).orElse(new Committed(manifest, false));
             if (!committed.alreadyThere()) {
-                moveIntoPlace(moves, files, Set.of());
+                moveIntoPlace(moves, old, files, Set.of());
             }
             steps.accept(CommitStep.PUBLISHED);
             warnOfInterruptedCommits();
@@ -193,11 +200,14 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     }
 
     /** @param lost the files that an earlier run has moved, and that are gone since */
-    private void moveIntoPlace(Moves moves, List<DataFile> files, Set<DataFile> lost) throws IOException {
+    private void moveIntoPlace(Moves moves, Set<Store.Entry> old, List<DataFile> files, Set<DataFile> lost)
+            throws IOException {
         staged.outcomeUnknown();
         try {
             withRetries(() -> move(
-                    moves, files.stream().filter(file -> !lost.contains(file)).toList()));
+                    moves,
+                    old,
+                    files.stream().filter(file -> !lost.contains(file)).toList()));
         } catch (IOException failure) {
             if (fenceAndCheckUntouched(failure, moves, files) && lost.isEmpty()) {
                 staged.outcomeKnown();
@@ -217,11 +227,11 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         staged.outcomeKnown();
     }
 
-    private void move(Moves moves, List<DataFile> files) throws IOException {
+    private void move(Moves moves, Set<Store.Entry> old, List<DataFile> files) throws IOException {
         JobFolder folder = staged.folder();
         AppendedFiles appended = new AppendedFiles(folder.store(), files);
         if (moves.replacesPartitions()) {
-            partitions(moves).swap();
+            partitions(moves).swap(old);
             partitions(moves).force();
         } else {
             appended.moveFrom(folder.result());
@@ -273,12 +283,16 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         void run() throws IOException;
     }
 
-    private static void withRetries(Step step) throws IOException {
+    private void withRetries(Step step) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
                 step.run();
                 return;
             } catch (IOException failure) {
+                // An overwrite may have set the folder aside, with this job's own. It puts it back if any file has
+                // moved.
+                FoldersAbove.restore(
+                        output.stagingOutput().hadoop(), output.stagingOutput().path());
                 if (attempt == MOVE_ATTEMPTS) {
                     throw failure;
                 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.security.AccessControlException;
 
 /**
@@ -44,11 +45,22 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         makeIfAbsent(job, List.of(JobFolder.ASIDE));
     }
 
-    /** Replaces the partitions that have not been replaced yet. */
-    void swap() throws IOException {
+    /** The files that the partitions have now, by their paths in OUT. */
+    Set<Store.Entry> oldFiles() throws IOException {
+        Set<Store.Entry> files = ConcurrentHashMap.newKeySet();
+        PartitionFolders.changeAll(folders, folder -> files.addAll(filesIn(folder, folder)));
+        return files;
+    }
+
+    /**
+     * Replaces the partitions that have not been replaced yet.
+     *
+     * @param old from {@link #oldFiles}. It stops at a partition that has any other file, since no rename has a condition.
+     */
+    void swap(Set<Store.Entry> old) throws IOException {
         makeIfAbsent("", List.copyOf(parents()));
         for (int i = 0; i < folders.size(); i++) {
-            for (int attempt = 0; store.exists(staged(i)) && !trySwap(i); attempt++) {
+            for (int attempt = 0; store.exists(staged(i)) && !trySwap(i, old); attempt++) {
                 if (attempt == SWAP_ATTEMPTS) {
                     throw new IOException("Could not replace " + folders.get(i));
                 }
@@ -119,9 +131,7 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         for (int i = 0; i < folders.size(); i++) {
             String folder = folders.get(i);
             if (!store.exists(staged(i))) {
-                PartitionFolders.list(store, folder).orElse(List.of()).stream()
-                        .filter(file -> !DataFile.baseName(file.name()).matches("(?s)[._].*"))
-                        .forEach(file -> visible.add(file.in(folder).name()));
+                filesIn(folder, folder).forEach(file -> visible.add(file.name()));
             }
         }
         own.forEach(file -> visible.remove(file.name()));
@@ -161,12 +171,28 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         }
     }
 
-    private boolean trySwap(int i) throws IOException {
+    private boolean trySwap(int i, Set<Store.Entry> old) throws IOException {
         String folder = folders.get(i);
         if (store.exists(folder) && !store.rename(folder, aside(i))) {
+            requireOnly(old, folder, folder);
             store.rename(folder, aside(i) + "-" + UUID.randomUUID());
         }
+        requireOnly(old, aside(i), folder);
         return store.rename(staged(i), folder);
+    }
+
+    private void requireOnly(Set<Store.Entry> old, String place, String folder) throws IOException {
+        if (!old.containsAll(filesIn(place, folder))) {
+            throw new IOException("another writer has changed " + folder + " meanwhile");
+        }
+    }
+
+    /** What readers see of the partition that lies in this place. */
+    private List<Store.Entry> filesIn(String place, String folder) throws IOException {
+        return PartitionFolders.list(store, place).orElse(List.of()).stream()
+                .filter(file -> !DataFile.baseName(file.name()).matches("(?s)[._].*"))
+                .map(file -> file.in(folder))
+                .toList();
     }
 
     private void makeIfAbsent(String prefix, List<String> paths) throws IOException {

@@ -8,8 +8,10 @@ import io.evenjoin.storage.store.DaemonThreads;
 import io.evenjoin.storage.store.Store;
 import io.evenjoin.storage.store.Uninterrupted;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -46,12 +48,22 @@ final class StagedResult implements AutoCloseable {
         this.store = output.store();
         this.folder = folder;
         this.job = job;
-        this.lease = store.lease(folder.lease());
+        this.lease = takeLease();
+    }
+
+    /** Makes the root only once it is known not to be set aside, since the old one could then never go back. */
+    private Closeable takeLease() throws IOException {
+        try {
+            return store.lease(folder.lease());
+        } catch (NoSuchFileException | FileNotFoundException noRoot) {
+            FoldersAbove.restore(output.hadoop(), output.path());
+            store.makeRoot();
+            return store.lease(folder.lease());
+        }
     }
 
     static StagedResult begin(FolderOutput output, JobDescription job) throws IOException {
         DaemonThreads.named("evenjoin-manifest").newThread(Manifest::writer).start();
-        output.store().makeRoot();
         StagedResult staged = new StagedResult(output, job, JobFolder.forNewJob(output.store(), output.name()));
         try {
             staged.folder.create();
@@ -117,6 +129,7 @@ final class StagedResult implements AutoCloseable {
         PartitionFolders.arrange(store, folder.result(), files);
         steps.accept(CommitStep.STAGED);
         writeAndCheck(manifest);
+        FoldersAbove.awaitReplacements(output.hadoop(), output.path());
         if (progress != null) {
             progress.end();
             isComplete = true;

@@ -207,7 +207,7 @@ abstract class CommitFaultContract {
                 concurrent.close();
                 break;
             }
-            if (call < injector.calls().indexOf("makeRoot")) {
+            if (injector.calls().stream().skip(call + 1).anyMatch(later -> later.startsWith("lease"))) {
                 // No race: the other job had committed before this one first checked the output.
                 assertThat(outcomes).containsExactly(Outcome.COMMITTED, Outcome.COMMITTED);
                 assertThat(fixture.read()).isEqualTo("new");
@@ -243,7 +243,7 @@ abstract class CommitFaultContract {
     @EnumSource
     void aJobThatHasLostPublishesNothingInALaterJobsSwapWindow(IfExists ifExists) throws IOException {
         int raced = 0;
-        for (int call = indexOfCall("makeRoot"); ; call++) {
+        for (int call = indexOfCall("lease.*"); ; call++) {
             CommitFixture fixture = fixtureFor(ifExists);
             List<Outcome> concurrentOutcomes = new ArrayList<>();
             FolderCommit concurrent = fixture.begin("concurrent", ifExists);

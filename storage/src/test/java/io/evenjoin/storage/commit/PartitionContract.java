@@ -670,21 +670,21 @@ abstract class PartitionContract extends CommitFaultContract {
         commit(inPlace(fixture, FaultInjector.none(), statement), KEEP, contents);
     }
 
-    private static Statement appending(List<String> contents) {
+    static Statement appending(List<String> contents) {
         return new Statement(
                 files -> List.of(),
                 folders -> Optional.of(CommitFixture.digest(contents.toString(), Reads.FILES)),
                 Optional.empty());
     }
 
-    private static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
+    static Statement replacingWritten(Optional<String> digest, Optional<Consumer<List<DataFile>>> catalog) {
         return new Statement(
                 files -> files.stream().map(DataFile::folder).distinct().toList(),
                 folders -> digest.map(text -> CommitFixture.digest(text, Reads.FILES)),
                 catalog);
     }
 
-    private static InPlaceOutput inPlace(CommitFixture fixture, FaultInjector injector, Statement statement) {
+    static InPlaceOutput inPlace(CommitFixture fixture, FaultInjector injector, Statement statement) {
         return new InPlaceOutput(fixture.output(), inside(fixture).withStore(injector::around), statement);
     }
 
@@ -733,7 +733,11 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     /** @param contents for each file, its folder, a space and its text */
-    private static void commit(Output output, IfExists ifExists, List<String> contents) {
+    static void commit(Output output, IfExists ifExists, List<String> contents) {
+        commit(output, ifExists, contents, step -> {});
+    }
+
+    static void commit(Output output, IfExists ifExists, List<String> contents, Consumer<CommitStep> steps) {
         try (PendingCommit commit = (PendingCommit) output.begin(CommitFixture.job(contents.toString()), ifExists)) {
             var source = commit.staging().filesOf(FileKind.PLAIN, "task");
             List<DataFile> files = new ArrayList<>();
@@ -746,7 +750,7 @@ abstract class PartitionContract extends CommitFaultContract {
                 DataFile written = new DataFile(file.name(), 1, folderAndText[1].length());
                 files.add(folderAndText[0].isEmpty() ? written : written.in(folderAndText[0]));
             }
-            commit.publish(files, CommitFixture.report(files.size()), step -> {});
+            commit.publish(files, CommitFixture.report(files.size()), steps);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -757,7 +761,7 @@ abstract class PartitionContract extends CommitFaultContract {
     }
 
     /** What a reader of Parquet finds, in the form that {@link #commit} takes. */
-    private static List<String> visible(CommitFixture fixture, String folder) throws IOException {
+    static List<String> visible(CommitFixture fixture, String folder) throws IOException {
         List<String> contents = new ArrayList<>();
         Path path = new Path(fixture.root(), folder);
         for (FileStatus child : fixture.files().exists(path) ? fixture.files().listStatus(path) : new FileStatus[0]) {

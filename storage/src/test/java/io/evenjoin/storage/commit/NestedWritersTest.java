@@ -1,0 +1,132 @@
+package io.evenjoin.storage.commit;
+
+import static io.evenjoin.storage.commit.IfExists.KEEP;
+import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
+import static io.evenjoin.storage.commit.PartitionContract.appending;
+import static io.evenjoin.storage.commit.PartitionContract.commit;
+import static io.evenjoin.storage.commit.PartitionContract.inPlace;
+import static io.evenjoin.storage.commit.PartitionContract.replacingWritten;
+import static io.evenjoin.storage.commit.PartitionContract.visible;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One job writes inside what another replaces. One of them is paused at each call that it makes. */
+class NestedWritersTest {
+    private static final List<String> OLD = List.of("day=1 old", "day=2 old");
+    private static final List<String> NEW = List.of("day=1 new", "day=2 new");
+    private static final Statement REPLACING = replacingWritten(Optional.empty(), Optional.empty());
+    private static final Configuration HADOOP = new Configuration();
+
+    @TempDir
+    private java.nio.file.Path scratch;
+
+    @Test
+    void aFileThatAPartitionGetsAfterAnOverwritesCheckStays() throws IOException {
+        int refused = 0;
+        for (int call = 0; ; call++) {
+            CommitFixture fixture = fixtureWithOld();
+            Path late = new Path(fixture.out(), "day=2/late");
+            List<CommitStep> steps = new ArrayList<>();
+            AtomicBoolean isWritten = new AtomicBoolean();
+            FaultInjector paused = FaultInjector.pausing(
+                    call,
+                    () -> isWritten.set(steps.contains(CommitStep.CHECKED)
+                            && Failable.call(() -> fixture.files().createNewFile(late))));
+
+            Throwable failure =
+                    catchThrowable(() -> commit(inPlace(fixture, paused, REPLACING), OVERWRITE, NEW, steps::add));
+
+            if (!paused.triggered()) {
+                break;
+            }
+            assertThat(fixture.files().exists(late))
+                    .as("paused at %d of %s", call, paused.calls())
+                    .isEqualTo(isWritten.get());
+            refused += failure == null ? 0 : 1;
+        }
+        assertThat(refused).isPositive();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aWriteToAPartitionsPathWaitsForAnOverwriteOfThatPartition(IfExists mode) throws Exception {
+        CommitFixture fixture = fixtureWithOld();
+        String day = fixture.out() + "/day=2";
+        Output output = mode == KEEP
+                ? InPlaceOutput.of(fixture.hadoop(), day, appending(List.of()))
+                : FolderOutput.of(fixture.hadoop(), day);
+        FutureTask<Throwable> failure =
+                new FutureTask<>(() -> catchThrowable(() -> commit(output, mode, List.of(" inner"))));
+        Thread inner = new Thread(failure);
+
+        commit(inPlace(fixture, FaultInjector.none(), REPLACING), OVERWRITE, NEW, step -> {
+            if (step == CommitStep.CHECKED) {
+                inner.start();
+                while (inner.isAlive()
+                        && !Arrays.toString(inner.getStackTrace()).contains("Polling.pause")) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+            }
+        });
+
+        assertThat(failure.get())
+                .as("its staged files went with the old partition")
+                .isNotNull();
+        assertThat(visible(fixture, "out")).isEqualTo(NEW);
+    }
+
+    @Test
+    void anAppendNeitherBuriesAFolderThatIsSetAsideNorDeniesItsOwnPart() throws IOException {
+        for (int call = 0; ; call++) {
+            CommitFixture fixture = fixtureWithOld();
+            FaultInjector paused = FaultInjector.pausing(call, () -> dieAfterSettingAside(fixture));
+
+            Throwable failure = catchThrowable(() -> commit(inPlace(fixture, paused, appending(NEW)), KEEP, NEW));
+
+            if (!paused.triggered()) {
+                break;
+            }
+            fixture.output().recover();
+            List<String> rows = visible(fixture, "out");
+            assertThat(rows).as("paused at %d of %s", call, paused.calls()).containsAll(OLD);
+            if (failure == null) {
+                assertThat(rows).containsAll(NEW);
+            } else if (!String.valueOf(failure.getMessage()).contains("COMMIT_UNKNOWN")) {
+                assertThat(rows).as("%s", failure).isEqualTo(OLD);
+            }
+        }
+    }
+
+    private static void dieAfterSettingAside(CommitFixture fixture) {
+        Failable.run(() -> {
+            JobFolder dead = JobFolder.forNewJob(fixture.output().store(), "out");
+            dead.create();
+            dead.store().makeFolder(dead.result());
+            dead.prepareToSetAside();
+            assertThat(dead.store().rename("out", dead.previous())).isTrue();
+        });
+    }
+
+    private CommitFixture fixtureWithOld() {
+        CommitFixture fixture = new CommitFixture(HADOOP, new Path(scratch + "/" + UUID.randomUUID()));
+        commit(fixture.output(), KEEP, OLD);
+        return fixture;
+    }
+}
