@@ -7,11 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenjoin.cli.cluster.TestCluster.Started;
+import io.evenjoin.cli.session.SparkSettings;
+import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.client.ClusterFolder;
 import io.evenjoin.cluster.layout.Leaders;
 import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.core.KnownBug;
+import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,8 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +191,23 @@ class ClusterFolderIT {
         cluster.save("/staged");
         backUp(COORDINATOR, "backup");
         cluster.runHadoop(COORDINATOR, "org.apache.hadoop.fs.FsShell", "-mv", "/staged", "/committed");
+        down();
+        restore(COORDINATOR, "backup");
+
+        cluster.run("cluster", "up").failed(2, "BAD_OPTION", "older than the workers'");
+    }
+
+    @Test
+    void aBackupThatLacksOnlyACommitsRenameIsRefused() throws Exception {
+        up(1);
+        cluster.save("/staged");
+        backUp(COORDINATOR, "backup");
+        Configuration hadoop =
+                SparkSettings.defaultsFor(new ClusterClient(cluster.folder())).hadoop();
+        Store root = Store.at(FileSystem.getDefaultUri(hadoop).resolve("/"), () -> hadoop);
+        // These are the last steps of every commit.
+        assertThat(root.rename("staged", "committed")).isTrue();
+        root.force("");
         down();
         restore(COORDINATOR, "backup");
 

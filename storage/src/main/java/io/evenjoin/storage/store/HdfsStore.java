@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -33,6 +34,7 @@ final class HdfsStore implements Store {
     private final ReplicaCheck replicas;
     private final long openFiles;
     private final Duration patience;
+    private final AtomicBoolean hasPublished = new AtomicBoolean();
 
     private HdfsStore(DistributedFileSystem hdfs, Path root, Configuration hadoop) {
         this.openFiles = hadoop.getLong(OPEN_FILES, 0);
@@ -132,6 +134,9 @@ final class HdfsStore implements Store {
     public boolean rename(String from, String to) throws IOException {
         try {
             hdfs.rename(resolve(from), resolve(to), Options.Rename.NONE);
+            if (!to.startsWith(".")) {
+                hasPublished.set(true);
+            }
             return true;
         } catch (FileNotFoundException | FileAlreadyExistsException e) {
             return false;
@@ -158,9 +163,13 @@ final class HdfsStore implements Store {
                 .toList();
     }
 
-    /** Does nothing: the name node forces its edit log before it replies, and closing a file forces its blocks. */
+    /** The name node forces its edit log before it replies, and closing a file forces its blocks. */
     @Override
-    public void force(String path) {}
+    public void force(String path) {
+        if (hasPublished.getAndSet(false)) {
+            CommitWitness.leaveIn(hdfs);
+        }
+    }
 
     @Override
     public void delete(String path) throws IOException {

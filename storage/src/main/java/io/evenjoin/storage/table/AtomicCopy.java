@@ -5,11 +5,14 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.commit.FoldersAbove;
 import io.evenjoin.storage.commit.MissingFileSearch;
 import io.evenjoin.storage.commit.MissingFiles;
+import io.evenjoin.storage.commit.RunningJobs;
 import io.evenjoin.storage.commit.WholeListing;
+import io.evenjoin.storage.store.CommitWitness;
 import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Polling;
 import io.evenjoin.storage.store.ReplicaCheck;
 import io.evenjoin.storage.store.Store;
+import io.evenjoin.storage.version.FileVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,12 +52,19 @@ public final class AtomicCopy {
     private static final Pattern STAGED = Pattern.compile("_copying-[0-9a-f-]{36}");
     private static final String LEASE = ".lease";
 
-    private record FileCopy(Path source, Path target) {}
+    private record FileCopy(Path source, FileVersion version, Path target) {}
 
-    /** @param name relative to the source, and empty for the source itself */
-    private record Entry(String name, boolean isFolder) {
+    /**
+     * @param name relative to the source, and empty for the source itself
+     * @param version as it was listed, and empty for a folder
+     */
+    private record Entry(String name, Optional<FileVersion> version) {
+        boolean isFolder() {
+            return version.isEmpty();
+        }
+
         boolean isVisibleFile() {
-            return !isFolder && Stream.of(name.split("/", -1)).allMatch(TableFiles::isVisible);
+            return !isFolder() && Stream.of(name.split("/", -1)).allMatch(TableFiles::isVisible);
         }
 
         int depth() {
@@ -66,7 +78,7 @@ public final class AtomicCopy {
 
         List<Entry> entries() throws IOException {
             if (isRescue()) {
-                list(source, "", entries);
+                list(source, "", name -> true, entries);
                 return entries;
             }
             new MissingFileSearch(configuration).inTreesOf(Set.of(source));
@@ -98,7 +110,7 @@ public final class AtomicCopy {
         @Override
         public void refresh() throws IOException {
             entries.clear();
-            list(source, "", entries);
+            list(source, "", name -> !isUnfinished(name), entries);
         }
 
         @Override
@@ -141,11 +153,15 @@ public final class AtomicCopy {
             for (Entry folder : entries.stream().filter(Entry::isFolder).toList()) {
                 makeFolder(Location.child(staged, folder.name()));
             }
-            long bytes = entries.parallelStream()
-                    .filter(entry -> !entry.isFolder())
-                    .mapToLong(file -> copy(
-                            new FileCopy(Location.child(source, file.name()), Location.child(staged, file.name()))))
-                    .sum();
+            List<FileCopy> files = entries.stream()
+                    .flatMap(entry -> entry.version().stream()
+                            .map(version -> new FileCopy(
+                                    Location.child(source, entry.name()),
+                                    version,
+                                    Location.child(staged, entry.name()))))
+                    .toList();
+            long bytes = files.parallelStream().mapToLong(this::copy).sum();
+            files.parallelStream().forEach(this::requireUnchanged);
             publish(staged);
             parent.force("");
             return bytes;
@@ -153,6 +169,10 @@ public final class AtomicCopy {
             parent.delete(name);
             parent.delete(name + LEASE);
         }
+    }
+
+    private static boolean isUnfinished(String name) {
+        return MissingFileSearch.isOfAJob(name) || STAGED.matcher(name).lookingAt();
     }
 
     /** A path may be missing only because an overwrite has set it aside, or a folder above it. */
@@ -189,11 +209,25 @@ public final class AtomicCopy {
         return staged;
     }
 
-    private void list(Path original, String relative, List<Entry> entries) throws IOException {
+    private void list(Path original, String relative, Predicate<String> isWanted, List<Entry> entries)
+            throws IOException {
         Optional<List<String>> names = from instanceof RawLocalFileSystem ? localNames(original) : names(original);
-        entries.add(new Entry(relative, names.isPresent()));
-        for (String name : names.orElse(List.of())) {
-            list(Location.child(original, name), relative.isEmpty() ? name : relative + "/" + name, entries);
+        if (names.isEmpty()) {
+            entries.add(new Entry(relative, Optional.of(FileVersion.of(original, configuration))));
+            return;
+        }
+        entries.add(new Entry(relative, Optional.empty()));
+        Set<String> wanted = new TreeSet<>(names.get().stream().filter(isWanted).toList());
+        wanted.remove(CommitWitness.NAME);
+        for (String job : names.get().stream().filter(isWanted.negate()).toList()) {
+            // An overwrite that is between its renames holds the result.
+            Optional<String> output = RunningJobs.outputOf(job).filter(name -> !wanted.contains(name));
+            if (output.isPresent() && exists(from, Location.child(original, output.get()))) {
+                wanted.add(output.get());
+            }
+        }
+        for (String name : wanted) {
+            list(Location.child(original, name), relative.isEmpty() ? name : relative + "/" + name, isWanted, entries);
         }
     }
 
@@ -246,7 +280,12 @@ public final class AtomicCopy {
         }
     }
 
+    private void requireUnchanged(FileCopy file) {
+        file.version().requireOf(file.source(), configuration);
+    }
+
     private long copyOnce(FileCopy file) throws IOException {
+        file.version().require(file.source(), FileVersion.of(file.source(), configuration));
         try (InputStream in = from.open(file.source(), BUFFER_BYTES);
                 OutputStream out = create(file.target())) {
             return in.transferTo(out);
@@ -273,6 +312,7 @@ public final class AtomicCopy {
             new ReplicaCheck(hdfs, configuration).awaitSpread(staged);
             // The plain rename would move it into a folder that has appeared meanwhile.
             hdfs.rename(staged, target, Rename.NONE);
+            CommitWitness.leaveIn(hdfs);
         } else {
             forceAll(local(staged));
             Files.move(local(staged), local(target));

@@ -8,10 +8,13 @@ import io.evenjoin.storage.store.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +49,26 @@ class AtomicCopyTest {
                 .isZero();
 
         assertThatThrownBy(this::copy).isInstanceOf(EvenJoinException.class).hasMessageContaining("pipe");
+    }
+
+    @Test
+    void refusesASourceThatIsReplacedMeanwhile() {
+        Configuration hadoop = new Configuration();
+        hadoop.set("fs.file.impl", ReplacedWhenOpened.class.getName());
+        hadoop.setBoolean("fs.file.impl.disable.cache", true);
+
+        assertThatThrownBy(() -> new AtomicCopy(hadoop, "file:" + source, "file:" + targets + "/copy").run())
+                .hasMessageContaining("0.parquet changed");
+        assertThat(targets).isEmptyDirectory();
+    }
+
+    public static final class ReplacedWhenOpened extends RawLocalFileSystem {
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path name, int bufferBytes) throws IOException {
+            Path file = pathToFile(name).toPath();
+            Files.move(Files.writeString(file.resolveSibling("next"), "ROWS"), file, StandardCopyOption.ATOMIC_MOVE);
+            return super.open(name, bufferBytes);
+        }
     }
 
     @Test

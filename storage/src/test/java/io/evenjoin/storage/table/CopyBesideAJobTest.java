@@ -2,7 +2,6 @@ package io.evenjoin.storage.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.storage.commit.FolderOutput;
 import io.evenjoin.storage.commit.IfExists;
 import io.evenjoin.storage.commit.InputDescription;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CopyBesideAJobTest {
     @Test
-    @KnownBug("O5")
     void aCopyLeavesOutTheFolderOfARunningJob(@TempDir Path folder) throws IOException {
         Path results = Files.createDirectory(folder.resolve("results"));
         Files.writeString(results.resolve("notes"), "text");

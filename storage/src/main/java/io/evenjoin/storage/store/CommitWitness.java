@@ -1,0 +1,57 @@
+package io.evenjoin.storage.store;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.UUID;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leaves the data nodes a block that is newer than a commit. A commit is a rename, which only the name node records, and only by
+ * such a block does the sole name node of our own cluster notice that its disk is from before that.
+ */
+public final class CommitWitness {
+    /** A Hadoop setting, which such a cluster gives its clients. */
+    public static final String SETTING = "evenjoin.commit.witness";
+
+    /** The folder, in the root. It keeps only its newest file. */
+    public static final String NAME = ".evenjoin-newest-commit";
+
+    /** HDFS's smallest. A data node reserves a whole block. */
+    private static final long BLOCK_BYTES = 1 << 20;
+
+    private CommitWitness() {}
+
+    public static void leaveIn(DistributedFileSystem hdfs) {
+        if (!hdfs.getConf().getBoolean(SETTING, false)
+                || !hdfs.getUri().equals(DistributedFileSystem.getDefaultUri(hdfs.getConf()))) {
+            return;
+        }
+        Path own = new Path("/" + NAME, UUID.randomUUID().toString());
+        try {
+            try (OutputStream block = hdfs.createFile(own)
+                    .recursive()
+                    .blockSize(BLOCK_BYTES)
+                    .syncBlock()
+                    .build()) {
+                block.write(0);
+            }
+            long ownId = idOf(hdfs.getFileStatus(own));
+            for (FileStatus other : hdfs.listStatus(own.getParent())) {
+                if (idOf(other) < ownId) {
+                    hdfs.delete(other.getPath(), false);
+                }
+            }
+        } catch (IOException failure) {
+            // The commit has happened. Usually a newer witness has deleted this one, and so stands for it.
+            LoggerFactory.getLogger(CommitWitness.class).info("Could not write {}", own, failure);
+        }
+    }
+
+    private static long idOf(FileStatus file) {
+        return ((HdfsFileStatus) file).getFileId();
+    }
+}
