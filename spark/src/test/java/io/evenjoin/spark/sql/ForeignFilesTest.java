@@ -1,11 +1,8 @@
 package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.evenjoin.core.KnownBug;
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** pyarrow 10 wrote the table t, with the sites a, b, y and z, and the false bounds a and b. */
 class ForeignFilesTest {
@@ -55,14 +54,16 @@ class ForeignFilesTest {
         assertThat(spark.sql(QUERY).collectAsList()).hasSize(1);
     }
 
-    @Test
-    @KnownBug("A9")
-    void sparkReadsASmallRowGroupThatWasCopiedFromDuckDb(@TempDir Path folder) throws SQLException {
-        assumeFalse(SparkLine.isAtLeast("4.0"), "Only Spark 3.5 is known to refuse DuckDB's padded runs");
+    /** DuckDB pads its runs, which Spark 3.5 refuses. */
+    @ParameterizedTest
+    @ValueSource(strings = {"snappy", "zstd", "gzip", "uncompressed"})
+    void sparkReadsASmallRowGroupThatWasCopiedFromDuckDb(String codec, @TempDir Path folder) throws SQLException {
+        String columns =
+                "SELECT id, nullif(id % 5, 1) AS kind, CASE WHEN id % 3 > 0 THEN LIST(id % 2, NULL) END AS tags";
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement()) {
-            statement.execute(
-                    "COPY (SELECT i AS id, i % 5 AS kind FROM range(200) t(i)) TO '" + folder + "/in.parquet'");
+            statement.execute("COPY (%s FROM range(100) t(id)) TO '%s/in.parquet' (COMPRESSION %s)"
+                    .formatted(columns.replace("LIST", "list_value"), folder, codec));
         }
         spark.conf().set(Setting.COPY_CHUNKS.key(), "always");
         spark.conf().set(Setting.SHARED_TABLE.key(), "right");
@@ -71,6 +72,9 @@ class ForeignFilesTest {
                 .write()
                 .parquet(folder + "/out");
 
-        assertThatNoException().isThrownBy(spark.read().parquet(folder + "/out")::collectAsList);
+        assertThat(spark.read().parquet(folder + "/out").collectAsList())
+                .containsExactlyInAnyOrderElementsOf(spark.sql("SELECT * FROM (" + columns.replace("LIST", "array")
+                                + " FROM range(100)) LEFT JOIN r ON id = b")
+                        .collectAsList());
     }
 }

@@ -1,15 +1,22 @@
 package io.evenjoin.storage.scan;
 
+import com.github.luben.zstd.Zstd;
 import io.evenjoin.core.batch.Column;
 import io.evenjoin.storage.nested.EntryFormat;
 import io.evenjoin.storage.parquet.InputChunks;
 import io.evenjoin.storage.scan.StoredRanges.StoredChunk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.xerial.snappy.Snappy;
 
 /**
  * Reads one file's pages for a writer that copies them. The usual decoder reads each chunk, and
@@ -17,6 +24,9 @@ import org.apache.parquet.format.PageType;
  * the footer, which say what its bytes mean.
  */
 final class StoredPages implements AutoCloseable {
+    /** DuckDB pads each bit-packed run to this many values, and no known writer to more. */
+    private static final int LONGEST_PADDED_RUN = 256;
+
     private static final int WINDOW_ROWS = 1024;
     private static final int MAX_TAKEN_BYTES = 1 << 20;
 
@@ -41,7 +51,7 @@ final class StoredPages implements AutoCloseable {
 
     /** See {@link InputChunks.Chunk#forEachPage}. */
     void read(StoredChunk chunk, Consumer<InputChunks.Page> pages, ObjIntConsumer<Column> values) {
-        Handover handover = new Handover(chunk.metadata(), pages);
+        Handover handover = new Handover(chunk, pages);
         try {
             reader.observe(handover);
             if (chunk.column().isRepeated()) {
@@ -95,14 +105,19 @@ final class StoredPages implements AutoCloseable {
 
     private final class Handover implements PageReader.Observer, InputChunks.Page {
         private final ColumnMetaData chunk;
+        private final PaddedRuns runs;
         private final Consumer<InputChunks.Page> writer;
         private boolean isWriting;
         private PageHeader header;
         private ByteCursor body;
         private ByteCursor content;
 
-        Handover(ColumnMetaData chunk, Consumer<InputChunks.Page> writer) {
-            this.chunk = chunk;
+        Handover(StoredChunk stored, Consumer<InputChunks.Page> writer) {
+            StoredLeaf leaf = stored.source().leaf();
+            this.runs = leaf == null
+                    ? new PaddedRuns(0, stored.hasLevels() ? 1 : 0)
+                    : new PaddedRuns(leaf.path().maxRepetition(), leaf.maxDefinition());
+            this.chunk = stored.metadata();
             this.writer = writer;
         }
 
@@ -118,9 +133,50 @@ final class StoredPages implements AutoCloseable {
             header = next;
             body = nextBody;
             content = nextContent;
+            if (next.getType() == PageType.DATA_PAGE) {
+                try {
+                    mendRuns();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
             isWriting = true;
             writer.accept(this);
             isWriting = false;
+        }
+
+        private void mendRuns() throws IOException {
+            // A page that the decoder streams is huge, and has runs only in its levels.
+            if (content == null && header.getData_page_header().getNum_values() >= LONGEST_PADDED_RUN) {
+                return;
+            }
+            decompressed();
+            isWriting = false;
+            Optional<byte[]> mended = runs.mend(header.getData_page_header(), content);
+            if (mended.isPresent()) {
+                byte[] compressed = compress(mended.get());
+                content = new ByteCursor(mended.get(), 0, mended.get().length);
+                body = new ByteCursor(compressed, 0, compressed.length);
+                header = header.deepCopy()
+                        .setUncompressed_page_size(content.remaining())
+                        .setCompressed_page_size(compressed.length);
+            }
+        }
+
+        /** A writer keeps only these codecs, and otherwise takes the content. */
+        private byte[] compress(byte[] page) throws IOException {
+            return switch (chunk.getCodec()) {
+                case ZSTD -> Zstd.compress(page);
+                case SNAPPY -> Snappy.compress(page);
+                case GZIP -> {
+                    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+                    try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
+                        gzip.write(page);
+                    }
+                    yield bytes.toByteArray();
+                }
+                default -> page;
+            };
         }
 
         @Override
