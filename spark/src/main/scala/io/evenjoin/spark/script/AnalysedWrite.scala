@@ -34,7 +34,7 @@ private final class AnalysedWrite(spark: ClassicSession, statement: Statement) {
         DataSource(spark, folder.provider, options = options).planForWriting(SaveMode.Overwrite, folder.query)
       case _ => newTable.fold(command)(_.write)
     }
-    analysed(FixedTime(analysed(files))) match {
+    analysed(StrictReads(FixedTime(analysed(files)))) match {
       case found: InsertIntoHadoopFsRelationCommand => found
       case other => throw Script.unsafe(s"${other.nodeName} has its own commit")
     }

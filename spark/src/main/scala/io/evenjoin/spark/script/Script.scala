@@ -233,9 +233,10 @@ object Script {
 
   /**
    * The Spark settings that a batch needs for its statements. The optimizer must leave a join's sides as they are
-   * written, without subqueries of its own.
+   * written, without subqueries of its own. ORC's bounds and Bloom filters can hide rows that pass a filter.
    */
   val Settings: java.util.Map[String, String] = Map(
+    "spark.sql.orc.filterPushdown" -> "false",
     "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
     "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava
 
