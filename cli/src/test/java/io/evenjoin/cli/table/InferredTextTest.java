@@ -4,6 +4,7 @@ import static io.evenjoin.core.error.ErrorCode.INCOMPARABLE_KEYS;
 import static io.evenjoin.core.error.ErrorCode.UNREADABLE_COLUMN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +49,13 @@ class InferredTextTest extends InputFixture {
         Path file = save("t.csv", "v\n9 kg\n10 kg\nunknown\nunknown\n");
 
         assertRefused(() -> rows(read(file).where("v < '9 kg'")), UNREADABLE_COLUMN, "'v'");
+    }
+
+    @Test
+    @KnownBug("K18")
+    void aLoneFigureAmongWordsIsNotOrderedAsText() throws IOException {
+        Path file = save("t.csv", "v\n10\nunknown\npending\n");
+        assertRefused(() -> rows(read(file).where("v < '9'")), UNREADABLE_COLUMN, "'v'");
     }
 
     @Test

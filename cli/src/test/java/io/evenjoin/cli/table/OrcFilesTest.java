@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.IntWritable;
 import org.apache.orc.OrcFile;
@@ -68,6 +72,22 @@ class OrcFilesTest extends InputFixture {
         spark.sql("SELECT TIMESTAMP '1969-12-31 23:59:59.5Z' t").write().orc(table.toString());
 
         assertThat(rows(read(table))).isEqualTo("[1969-12-31T23:59:59.500Z]");
+    }
+
+    /** This is why no reader can fix that. */
+    @Test
+    void javasWriterStoresTheSecondsAround1970Alike() throws IOException {
+        List<byte[]> files = new ArrayList<>();
+        for (int millis : List.of(-500, 500)) {
+            Path table = folder.resolve("t" + millis);
+            spark.sql("SELECT timestamp_millis(col) t FROM explode(array(-5000, " + millis + ", 5000))")
+                    .write()
+                    .orc(table.toString());
+            try (DirectoryStream<Path> parts = Files.newDirectoryStream(table, "part-*")) {
+                files.add(Files.readAllBytes(parts.iterator().next()));
+            }
+        }
+        assertThat(files.get(0)).isEqualTo(files.get(1));
     }
 
     private void write(String name, String columns, int... values) throws IOException {
