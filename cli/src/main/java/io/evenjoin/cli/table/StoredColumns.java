@@ -26,6 +26,7 @@ import org.apache.spark.sql.types.DayTimeIntervalType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.LongType;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.MetadataBuilder;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
@@ -67,8 +68,18 @@ final class StoredColumns {
                 .map(stored -> Stream.of(declared.fields())
                         .filter(field -> !UnreadableColumns.isOne(stored) && refines(field, stored, isCurrent))
                         .findFirst()
+                        .map(StoredColumns::withoutDefault)
                         .orElse(stored))
                 .toArray(StructField[]::new)));
+    }
+
+    /** Spark would give it to the files that lack the column, though only the table's catalog knows whether it still holds. */
+    private static StructField withoutDefault(StructField field) {
+        MetadataBuilder rest = new MetadataBuilder()
+                .withMetadata(field.metadata())
+                .remove("EXISTS_DEFAULT")
+                .remove("CURRENT_DEFAULT");
+        return new StructField(field.name(), field.dataType(), field.nullable(), rest.build());
     }
 
     private StructType declaredIn(Footer footer) {

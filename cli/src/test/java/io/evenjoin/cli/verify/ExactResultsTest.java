@@ -9,6 +9,8 @@ import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs that DuckDB understands otherwise than Spark does. */
 class ExactResultsTest {
@@ -20,14 +22,12 @@ class ExactResultsTest {
     }
 
     @Test
-    @KnownBug("V2")
     void aFolderAboveTheTableGivesNoValue() throws Exception {
         work.write("left/day=1/1.parquet", "SELECT 1 k, 'de' region");
         assertVerified();
     }
 
     @Test
-    @KnownBug("V3")
     void aStructWithATimestampMayGainAField() {
         inSpark(
                 "INSERT OVERWRITE DIRECTORY 'LEFT/day=1' USING parquet SELECT 1 k, struct(now() AS t) v",
@@ -36,14 +36,12 @@ class ExactResultsTest {
     }
 
     @Test
-    @KnownBug("V4")
     void aColumnMayHaveTheNullType() throws Exception {
         work.write("left/1.parquet", "SELECT 1 k, NULL::\"NULL\" note");
         assertVerified();
     }
 
     @Test
-    @KnownBug("V5")
     void aDateMayBeInTheLegacyCalendar() {
         inSpark(
                 "SET spark.sql.parquet.datetimeRebaseModeInWrite=LEGACY",
@@ -52,13 +50,77 @@ class ExactResultsTest {
     }
 
     @Test
-    @KnownBug("V6")
     void aColumnMayHaveADefault() {
         inSpark(
                 "CREATE TABLE t (k INT) USING parquet LOCATION 'LEFT'",
                 "INSERT INTO t VALUES (1)",
                 "ALTER TABLE t ADD COLUMN weight INT DEFAULT 7",
                 "INSERT INTO t VALUES (2, 9)");
+        assertVerified();
+    }
+
+    @Test
+    void nestedTimesMayBeInTheLegacyCalendarBesideOthers() {
+        String rows =
+                " USING parquet SELECT 1 k, array(struct(TIMESTAMP '1000-03-01 01:02:03' t, DATE '1500-02-28' d)) v,"
+                        + " map('a', TIMESTAMP '1880-01-01 00:00:00', 'b', TIMESTAMP '2027-01-05 09:00:00') m";
+        inSpark(
+                "SET spark.sql.session.timeZone=America/New_York",
+                "INSERT OVERWRITE DIRECTORY 'LEFT/n=1'" + rows,
+                "SET spark.sql.parquet.datetimeRebaseModeInWrite=LEGACY",
+                "INSERT OVERWRITE DIRECTORY 'LEFT/n=2'" + rows,
+                "SET spark.sql.parquet.int96RebaseModeInWrite=LEGACY",
+                "INSERT OVERWRITE DIRECTORY 'LEFT/n=3'" + rows,
+                "SET spark.sql.parquet.outputTimestampType=TIMESTAMP_MICROS",
+                "INSERT OVERWRITE DIRECTORY 'LEFT/n=4'" + rows);
+        assertVerified("--conf=spark.sql.session.timeZone=Asia/Tokyo");
+    }
+
+    @Test
+    void aListOfStructsWithOneFieldMayBeInTheLegacyFormat() {
+        inSpark(
+                "SET spark.sql.parquet.writeLegacyFormat=true",
+                "INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, array(struct(1 a)) v, array(struct(now() t), NULL) w, array(struct(now() t)) x");
+        assertVerified();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+08:00", "-03:30"})
+    void theTimeZoneMayBeAnOffset(String zone) throws Exception {
+        work.write("left/1.parquet", "SELECT 1 k, TIMESTAMPTZ '2027-01-05 09:10:00+00' t");
+        assertVerified("--select=k, hour(t) AS h", "--conf=spark.sql.session.timeZone=" + zone);
+    }
+
+    @Test
+    void aPartitionMayHaveAnyValue() throws Exception {
+        work.write("left/q=why?/day=+10000-01-01/n=NULL/1.parquet", "SELECT 1 k");
+        assertVerified();
+    }
+
+    @Test
+    void filesMaySpellANameInDifferentCases() throws Exception {
+        work.write("left/1.parquet", "SELECT 1 k, 1 \"größe_ü\"").write("left/2.parquet", "SELECT 2 k, 2 \"größe_Ü\"");
+        assertVerified();
+    }
+
+    @Test
+    void aColumnMayHaveAnyName() {
+        inSpark("INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, 2 `#h`, 3 ``");
+        assertVerified();
+    }
+
+    @Test
+    void aKeyOfNanosecondsMayMeetOneBeyondTheirRange() throws Exception {
+        work.write("left/1.parquet", "SELECT unnest([TIMESTAMP_NS '2027-01-05', NULL]) k")
+                .write("right/1.parquet", "SELECT unnest([TIMESTAMP '2027-01-05', TIMESTAMP '9999-12-31', NULL]) k");
+        assertVerified("--how=full", "--nulls-equal");
+    }
+
+    @Test
+    @KnownBug("verify-map-with-a-key-twice")
+    void aMapOfTimestampsMayHaveAKeyTwice() {
+        inSpark(
+                "INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, CAST(map(1.1, now(), 1.2, now()) AS MAP<INT, TIMESTAMP>) m");
         assertVerified();
     }
 
@@ -76,8 +138,9 @@ class ExactResultsTest {
         }
     }
 
-    private void assertVerified() {
-        Run join = work.join("--on=k");
+    private void assertVerified(String... options) {
+        Run join =
+                work.join(Stream.concat(Stream.of("--on=k"), Stream.of(options)).toArray(String[]::new));
         if (join.exitCode() != 0) {
             throw new IllegalStateException(join.err());
         }

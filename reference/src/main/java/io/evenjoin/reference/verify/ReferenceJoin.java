@@ -134,19 +134,19 @@ record ReferenceJoin(
                 FROM (SELECT %s, %s AS "#matchable"%s, %s AS "#hash" FROM %s %s WHERE (%s
                 ))
                 WHERE %s AND %s GROUP BY ALL""".formatted(
-                keyList(),
-                tested,
-                firstHalf("\"#hash\""),
-                secondHalf("\"#hash\""),
-                eachKey(", ", i -> "CAST(" + side.key(keys.get(i)) + " AS " + keyTypes.get(i) + ") AS " + key(i)),
-                side.matchable(keys, definition.neverMatch()),
-                tested,
-                query.hashes().get(which).ofInputRow(),
-                rows,
-                DuckDb.identifier(ColumnNames.qualifier(which)),
-                query.filters().on(which).map(DuckDbExpression::sql).orElse("true"),
-                wanted,
-                range.contains(keyNames()));
+                        keyList(),
+                        tested,
+                        firstHalf("\"#hash\""),
+                        secondHalf("\"#hash\""),
+                        eachKey(", ", i -> side.key(keys.get(i), keyTypes.get(i)) + " AS " + key(i)),
+                        side.matchable(keys, keyTypes, definition.neverMatch()),
+                        tested,
+                        query.hashes().get(which).ofInputRow(),
+                        rows,
+                        DuckDb.identifier(ColumnNames.qualifier(which)),
+                        query.filters().on(which).map(DuckDbExpression::sql).orElse("true"),
+                        wanted,
+                        range.contains(keyNames()));
     }
 
     private Optional<TimeWindow> window() throws SQLException {

@@ -9,7 +9,6 @@ import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.Placeholder;
 import io.evenjoin.storage.table.PartitionColumn;
 import io.evenjoin.storage.table.TableFiles;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One input of the join, as a view in DuckDB.
@@ -24,25 +24,24 @@ import java.util.stream.IntStream;
  * @param types the type of each column, in order
  */
 record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
-    /** @param shapes those of the scan's files. A file without rows gives a column's type only if no other has the column. */
-    static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan, List<FileShape> shapes) throws SQLException {
-        List<Path> withRows = IntStream.range(0, shapes.size())
-                .filter(i -> shapes.get(i).hasRows())
-                .mapToObj(scan.paths()::get)
-                .toList();
+    /** Arrow's null type, at any depth. As in the job, it becomes INTEGER. */
+    private static final String NULL_TYPE = "\"NULL\"(?=$|[\\[,)])";
+
+    /** A file without rows gives a column's type only if no other has the column. */
+    static ReferenceSide create(DuckDb duckDb, Side side, DuckDbScan scan) throws SQLException {
         List<PartitionColumn> partitions = scan.table().partitionColumns();
-        String rows =
-                (withRows.isEmpty() ? scan : new DuckDbScan(scan.table(), withRows)).partitioned(duckDb, partitions);
+        String rows = scan.withRows().partitioned(duckDb, partitions);
         Map<String, String> found = duckDb.describe("FROM " + rows);
-        // DuckDB would also make columns of folder names above the table's own.
         Map<String, String> types = duckDb.describe("FROM " + scan.stored(duckDb));
         for (PartitionColumn column : partitions) {
             if (ColumnNames.find(column.name(), types.keySet()).isEmpty()) {
                 types.put(column.name(), found.get(column.name()));
             }
         }
-        types.replaceAll((name, type) ->
-                ColumnNames.find(name, found.keySet()).map(found::get).orElse(type));
+        types.replaceAll((name, type) -> ColumnNames.find(name, found.keySet())
+                .map(found::get)
+                .orElse(type)
+                .replaceAll(NULL_TYPE, "INTEGER"));
         duckDb.execute("CREATE VIEW " + viewOf(side) + " AS " + withTypes(duckDb, rows, types));
         return new ReferenceSide(side, scan.table(), types);
     }
@@ -84,14 +83,24 @@ record ReferenceSide(Side side, TableFiles table, Map<String, String> types) {
         return identifier(name) + (typeOf(name).equals("FLOAT") ? "::DOUBLE" : "");
     }
 
+    /** The same in the type of both sides. A time beyond the range of nanoseconds becomes null. */
+    String key(String name, String type) {
+        return (type.endsWith("_NS") ? "TRY_CAST(" : "CAST(") + key(name) + " AS " + type + ")";
+    }
+
     /**
-     * SQL that is null for a row with a {@code --never-match} value in a key, and otherwise true. As one more key, it
+     * SQL that is null for a row with such a time or a {@code --never-match} value in a key, and otherwise true. As one more key, it
      * keeps such rows from matching.
      */
-    String matchable(List<String> keys, List<String> placeholders) {
-        return keys.stream()
+    String matchable(List<String> keys, List<String> keyTypes, List<String> placeholders) {
+        Stream<String> outOfRange = IntStream.range(0, keys.size())
+                .filter(i -> keyTypes.get(i).endsWith("_NS"))
+                .mapToObj(i -> " OR " + identifier(keys.get(i)) + " IS NOT NULL AND "
+                        + key(keys.get(i), keyTypes.get(i)) + " IS NULL");
+        Stream<String> named = keys.stream()
                 .flatMap(key ->
-                        placeholders.stream().map(text -> " OR " + identifier(key) + " = " + value(text, typeOf(key))))
+                        placeholders.stream().map(text -> " OR " + identifier(key) + " = " + value(text, typeOf(key))));
+        return Stream.concat(outOfRange, named)
                 .collect(Collectors.joining("", "CASE WHEN false", " THEN NULL ELSE true END"));
     }
 

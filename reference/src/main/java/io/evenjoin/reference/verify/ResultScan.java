@@ -82,7 +82,7 @@ record ResultScan(DuckDb duckDb, TableFiles result, String wanted) {
     private String sums(String rows, Map<Side, RowHash> hashes, PairColumns pairs) {
         return """
                 SELECT count(*), sum(%s * %s%s), sum(%s * %s%s)
-                FROM (SELECT *, %s AS "#h", %s AS "#g" FROM %s WHERE %s)""".formatted(
+                FROM (SELECT %s AS "#h", %s AS "#g", * FROM %s WHERE %s)""".formatted(
                         firstHalf("\"#h\""),
                         firstHalf("\"#g\""),
                         pairs.factorsInResult(Side.LEFT),

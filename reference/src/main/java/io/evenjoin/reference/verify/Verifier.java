@@ -133,7 +133,8 @@ public final class Verifier {
         report.accept(0);
         return workers.isEmpty()
                 ? completedFuture(reference.fingerprint(report))
-                : reference.fingerprint(workers.get(), inputRows(), definition.hasExpressions() ? setUp() : "SELECT 1");
+                : reference.fingerprint(
+                        workers.get(), inputRows(), definition.hasExpressions() ? setUp() : timeZoneSetting());
     }
 
     private Fingerprint found(ResultScan scan, Map<Side, RowHash> hashes, PairColumns pairs)
@@ -167,11 +168,10 @@ public final class Verifier {
             duckDb.execute(timeZoneSetting());
             table = new ParquetCopy(duckDb, hadoop, options).of(table);
         }
-        Map<FileStatus, FileShape> readHere = FileShape.ofAll(table, hadoop);
+        Map<FileStatus, FileShape> readHere = FileShape.ofAll(table.files(), hadoop);
         Set<FileShape> seen = new HashSet<>();
         readHere.values().removeIf(shape -> workers.isPresent() && !seen.add(shape));
-        DuckDbScan scan = DuckDbScan.of(table, List.copyOf(readHere.keySet()), duckDb.scratch());
-        return ReferenceSide.create(duckDb, side, scan, List.copyOf(readHere.values()));
+        return ReferenceSide.create(duckDb, side, DuckDbScan.of(table, readHere, duckDb.scratch()));
     }
 
     /**
@@ -193,7 +193,9 @@ public final class Verifier {
     }
 
     private String timeZoneSetting() {
-        return "SET TimeZone = " + DuckDb.literal(manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC"));
+        String zone = manifest.options().getOrDefault(JoinDefinition.TIME_ZONE, "UTC");
+        // DuckDB knows no bare offset, and drops the minutes of one that follows UTC.
+        return "SET TimeZone = " + DuckDb.literal(zone.replaceFirst("^(Z$|(UTC?)?(?=[-+]))", "GMT"));
     }
 
     private void requireColumns(List<OutputColumn> columns, List<String> found) {
