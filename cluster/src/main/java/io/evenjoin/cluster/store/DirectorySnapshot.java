@@ -60,7 +60,7 @@ final class DirectorySnapshot implements Closeable {
             } catch (NoSuchFileException gone) {
                 // A sealed file is purged only once a checkpoint has replaced it. But it is also away, with its whole
                 // folder, while this coordinator catches up.
-                if (!Files.exists(folder) || Files.exists(folder.resolve(file))) {
+                if (!StoreFiles.exists(folder) || StoreFiles.exists(folder.resolve(file))) {
                     throw gone;
                 }
             }

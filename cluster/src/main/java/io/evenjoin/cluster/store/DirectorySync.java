@@ -30,15 +30,15 @@ record DirectorySync(Node node, NodeFolder folder, StoreDirectory directory, Map
      * empty would go on without what only we have.
      */
     static boolean isAbsent(Path current) throws IOException {
-        if (!Files.exists(current) && Files.exists(current.resolveSibling(REPLACED))) {
+        if (!StoreFiles.exists(current) && StoreFiles.exists(current.resolveSibling(REPLACED))) {
             throw new IOException(current + " is being replaced.");
         }
         // Looks again, because a replacement may have ended between the two checks above.
-        return !Files.exists(current);
+        return !StoreFiles.exists(current);
     }
 
     static void undoIfUnfinished(Path current) throws IOException {
-        if (!Files.exists(current) && Files.exists(current.resolveSibling(REPLACED))) {
+        if (!StoreFiles.exists(current) && StoreFiles.exists(current.resolveSibling(REPLACED))) {
             Files.move(current.resolveSibling(REPLACED), current, ATOMIC_MOVE);
         }
     }
@@ -124,7 +124,7 @@ record DirectorySync(Node node, NodeFolder folder, StoreDirectory directory, Map
         Path replaced = current.resolveSibling(REPLACED);
         FileUtils.deleteDirectory(replaced.toFile());
         AtomicFiles.forceAll(staged());
-        if (Files.exists(current)) {
+        if (StoreFiles.exists(current)) {
             Files.move(current, replaced, ATOMIC_MOVE);
         }
         Files.move(staged(), current, ATOMIC_MOVE);

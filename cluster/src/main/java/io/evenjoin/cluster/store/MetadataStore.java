@@ -31,7 +31,7 @@ public record MetadataStore(NodeFolder folder) {
     private static final String COUNT_FILE = "coordinators";
 
     public boolean exists() throws IOException {
-        if (!Files.exists(folder.store())) {
+        if (!StoreFiles.exists(folder.store())) {
             return false;
         }
         try (Stream<Path> entries = Files.list(folder.store())) {
@@ -63,7 +63,7 @@ public record MetadataStore(NodeFolder folder) {
     /** Fails if a name node that started from this store would have lost committed changes. */
     public void checkUsableBy(Cluster cluster) throws IOException {
         if (!cluster.hasStandbys()
-                && !Files.exists(StoreDirectory.NAMES.in(folder).resolve(StoreDirectory.IDENTITY_FILE))) {
+                && !StoreFiles.exists(StoreDirectory.NAMES.in(folder).resolve(StoreDirectory.IDENTITY_FILE))) {
             throw new EvenJoinException(
                     BAD_OPTION,
                     folder.root() + " holds no store, and a coordinator never starts empty in place of one.",
@@ -74,7 +74,7 @@ public record MetadataStore(NodeFolder folder) {
         // reads the other's log.
         Path countFile = folder.store().resolve(COUNT_FILE);
         String count = Integer.toString(cluster.coordinators().size());
-        if (Files.exists(countFile) && !Files.readString(countFile).equals(count)) {
+        if (StoreFiles.exists(countFile) && !Files.readString(countFile).equals(count)) {
             throw new EvenJoinException(
                     BAD_OPTION,
                     "The store in " + folder.root() + " belongs to a cluster of " + Files.readString(countFile)
@@ -101,7 +101,8 @@ public record MetadataStore(NodeFolder folder) {
     private static boolean matchesItsDigest(Path checkpoint) throws IOException {
         Path digest = checkpoint.resolveSibling(checkpoint.getFileName() + ".md5");
         try (InputStream bytes = Files.newInputStream(checkpoint)) {
-            return Files.exists(digest) && Files.readString(digest, ISO_8859_1).startsWith(DigestUtils.md5Hex(bytes));
+            return StoreFiles.exists(digest)
+                    && Files.readString(digest, ISO_8859_1).startsWith(DigestUtils.md5Hex(bytes));
         }
     }
 

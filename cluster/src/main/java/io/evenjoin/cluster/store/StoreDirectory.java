@@ -149,7 +149,7 @@ enum StoreDirectory {
         Path replica = in(folder);
         return StableRead.retry(
                 replica,
-                () -> !Files.exists(replica) && DirectorySync.isAbsent(replica)
+                () -> !StoreFiles.exists(replica) && DirectorySync.isAbsent(replica)
                         ? Optional.of(DirectoryState.EMPTY)
                         : tryList(replica));
     }
@@ -173,7 +173,7 @@ enum StoreDirectory {
      */
     List<String> files(Path replica) throws IOException {
         try (Stream<Path> top = Files.list(replica);
-                Stream<Path> below = Files.isDirectory(replica.resolve(RECOVERIES))
+                Stream<Path> below = StoreFiles.exists(replica.resolve(RECOVERIES))
                         ? Files.list(replica.resolve(RECOVERIES))
                         : Stream.empty()) {
             return Stream.concat(top, below)
@@ -201,12 +201,12 @@ enum StoreDirectory {
     }
 
     private static long number(Path file) throws IOException {
-        return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+        return StoreFiles.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
     }
 
     /** The epoch in which a recovery of the segment was accepted. The file spells it out after its binary record. */
     private static long recoveryEpoch(Path file) throws IOException {
-        Matcher epoch = RECOVERY_EPOCH.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+        Matcher epoch = RECOVERY_EPOCH.matcher(StoreFiles.exists(file) ? Files.readString(file, ISO_8859_1) : "");
         return epoch.find() ? Long.parseLong(epoch.group(1)) : 0;
     }
 

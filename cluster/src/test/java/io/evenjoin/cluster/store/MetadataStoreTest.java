@@ -45,6 +45,17 @@ class MetadataStoreTest {
                 .hasMessageContaining("3 coordinators, not 1");
     }
 
+    /** A link to itself fails every look, as a bad disk does. */
+    @Test
+    void aReplicaThatCannotBeReadIsNeitherEmptyNorWithoutAPromise() throws IOException {
+        Path journal = StoreDirectory.JOURNAL.in(store.folder());
+        Files.createDirectories(journal.getParent());
+        Files.createSymbolicLink(journal, journal);
+
+        assertThatThrownBy(() -> StoreDirectory.JOURNAL.list(store.folder())).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> StoreDirectory.JOURNAL.promise(journal)).isInstanceOf(IOException.class);
+    }
+
     private void checkpoint(String name, String written, String onDisk) throws IOException {
         Files.writeString(names.resolve(name), onDisk);
         Files.writeString(names.resolve(name + ".md5"), DigestUtils.md5Hex(written) + " *" + name + "\n");

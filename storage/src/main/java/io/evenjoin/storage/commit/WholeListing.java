@@ -8,6 +8,7 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.util.ArrayList;
@@ -20,9 +21,11 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.function.FailableSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -275,12 +278,8 @@ public final class WholeListing {
         return repaired;
     }
 
-    private List<UnfinishedCommit> unfinishedIn(Path folder) {
-        try {
-            return UnfinishedCommit.in(hadoop, folder, jobIds, partitionsOnStores);
-        } catch (IOException | RuntimeException failure) {
-            return nothingSeen(folder, failure);
-        }
+    private List<UnfinishedCommit> unfinishedIn(Path folder) throws IOException {
+        return unlessRefused(folder, () -> UnfinishedCommit.in(hadoop, folder, jobIds, partitionsOnStores), List.of());
     }
 
     /**
@@ -293,19 +292,18 @@ public final class WholeListing {
         check.requireAllRoots(matches, check.hasLostARoot());
     }
 
-    private boolean hasLostARoot() {
+    private boolean hasLostARoot() throws IOException {
         Set<Path> filled = foldersAbove(listing.files());
-        return listing.roots().stream()
-                .anyMatch(root -> !filled.contains(root) && !listing.files().contains(root) && isGone(root));
+        for (Path root : listing.roots()) {
+            if (!filled.contains(root) && !listing.files().contains(root) && isGone(root)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private boolean isGone(Path root) {
-        try {
-            return !root.getFileSystem(hadoop).exists(root);
-        } catch (IOException | RuntimeException failure) {
-            LoggerFactory.getLogger(WholeListing.class).debug("Could not look for {}", root, failure);
-            return false;
-        }
+    private boolean isGone(Path root) throws IOException {
+        return unlessRefused(root, () -> !root.getFileSystem(hadoop).exists(root), false);
     }
 
     private void requireAllRoots(Supplier<Set<Path>> laterRoots, boolean ofAnyJob) throws IOException {
@@ -372,18 +370,32 @@ public final class WholeListing {
         return !jobIds.isEmpty() || !flatFolders.contains(folder);
     }
 
-    private List<FileStatus> list(Path folder) {
-        try {
-            return new CommitterFolder(folder.getFileSystem(hadoop), folder).list(folder);
-        } catch (IOException | RuntimeException failure) {
-            return nothingSeen(folder, failure);
-        }
+    private List<FileStatus> list(Path folder) throws IOException {
+        return unlessRefused(
+                folder, () -> new CommitterFolder(folder.getFileSystem(hadoop), folder).list(folder), List.of());
     }
 
-    /** The reader may be allowed only a partition, or have a file system that cannot list. It then reads as it would without us. */
-    private static <T> List<T> nothingSeen(Path folder, Exception failure) {
-        LoggerFactory.getLogger(WholeListing.class).debug("Could not look for commits in {}", folder, failure);
-        return List.of();
+    /**
+     * The reader may be allowed only a partition, or have a file system that cannot list or name the folder. It then reads as
+     * it would without us. Any other failure may hide a commit.
+     */
+    private static <T> T unlessRefused(Path folder, FailableSupplier<T, IOException> look, T nothing)
+            throws IOException {
+        try {
+            return look.get();
+        } catch (AccessDeniedException
+                | AccessControlException
+                | UnsupportedOperationException
+                | IllegalArgumentException refusal) {
+            LoggerFactory.getLogger(WholeListing.class).debug("Could not look for commits in {}", folder, refusal);
+            return nothing;
+        } catch (IOException failure) {
+            // Google's connector has no class for a denial.
+            if (StorageFailure.rootCause(failure).contains("403 Forbidden")) {
+                return nothing;
+            }
+            throw failure;
+        }
     }
 
     private static boolean isPartition(Path folder) {

@@ -193,6 +193,20 @@ class WholeListingTest {
                 .hasSize(1);
     }
 
+    @Test
+    void aLookThatFailsDoesNotHideAnInterruptedCommit() throws IOException {
+        commit(true, false, any -> {});
+        Configuration throttled = client(request -> {
+            if (!request.equals("list day=3")) {
+                throw new IOException("503 Slow Down");
+            }
+        });
+
+        assertThatThrownBy(() -> TableFiles.list(
+                        throttled, PausingBucket.path(out.resolve("day=3")).toString()))
+                .hasStackTraceContaining("Slow Down");
+    }
+
     private static List<String> result(boolean overwrites) {
         return overwrites
                 ? NEW
