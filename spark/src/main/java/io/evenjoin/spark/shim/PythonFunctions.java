@@ -1,8 +1,13 @@
 package io.evenjoin.spark.shim;
 
+import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.spark.SparkFiles;
 import org.apache.spark.api.python.ChainedPythonFunctions;
 import org.apache.spark.api.python.PythonEvalType;
 import org.apache.spark.api.python.PythonFunction;
@@ -40,6 +45,25 @@ public final class PythonFunctions implements Serializable {
     /** The function's code and the values that it holds, as the text of their bytes. */
     public static String pickled(PythonUDF udf) {
         return udf.func().command().mkString(" ");
+    }
+
+    public static byte[] pickleOf(PythonUDF udf) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (Iterator<Object> each = udf.func().command().iterator(); each.hasNext(); ) {
+            bytes.write((Byte) each.next());
+        }
+        return bytes.toByteArray();
+    }
+
+    /** The driver's copies of the folders and archives from which its workers import, besides installed packages. */
+    public static List<String> searchPathOf(PythonUDF udf) {
+        String shipped = SparkFiles.getRootDirectory();
+        List<String> places = new ArrayList<>(List.of(shipped, "."));
+        udf.func().pythonIncludes().forEach(archive -> places.add(shipped + "/" + archive));
+        Stream.of(udf.func().envVars().get("PYTHONPATH"), System.getenv("PYTHONPATH"))
+                .filter(Objects::nonNull)
+                .forEach(path -> places.addAll(List.of(path.split(File.pathSeparator, -1))));
+        return places;
     }
 
     public static boolean hasBroadcast(PythonUDF udf) {

@@ -5,7 +5,7 @@ import io.evenjoin.spark.plan.LateJoins
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.statement.RunningStatement
 import org.apache.hadoop.fs.Path
-import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, If, IsNull, LessThan, Literal, Or, RaiseError, SparkPartitionID}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LogicalPlan, OneRowRelation, Project}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -75,10 +75,10 @@ final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
   /** The plan may be only a subquery of the statement. */
   private def outputsOf(plan: LogicalPlan): Seq[Path] = {
     val writes = (plan +: (planned.get ++ RunningStatement.analyzed(spark))).flatMap(_.collect { case write: InsertIntoHadoopFsRelationCommand => write })
-    // Our commit finds out whether an overwrite is the rerun. Spark's would make the part last.
+    // Our commit finds out whether a write is the rerun. Spark's would make the part last.
     def mayBeOurs(write: InsertIntoHadoopFsRelationCommand) =
       LateJoins.mayJoin(write.query) || planned.get.nonEmpty || Setting.RUN_ID.text(spark.sessionState.conf).nonEmpty
-    writes.filter(write => write.mode == SaveMode.Append || mayBeOurs(write)).map(_.outputPath)
+    writes.filter(mayBeOurs).map(_.outputPath)
   }
 }
 

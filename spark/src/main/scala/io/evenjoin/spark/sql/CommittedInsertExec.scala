@@ -2,15 +2,12 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.rerun.NewPlan
-import io.evenjoin.storage.commit.{FolderOutput, Manifest}
-import org.apache.hadoop.fs.Path
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.execution.datasources.{WriteFiles, WriteFilesExec}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import scala.util.control.NonFatal
-import org.slf4j.LoggerFactory
 
 /** Runs a [[CommittedInsert]]. The query is part of the statement's own plan, where listeners and `observe` find it. */
 sealed trait InsertingExec extends FileWriteExec {
@@ -27,16 +24,7 @@ sealed trait InsertingExec extends FileWriteExec {
       catch { case failure: EvenJoinException if attempts.failure.contains(failure.getCause) => throw failure.getCause }
     postMetrics(committed.manifest)
     target.afterCommit(session, committed.manifest)
-    if (!target.isOnObjectStore) remove(committed.manifest)
   }
-
-  /** It has no report, and other programs take every file of a folder of text, or every one that ends in .json, for rows. */
-  private def remove(manifest: Manifest): Unit = try {
-    val (hadoop, folder) = (session.sessionState.newHadoopConfWithOptions(insert.write.options), insert.write.outputPath)
-    if (FolderOutput.of(hadoop, folder.toString).durableManifest.filter(_.jobId == manifest.jobId).isPresent) {
-      folder.getFileSystem(hadoop).delete(new Path(folder, Manifest.FILE_NAME), false): Unit
-    }
-  } catch { case NonFatal(failure) => LoggerFactory.getLogger(getClass).warn(s"The rows are committed, but ${Manifest.FILE_NAME} may still lie among them", failure) }
 
   /** A plan remembers the failure of a stage, so each further attempt has a new one. */
   private final class Attempts {

@@ -11,7 +11,7 @@ private sealed abstract class FolderEffect(val description: String, val isInPlac
   def overwrites: Boolean = this != Append
 
   def onObjectStore: String = this match {
-    case Create(_) => "not atomic: a reader may get only some of the files, and after a crash until the folder is overwritten"
+    case Create(_) => "not atomic: a reader may get only some of the files, and after a crash until the statement is run again"
     case Append => "not atomic: a reader may get only some of the new files, and after a crash until the statement is run again"
     case _ => "not atomic: a reader may get old and new files together, and after a crash until the statement is run again"
   }

@@ -47,7 +47,8 @@ final class FolderTarget private (
     spark: SparkSession,
     command: ParquetCommand,
     override val fileOptions: FileOptions,
-    ofBatch: Option[FolderTarget.Once])
+    ofBatch: Option[FolderTarget.Once],
+    hasReport: Boolean = true)
     extends WriteTarget {
   import FolderEffect._
   import FolderTarget._
@@ -90,7 +91,8 @@ final class FolderTarget private (
     def isAmongOthers = (ofBatch.nonEmpty || runId.nonEmpty) && (write.mode == SaveMode.Append || command.overwritesDynamically)
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     def mayResumeOnStore = isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode)
-    def creates = entries.isEmpty && catalog.isEmpty && !isAmongOthers && !mayResumeOnStore
+    def isMissing = entries.isEmpty || (isOnObjectStore && CommitterOutput.isUnfinished(hadoop, root))
+    def creates = catalog.isEmpty && !isAmongOthers && !mayResumeOnStore && isMissing
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
@@ -179,6 +181,7 @@ final class FolderTarget private (
   private def requireWholeInput(): Unit =
     if (isOnObjectStore) {
       if (effect.overwrites && (mayRestOnAPart || mayReadItsFolder)) throughCommitter.requireNoInterruptedOverwrite()
+      else if (effect.overwrites) throughCommitter.requireNoRerunWithOtherValues()
     } else {
       if (effect.isInPlace && mayRestOnAPart) inPlace.requireNoInterruptedOverwrite()
       if (mayCommitAPart) inPlace.requireNoPartRead()
@@ -213,7 +216,8 @@ final class FolderTarget private (
     if (effect == Append) InPlaceOutput.unknown(root, failure) else failure
 
   private def hasInterruptedRun: Boolean =
-    if (isOnObjectStore) write.mode == SaveMode.Append && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
+    if (isOnObjectStore && write.mode == SaveMode.Ignore) CommitterOutput.isUnfinished(hadoop, root)
+    else if (isOnObjectStore) write.mode != SaveMode.Overwrite && new CommitterOutput(hadoop, root, statement, "").hasInterruptedRun
     else inPlace.hasInterruptedRun || (mayRestOnAPart && effect.isInPlace && inPlace.interruptedOverwrite.isPresent) ||
       (mayCommitAPart && inPlace.halfDoneInput.isPresent)
 
@@ -226,7 +230,10 @@ final class FolderTarget private (
   /** Whether a crash can interrupt its commit. */
   private def hasManySteps: Boolean = isOnObjectStore || effect.isInPlace
 
-  private def folder = FolderOutput.of(hadoop, root.toString).asInSpark
+  private def folder: FolderOutput = {
+    val whole = FolderOutput.of(hadoop, root.toString).asInSpark
+    if (hasReport) whole else whole.withHiddenManifest
+  }
 
   private def inPlace = catalog.map(_.id).foldLeft(InPlaceOutput.of(hadoop, root.toString, statement))(_.withCatalog(_))
 
@@ -238,7 +245,7 @@ final class FolderTarget private (
     if (root.isRoot) throw WritePolicy.refusal("it writes to the root of a file system")
     if (effect.overwrites && ownInputs.nonEmpty) throw WritePolicy.refusal("it overwrites its own input on an object store")
     command.ownCommitter.foreach(name => throw WritePolicy.refusal(s"it has its own committer, $name"))
-    new CommitterOutput(hadoop, root, statement, partitioning.constantFolder)
+    new CommitterOutput(hadoop, root, statement, partitioning.constantFolder, effect == Create(false))
   }
 
   private def statement: Statement = {
@@ -275,7 +282,7 @@ final class FolderTarget private (
 
   /** The digest by which a rerun is recognised. A line of a batch has no program that could hide a read of its folder. */
   private def digest(replaced: Seq[String]): Option[Statement.Digest] =
-    if (isRepeatable && (once.nonEmpty || !effect.isInPlace)) None
+    if (isRepeatable && (once.nonEmpty || !hasManySteps)) None
     else if (once.nonEmpty) once.map(_.id()).map(Statement.Digest.ofLine)
     else {
       val change = Seq(effect.description, write.outputColumnNames, write.partitionColumns.map(_.name))
@@ -364,7 +371,7 @@ object FolderTarget extends SQLConfHelper {
 
   /** The target of a write whose files Spark's writer makes, so that only the commit is ours. */
   def ofAnyFormat(write: InsertIntoHadoopFsRelationCommand, once: Option[Once]): FolderTarget =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once)
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once, hasReport = false)
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =

@@ -46,7 +46,7 @@ private[spark] object StatementIdentity {
    */
   def of(query: LogicalPlan, names: Seq[String], change: Seq[Any]): Either[String, String] = {
     val columns = new UsedColumns(query)
-    StatementDigest.ofAll(Seq(query, columns.written(names), change), skipsUnknown = false)(columns.over(tables.orElse(standIns)))
+    StatementDigest.ofAll(Seq(query, columns.written(names), change), skipsUnknown = false)(columns.over(tables.orElse(importedCode).orElse(standIns)))
   }
 
   /** The same without constants, local rows and functions' code, in which a program may put the time or the id of a try. */
@@ -81,6 +81,13 @@ private[spark] object StatementIdentity {
       case udf: PythonUDF if PythonFunctions.hasBroadcast(udf) => new Unknown(s"the broadcast variable of the function ${udf.name}")
     }
     known
+  }
+
+  private def importedCode: PartialFunction[Any, Any] = {
+    case udf: PythonUDF if !PythonFunctions.hasBroadcast(udf) =>
+      val pickle = PythonFunctions.pickleOf(udf)
+      val modules = PythonModules.digests(pickle, PythonFunctions.searchPathOf(udf)).asScala.toList
+      (DigestUtils.sha256Hex(pickle), modules, udf.evalType, udf.dataType, udf.children)
   }
 
   /** Tables without their columns. */

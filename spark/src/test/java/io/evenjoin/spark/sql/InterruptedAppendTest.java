@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
@@ -626,7 +625,6 @@ class InterruptedAppendTest {
     }
 
     @Test
-    @KnownBug("K27")
     void anAppendWithoutAJoinDoesNotCopyThatPart() throws IOException {
         List<String> seen = interrupt(JOIN);
 

@@ -3,14 +3,13 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.S3Server;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -207,18 +206,48 @@ class ObjectStoreWriteTest {
 
     /** The record is that of a write that has died while it created the folder. */
     @Test
-    @KnownBug("create-on-a-store")
     void theModeIgnoreDoesNotTakeAPartForTheResult() throws IOException {
         org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/created");
         spark.conf().set("fs.s3a.committer.name", "magic");
         FileSystem files = out.getFileSystem(spark.sessionState().newHadoopConf());
         files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
 
-        Throwable failure = catchThrowable(
-                () -> spark.sql("SELECT a, b" + FROM).write().mode("ignore").parquet(out.toString()));
+        files.getConf().set(PATIENCE, "100ms");
+        try {
+            spark.sql("SELECT a, b" + FROM).write().mode("ignore").parquet(out.toString());
+            spark.sql("SELECT b, a" + FROM).write().mode("ignore").parquet(out.toString());
+        } finally {
+            files.getConf().unset(PATIENCE);
+        }
 
-        assertThat(failure != null || files.globStatus(out.suffix("/part-*")).length > 0)
-                .isTrue();
+        assertThat(sorted(spark.read().parquet(out.toString()))).isEqualTo(sessions.sparksRows("SELECT a, b" + FROM));
+    }
+
+    /** Another reader may have taken the new constant from the half-replaced folder. */
+    @Test
+    void theRerunOfAnOverwriteAsksIfItsConstantsDiffer() throws IOException, IllegalAccessException {
+        spark.conf().set("fs.s3a.committer.name", "magic");
+        spark.sql(
+                "CREATE TABLE raised (a LONG, day LONG) USING parquet PARTITIONED BY (day) LOCATION 's3a://lake/raised'");
+        String overwrite = "INSERT OVERWRITE raised SELECT a + %d, day" + FROM;
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("createPartitions", () -> {
+                throw new LinkageError("the driver dies");
+            });
+            assertThatThrownBy(() -> spark.sql(overwrite.formatted(1))).hasStackTraceContaining("the driver dies");
+        }
+        FileSystem files =
+                FileSystem.get(URI.create("s3a://lake/"), spark.sessionState().newHadoopConf());
+
+        files.getConf().set(PATIENCE, "100ms");
+        try {
+            assertThatThrownBy(() -> spark.sql(overwrite.formatted(2))).hasMessageContaining("[AMBIGUOUS_RERUN]");
+            spark.sql(overwrite.formatted(1));
+        } finally {
+            files.getConf().unset(PATIENCE);
+        }
+
+        assertThat(sorted(spark.table("raised"))).isEqualTo(sessions.sparksRows("SELECT a + 1, day" + FROM));
     }
 
     /** A task keeps four files open there, and uploads the others from its disk. */

@@ -87,7 +87,6 @@ class OpenWriteBugsTest {
     }
 
     @Test
-    @KnownBug("K14")
     void aCrashJustAfterTheCommitLeavesNoManifestAmongFilesOfJson(@TempDir Path folder) throws IllegalAccessException {
         overwrite(OLD)
                 .format("json")

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -496,16 +497,26 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(200);
     }
 
-    /** Only a folder that appears by one rename has a manifest. */
-    @Test
-    @KnownBug("K21")
-    void anAppendCreatesItsFolderInOneStep() {
-        SparkSession spark = sessions.newSession();
-        spark.conf().set(Setting.RUN_ID.key(), "monday");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAppendCreatesItsFolderInOneStepUnlessAnotherIsFirst(boolean isOvertaken) {
+        AtomicBoolean wasVisible = new AtomicBoolean(true);
+        MEANWHILE.set(() -> {
+            wasVisible.set(Files.exists(folder.resolve("t")));
+            if (isOvertaken) {
+                session("tuesday").sql(ROWS).write().mode("append").parquet(folder + "/t");
+            }
+        });
+        for (int i = 0; i < 2; i++) {
+            session("monday")
+                    .sql(ROWS.replace("id AS k", "pausing(id) AS k"))
+                    .write()
+                    .mode("append")
+                    .parquet(folder + "/t");
+        }
 
-        spark.sql(ROWS).write().mode("append").parquet(folder + "/t");
-
-        assertThat(folder.resolve("t/_manifest.json")).exists();
+        assertThat(wasVisible).isFalse();
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(isOvertaken ? 200 : 100);
     }
 
     @Test

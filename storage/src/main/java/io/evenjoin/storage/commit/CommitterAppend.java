@@ -6,6 +6,7 @@ import io.evenjoin.storage.commit.RerunPolicy.Action;
 import io.evenjoin.storage.commit.RerunPolicy.Interrupted;
 import io.evenjoin.storage.commit.Statement.Digest;
 import io.evenjoin.storage.parquet.DataFile;
+import io.evenjoin.storage.store.Polling;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -82,10 +83,12 @@ final class CommitterAppend implements CommitterWrite {
                         earlier.getPath());
             }
         }
-        folder.write(
-                record,
-                Stream.concat(names.stream(), actions.keySet().stream().map(Path::getName))
-                        .toList());
+        List<String> lines = Stream.concat(
+                        names.stream(), actions.keySet().stream().map(Path::getName))
+                .toList();
+        do {
+            folder.write(record, lines);
+        } while (output.creates() && hasGivenWay(actions.keySet()));
         for (Map.Entry<Path, Action> run : actions.entrySet()) {
             Optional<List<String>> files = folder.read(run.getKey());
             if (files.isPresent()) {
@@ -93,6 +96,36 @@ final class CommitterAppend implements CommitterWrite {
                 fenced.put(run.getKey(), run.getValue() == Action.REPLACE ? files.get() : List.of());
             }
         }
+        if (output.creates() && folder.fileOfAnotherJobThan(fenced.keySet()).isPresent()) {
+            folder.files().delete(record, false);
+            throw taken();
+        }
+    }
+
+    /** Takes its record back if others are committing, and waits for them. Each looks after it has written, so at most one goes on. */
+    private boolean hasGivenWay(Set<Path> earlierRuns) throws IOException {
+        List<FileStatus> others = folder.records(RECORD, CommitterOverwrite.RECORD).stream()
+                .filter(other ->
+                        !CommitterFolder.jobOf(other.getPath()).equals(jobId) && !earlierRuns.contains(other.getPath()))
+                .toList();
+        if (others.isEmpty()) {
+            return false;
+        }
+        folder.files().delete(record, false);
+        Polling.pauseAtRandom();
+        for (FileStatus other : others) {
+            if (!folder.awaitEnd(other)) {
+                throw taken();
+            }
+        }
+        return true;
+    }
+
+    private EvenJoinException taken() {
+        return new EvenJoinException(
+                ErrorCode.OUTPUT_EXISTS,
+                "Another write has created " + output + " since this one began. This one has written nothing.",
+                "Write to another folder, or run the write again in the mode overwrite.");
     }
 
     @Override

@@ -124,7 +124,12 @@ final class CommitterCommit implements PendingCommit {
             steps.accept(CommitStep.STAGED);
             CommitterWrite write = replaced.isEmpty()
                     ? new CommitterAppend(output, staging.jobId(), written, earlierAppends)
-                    : new CommitterOverwrite(folder, staging.jobId(), written, replaced);
+                    : new CommitterOverwrite(
+                            folder,
+                            staging.jobId(),
+                            written,
+                            replaced,
+                            output.statement().digest().apply(replaced));
             folder.stage(staging.jobId(), StagedResult.SUCCESS_MARKER, new byte[0]);
             unfinished = Optional.of(write);
             write.begin(() -> steps.accept(CommitStep.CHECKED));

@@ -12,9 +12,12 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
@@ -22,6 +25,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.security.AccessControlException;
 
 /**
  * The folder of a {@link CommitterCommit}, and the records that jobs keep at its top while they commit. A record is a list
@@ -69,6 +73,50 @@ record CommitterFolder(FileSystem files, Path root) {
         } catch (FileNotFoundException absent) {
             return List.of();
         }
+    }
+
+    /** Searches the files that readers see in a partition folder, or in the whole folder for "". */
+    Optional<String> firstFile(String within, Predicate<String> test) throws IOException {
+        for (FileStatus entry : visibleIn(within)) {
+            String name =
+                    (within.isEmpty() ? "" : within + "/") + entry.getPath().getName();
+            Optional<String> found = entry.isDirectory()
+                    ? firstFile(name, test)
+                    : Optional.of(name).filter(test);
+            if (found.isPresent()) {
+                return found;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A partition that the user may not list is none that the user writes. */
+    private List<FileStatus> visibleIn(String within) throws IOException {
+        try {
+            return list(pathOf(within)).stream()
+                    .filter(entry -> MissingFileSearch.isVisible(entry.getPath()))
+                    .toList();
+        } catch (AccessDeniedException | AccessControlException denied) {
+            return List.of();
+        }
+    }
+
+    /** A file that readers see, and that is of none of the jobs with these records. */
+    Optional<String> fileOfAnotherJobThan(Collection<Path> records) throws IOException {
+        return firstFile("", file -> records.stream().noneMatch(record -> isFileOf(jobOf(record), file)));
+    }
+
+    /** Whether it exists only through jobs of ours that have not finished, and that replace nothing. */
+    boolean isUnfinished() throws IOException {
+        List<Path> appends = recordsOfOthers("", CommitterAppend.RECORD);
+        boolean hasJobs = !appends.isEmpty()
+                || list(root).stream()
+                        .anyMatch(entry -> entry.getPath()
+                                .getName()
+                                .matches("_temporary-[0-9a-f]{16}|" + MAGIC_FOLDER + "[0-9a-f]{16}"));
+        return hasJobs
+                && records(SUCCESS_MARKER, CommitterOverwrite.RECORD).isEmpty()
+                && fileOfAnotherJobThan(appends).isEmpty();
     }
 
     List<FileStatus> records(String... prefixes) throws IOException {

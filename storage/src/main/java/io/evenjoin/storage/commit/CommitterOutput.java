@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -25,14 +26,25 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputFormat;
  *
  * @param statement a replaced folder of "" stands for the whole output
  * @param constantFolder the partition folder that holds all the new files; empty if none
+ * @param creates whether the write must fail if another has filled the folder
  */
-public record CommitterOutput(Configuration hadoop, Path root, Statement statement, String constantFolder)
+public record CommitterOutput(
+        Configuration hadoop, Path root, Statement statement, String constantFolder, boolean creates)
         implements Output {
     /** The committers that keep a task's files on the store, so that the driver can commit the task. */
     private static final Set<String> COMMITTERS = Set.of("FileOutputCommitter", "MagicS3GuardCommitter");
 
     private static final String FACTORY = "mapreduce.outputcommitter.factory.scheme.";
     private static final String TRACKS_IN_MEMORY = "fs.s3a.committer.magic.track.commits.in.memory.enabled";
+
+    public CommitterOutput(Configuration hadoop, Path root, Statement statement, String constantFolder) {
+        this(hadoop, root, statement, constantFolder, false);
+    }
+
+    /** Whether the folder exists only because a write has begun to create it. On HDFS it would still be missing. */
+    public static boolean isUnfinished(Configuration hadoop, Path root) throws IOException {
+        return new CommitterFolder(root.getFileSystem(hadoop), root).isUnfinished();
+    }
 
     /** The name of the committer's class. */
     public String committer() {
@@ -121,12 +133,26 @@ public record CommitterOutput(Configuration hadoop, Path root, Statement stateme
      * cannot complete it.
      */
     public void requireNoInterruptedOverwrite() {
+        requireNoInterruptedOverwrite(any -> true);
+    }
+
+    /** For any other overwrite. Its constants or functions may bring in values of the half-replaced folder. */
+    public void requireNoRerunWithOtherValues() {
+        requireNoInterruptedOverwrite(earlier -> statement
+                .digest()
+                .apply(List.of())
+                .filter(earlier::mayDifferInValuesFrom)
+                .isPresent());
+    }
+
+    private void requireNoInterruptedOverwrite(Predicate<OverwriteRecord> matters) {
         String own = constantFolder.isEmpty() ? "/" : "/" + constantFolder + "/";
         try {
             for (FileStatus record : folder().records(CommitterOverwrite.RECORD)) {
-                boolean overlaps = folder().read(record.getPath()).orElse(List.of()).stream()
+                List<String> lines = folder().read(record.getPath()).orElse(List.of());
+                boolean overlaps = lines.stream()
                         .anyMatch(line -> line.startsWith("/") && (line.startsWith(own) || own.startsWith(line)));
-                if (overlaps && !folder().awaitEnd(record)) {
+                if (overlaps && matters.test(new OverwriteRecord(lines)) && !folder().awaitEnd(record)) {
                     throw new EvenJoinException(
                             ErrorCode.AMBIGUOUS_RERUN,
                             "An overwrite of " + root + " was interrupted, so it may hold both old rows and new, and"

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,7 +20,8 @@ import org.apache.hadoop.fs.Path;
 
 /**
  * An overwrite of a folder on an object store, or of some of its partitions. There are no leases, so nothing tells a slow
- * job from a dead one, and a lock could never be taken back. Instead the later job fences the earlier one.
+ * job from a dead one, and a lock could never be taken back. Instead the later job fences the earlier one. Their
+ * ranks, and then their ids, say which is the later, so two never fence each other.
  *
  * <pre>
  *   write the record --> fence the jobs whose records overlap --> list the old files --> the new files arrive
@@ -32,18 +34,20 @@ import org.apache.hadoop.fs.Path;
  * as its folders may hold a mix, and no other job sets {@code _SUCCESS} on that.
  */
 final class CommitterOverwrite implements CommitterWrite {
-    /** The record has a line for each replaced folder, such as "/day=1/", or "/" for the whole output, and one for each new file. */
+    /** Starts the name of an {@link OverwriteRecord}. */
     static final String RECORD = ".evenjoin-overwrite-";
 
     private final CommitterFolder folder;
     private final String jobId;
     private final List<DataFile> written;
     private final List<String> replaced;
+    private final Optional<Statement.Digest> digest;
     private final Path record;
     private final Set<String> fenced = new HashSet<>();
     /** The records of the fenced overwrites whose folders this one replaces, all of them. */
     private final List<Path> superseded = new ArrayList<>();
 
+    private long rank = 1;
     private Set<Path> old = Set.of();
     private Progress progress = Progress.BEGUN;
 
@@ -54,7 +58,13 @@ final class CommitterOverwrite implements CommitterWrite {
         WHOLE
     }
 
-    CommitterOverwrite(CommitterFolder folder, String jobId, List<DataFile> written, List<String> replaced) {
+    CommitterOverwrite(
+            CommitterFolder folder,
+            String jobId,
+            List<DataFile> written,
+            List<String> replaced,
+            Optional<Statement.Digest> digest) {
+        this.digest = digest;
         this.folder = folder;
         this.jobId = jobId;
         this.written = written;
@@ -64,8 +74,12 @@ final class CommitterOverwrite implements CommitterWrite {
 
     @Override
     public void begin(Runnable check) throws IOException {
-        folder.write(
-                record, Stream.concat(prefixes().stream(), names().stream()).toList());
+        for (Path other : folder.recordsOfOthers(jobId, RECORD)) {
+            rank = Math.max(rank, read(other).rank() + 1);
+        }
+        List<String> paths =
+                Stream.concat(prefixes().stream(), names().stream()).toList();
+        folder.write(record, OverwriteRecord.of(paths, rank, digest).lines());
         fenceOthers();
         old = listFiles();
         // An append that has begun during the listing must not succeed with the files that the listing has missed.
@@ -169,14 +183,16 @@ final class CommitterOverwrite implements CommitterWrite {
         List<String> own = prefixes();
         for (Path other : folder.recordsOfOthers(jobId, RECORD, CommitterAppend.RECORD)) {
             String job = CommitterFolder.jobOf(other);
-            List<String> lines = folder.read(other).orElse(List.of()).stream()
-                    .map(line -> line.startsWith("/") ? line : "/" + line)
-                    .toList();
+            OverwriteRecord theirs = read(other);
+            List<String> lines = theirs.paths();
             boolean overlaps = replaced.contains("")
                     || lines.stream()
                             .anyMatch(line ->
                                     own.stream().anyMatch(path -> line.startsWith(path) || path.startsWith(line)));
             if (overlaps && !fenced.contains(job)) {
+                if (theirs.rank() > rank || (theirs.rank() == rank && job.compareTo(jobId) > 0)) {
+                    throw overtaken();
+                }
                 requireNotFenced();
                 folder.fence(job);
                 fenced.add(job);
@@ -186,6 +202,10 @@ final class CommitterOverwrite implements CommitterWrite {
                 }
             }
         }
+    }
+
+    private OverwriteRecord read(Path other) throws IOException {
+        return new OverwriteRecord(folder.read(other).orElse(List.of()));
     }
 
     private void requireNotFenced() throws IOException {

@@ -59,6 +59,7 @@ record ExistingOutput(Set<Store.Entry> entries) {
     private static boolean isMarker(Store.Entry entry) {
         String name = DataFile.baseName(entry.name());
         return JobFolder.belongsToAnInPlaceCommit(name)
+                || name.equals(Manifest.HIDDEN_NAME)
                 || name.equals(PendingCatalog.FOLDER)
                 || RunRecord.isFolderOfRuns(name)
                 || name.startsWith(RunReceipts.PREFIX)

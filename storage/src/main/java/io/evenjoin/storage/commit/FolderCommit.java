@@ -83,12 +83,12 @@ public final class FolderCommit implements PendingCommit {
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
-            Manifest manifest = staged.complete(files, report, steps);
+            Manifest manifest = staged.complete(files, report, output.manifestName(), steps);
             if (output.table().isPresent()) {
                 PendingCatalog.record(staged, output.table().get());
             }
             steps.accept(CommitStep.CHECKED);
-            if (vacateOutput(steps) && commitByRename()) {
+            if (vacateOutput(steps) && commitByRename(false)) {
                 steps.accept(CommitStep.PUBLISHED);
                 return new Committed(manifest, false);
             }
@@ -103,6 +103,19 @@ public final class FolderCommit implements PendingCommit {
     @Override
     public void close() {
         staged.close();
+    }
+
+    StagedResult staged() {
+        return staged;
+    }
+
+    /** Steps 4 and 5 for a staged job that has another way to commit if OUT has appeared. Returns whether it has committed. */
+    boolean createIfAbsent(Consumer<CommitStep> steps) throws IOException {
+        if (store.exists(output.name())) {
+            return false;
+        }
+        steps.accept(CommitStep.CHECKED);
+        return vacateOutput(steps) && commitByRename(true);
     }
 
     /**
@@ -136,10 +149,10 @@ public final class FolderCommit implements PendingCommit {
     }
 
     /** Step 5. Returns whether the result was committed, or throws COMMIT_UNKNOWN. */
-    private boolean commitByRename() {
+    private boolean commitByRename(boolean goesOn) {
         staged.outcomeUnknown();
         try {
-            boolean published = renameResult();
+            boolean published = renameResult(goesOn);
             if (published) {
                 store.force("");
             }
@@ -150,7 +163,8 @@ public final class FolderCommit implements PendingCommit {
         }
     }
 
-    private boolean renameResult() throws IOException {
+    /** @param goesOn whether the job needs its staging directory after a rename that was refused */
+    private boolean renameResult(boolean goesOn) throws IOException {
         boolean renamed;
         try {
             renamed = store.rename(folder.result(), output.name());
@@ -164,7 +178,7 @@ public final class FolderCommit implements PendingCommit {
             // Another job has cleaned up this folder. The result may have been published and overwritten since.
             throw replyLost;
         }
-        return renamed || fenceAndCheckPublished();
+        return renamed || (!(goesOn && store.exists(folder.result())) && fenceAndCheckPublished());
     }
 
     private boolean fenceAndCheckPublished() throws IOException {

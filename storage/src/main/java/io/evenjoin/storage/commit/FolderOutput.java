@@ -26,14 +26,21 @@ public final class FolderOutput implements Output {
     private final Store store;
     private final boolean asInSpark;
     private final Optional<String> table;
+    private final String manifestName;
 
     private FolderOutput(
-            Configuration hadoop, Location location, Store store, boolean asInSpark, Optional<String> table) {
+            Configuration hadoop,
+            Location location,
+            Store store,
+            boolean asInSpark,
+            Optional<String> table,
+            String manifestName) {
         this.hadoop = hadoop;
         this.location = location;
         this.store = store;
         this.asInSpark = asInSpark;
         this.table = table;
+        this.manifestName = manifestName;
     }
 
     /** Validates the path, and throws if no result can be committed to it. Writes nothing. */
@@ -43,7 +50,12 @@ public final class FolderOutput implements Output {
             location.requireAtomicRename();
             requireNotReserved(location);
             return new FolderOutput(
-                    hadoop, location, Store.at(location.parent(), () -> hadoop), false, Optional.empty());
+                    hadoop,
+                    location,
+                    Store.at(location.parent(), () -> hadoop),
+                    false,
+                    Optional.empty(),
+                    Manifest.FILE_NAME);
         } catch (IllegalArgumentException e) {
             throw unusable(out, e);
         } catch (IOException e) {
@@ -75,7 +87,12 @@ public final class FolderOutput implements Output {
 
     /** The same folder under Spark's rules: an overwrite replaces whatever it holds, even an input of the join. */
     public FolderOutput asInSpark() {
-        return new FolderOutput(hadoop, location, store, true, table);
+        return new FolderOutput(hadoop, location, store, true, table, manifestName);
+    }
+
+    /** The same folder for a result that has no report, and may be of any format. */
+    public FolderOutput withHiddenManifest() {
+        return new FolderOutput(hadoop, location, store, asInSpark, table, Manifest.HIDDEN_NAME);
     }
 
     /**
@@ -84,7 +101,7 @@ public final class FolderOutput implements Output {
      * @param table tells it from other tables in the same folder
      */
     public FolderOutput withCatalog(String table) {
-        return new FolderOutput(hadoop, location, store, asInSpark, Optional.of(table));
+        return new FolderOutput(hadoop, location, store, asInSpark, Optional.of(table), manifestName);
     }
 
     /** Throws if the output contains an input or lies inside one. */
@@ -224,6 +241,10 @@ public final class FolderOutput implements Output {
         return table;
     }
 
+    String manifestName() {
+        return manifestName;
+    }
+
     Store store() {
         return store;
     }
@@ -239,7 +260,7 @@ public final class FolderOutput implements Output {
 
     /** The same folder through a wrapped store, so that tests can inject faults. */
     FolderOutput withStore(UnaryOperator<Store> faults) {
-        return new FolderOutput(hadoop, location, faults.apply(store), asInSpark, table);
+        return new FolderOutput(hadoop, location, faults.apply(store), asInSpark, table, manifestName);
     }
 
     Optional<ExistingOutput> existingOutput() throws IOException {
@@ -272,7 +293,7 @@ public final class FolderOutput implements Output {
 
     /** The folder's manifest, for a caller that will rely on it. Its job may have died before it forced its rename. */
     public Optional<Manifest> durableManifest() throws IOException {
-        Optional<Manifest> found = manifest();
+        Optional<Manifest> found = store.list(name()).isPresent() ? readManifest() : Optional.empty();
         if (found.isPresent()) {
             store.force("");
         }
@@ -281,14 +302,14 @@ public final class FolderOutput implements Output {
 
     Optional<Manifest> manifest() {
         try {
-            return store.list(name()).isPresent() ? readManifest() : Optional.empty();
+            return store.list(name()).isPresent() ? Manifest.in(store, name()) : Optional.empty();
         } catch (IOException e) {
             throw StorageFailure.opening(location, e);
         }
     }
 
     Optional<Manifest> readManifest() throws IOException {
-        return Manifest.in(store, name());
+        return Manifest.ofCommitIn(store, name());
     }
 
     /** Returns the job's existing result, or empty if the job may write. Throws if it may not. */

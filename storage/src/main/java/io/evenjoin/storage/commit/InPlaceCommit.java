@@ -108,27 +108,30 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     @Override
     public Committed publish(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) {
         try {
-            Manifest manifest = staged.complete(files, report, steps);
-            Moves moves = prepare(files);
-            Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
-            // Record the moves before reporting CHECKED. A caller may check its lock at that step, and any later holder
-            // of the lock will then see them.
-            while (!beginAlone(moves, files)) {
-                moves = prepare(files);
-            }
-            // At that step, the caller makes sure that it may replace these.
-            Set<Store.Entry> old = partitions(moves).oldFiles();
-            steps.accept(CommitStep.CHECKED);
-            Committed committed = apply(earlier).orElse(new Committed(manifest, false));
-            if (!committed.alreadyThere()) {
-                moveIntoPlace(moves, old, files, Set.of());
-            }
-            steps.accept(CommitStep.PUBLISHED);
-            warnOfInterruptedCommits();
-            return committed;
+            return publishStaged(staged.complete(files, report, Manifest.FILE_NAME, steps), files, steps);
         } catch (IOException e) {
             throw StorageFailure.committing(output, e);
         }
+    }
+
+    Committed publishStaged(Manifest manifest, List<DataFile> files, Consumer<CommitStep> steps) throws IOException {
+        Moves moves = prepare(files);
+        Map<InterruptedRun, Action> earlier = moves.replacesPartitions() ? Map.of() : judgeInterrupted(files);
+        // Record the moves before reporting CHECKED. A caller may check its lock at that step, and any later holder
+        // of the lock will then see them.
+        while (!beginAlone(moves, files)) {
+            moves = prepare(files);
+        }
+        // At that step, the caller makes sure that it may replace these.
+        Set<Store.Entry> old = partitions(moves).oldFiles();
+        steps.accept(CommitStep.CHECKED);
+        Committed committed = apply(earlier).orElse(new Committed(manifest, false));
+        if (!committed.alreadyThere()) {
+            moveIntoPlace(moves, old, files, Set.of());
+        }
+        steps.accept(CommitStep.PUBLISHED);
+        warnOfInterruptedCommits();
+        return committed;
     }
 
     @Override

@@ -99,6 +99,19 @@ public final class InPlaceOutput implements Output {
         }
     }
 
+    /** The same, except that it creates a missing folder in one step. That leaves no record of an interrupted commit. */
+    BeginResult beginUnderRunId(JobDescription job, IfExists ifExists) {
+        folder.recover();
+        try {
+            if (stagingOutput.table().isPresent() || folder.store().exists(folder.name())) {
+                return begin(job, ifExists);
+            }
+            return new FirstCommit(this, statement, new FolderCommit(folder, job, Optional.empty()));
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
     @Override
     public boolean recover() {
         boolean wasMissing = folder.recover();

@@ -92,6 +92,11 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         return named("lease");
     }
 
+    /** The staging directory's own name. */
+    String directory() {
+        return named("staging");
+    }
+
     String staging() {
         return contentOf("staging");
     }
@@ -174,7 +179,7 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         for (String job : List.of(staging(), fenced())) {
             if (store.exists(job + PREVIOUS)
                     && store.exists(out)
-                    && !store.exists(out + "/" + Manifest.FILE_NAME)
+                    && !Manifest.isIn(store, out)
                     && store.exists(job + RESULT)
                     && store.exists(job + PREVIOUS)) {
                 return Optional.of(job + PREVIOUS);
@@ -372,8 +377,7 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
     private boolean restorePrevious() throws IOException {
         // Even an empty folder is in the way: it may be that of a table which was truncated, or dropped and created
         // again.
-        return (!store.exists(out) && store.rename(fenced() + PREVIOUS, out))
-                || store.exists(out + "/" + Manifest.FILE_NAME);
+        return (!store.exists(out) && store.rename(fenced() + PREVIOUS, out)) || Manifest.isIn(store, out);
     }
 
     String fenced() {

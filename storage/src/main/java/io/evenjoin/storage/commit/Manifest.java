@@ -42,6 +42,9 @@ public record Manifest(
         int revision) {
     public static final String FILE_NAME = "_manifest.json";
 
+    /** Its name in a result that has it only for the commit's sake. Other programs would read the usual one as JSON or CSV. */
+    static final String HIDDEN_NAME = ".evenjoin-manifest";
+
     /** Raise it in each release that mends a wrong result, so that a repeated job computes its rows again. */
     static final int REVISION = 3;
 
@@ -66,7 +69,22 @@ public record Manifest(
 
     /** Reads a folder's manifest. Empty if it is missing or damaged. */
     static Optional<Manifest> in(Store store, String folder) throws IOException {
-        Optional<byte[]> json = store.read(folder + "/" + FILE_NAME);
+        return at(store, folder + "/" + FILE_NAME);
+    }
+
+    /** The same under either name. */
+    static Optional<Manifest> ofCommitIn(Store store, String folder) throws IOException {
+        Optional<Manifest> shown = in(store, folder);
+        return shown.isPresent() ? shown : at(store, folder + "/" + HIDDEN_NAME);
+    }
+
+    /** Whether one of our commits has published the folder. */
+    static boolean isIn(Store store, String folder) throws IOException {
+        return store.exists(folder + "/" + FILE_NAME) || store.exists(folder + "/" + HIDDEN_NAME);
+    }
+
+    private static Optional<Manifest> at(Store store, String file) throws IOException {
+        Optional<byte[]> json = store.read(file);
         return json.isPresent() ? ifValid(json.get()) : Optional.empty();
     }
 

@@ -6,16 +6,13 @@ import io.evenjoin.storage.parquet.DataFile;
 import io.evenjoin.storage.store.Concurrently;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.security.AccessControlException;
 
 /** The folder that a {@link RunRecord} is about, and what it shows of each entry. */
 record RunTarget(Configuration hadoop, Path root) {
@@ -52,7 +49,7 @@ record RunTarget(Configuration hadoop, Path root) {
 
     Optional<String> otherFileIn(List<String> folders, Set<String> known) throws IOException {
         for (String folder : folders) {
-            Optional<String> other = firstFile(folder, name -> !known.contains(name));
+            Optional<String> other = folder().firstFile(folder, name -> !known.contains(name));
             if (other.isPresent()) {
                 return other;
             }
@@ -62,7 +59,7 @@ record RunTarget(Configuration hadoop, Path root) {
 
     /** See {@link RunEntry#witness}. */
     String witness() throws IOException {
-        Optional<String> file = firstFile("", name -> true);
+        Optional<String> file = folder().firstFile("", name -> true);
         return file.isPresent() ? describe(file.get()) : "";
     }
 
@@ -95,18 +92,21 @@ record RunTarget(Configuration hadoop, Path root) {
      *
      * @param waitsOnStore false for the earlier try of the caller's own statement. An object store has no leases, and a
      *     retry takes that try for dead at once.
+     * @return false if the job has closed or withdrawn its entry, and may be alive to add it again
      */
-    void outlast(RunEntry entry, RunRecord record, boolean waitsOnStore) throws IOException {
+    boolean outlast(RunEntry entry, RunRecord record, boolean waitsOnStore) throws IOException {
         if (isOnObjectStore()) {
             Optional<Path> file = record.fileOf(entry);
             for (FileStatus open : file.isPresent() ? folder().list(file.get()) : List.<FileStatus>of()) {
                 if (!waitsOnStore || !folder().awaitEnd(open)) {
                     folder().fence(entry.job());
+                    return true;
                 }
             }
-            return;
+            return false;
         }
-        for (FolderOutput output : List.of(inside(), output())) {
+        // In this order, since a staging directory may move inside.
+        for (FolderOutput output : List.of(output(), inside())) {
             JobFolder job = new JobFolder(output.store(), output.name(), entry.job());
             ConcurrentWriters.JobPredicate isOpen = other -> other.equals(job)
                     && job.store().exists(job.staging())
@@ -117,7 +117,11 @@ record RunTarget(Configuration hadoop, Path root) {
                         "Another user's job with the same run id is stuck in its commit to " + root + ".",
                         "Let it finish. If it has died, that user must write here first.");
             }
+            if (job.store().exists(job.staging()) && job.isTrusted()) {
+                return false;
+            }
         }
+        return true;
     }
 
     /** Takes the last steps of a job whose files are all in place. It does no harm if that job is still alive. */
@@ -175,32 +179,6 @@ record RunTarget(Configuration hadoop, Path root) {
             return folder().files().getFileStatus(folder().pathOf(file)).getModificationTime() + " " + file;
         } catch (FileNotFoundException gone) {
             return "";
-        }
-    }
-
-    /** Searches the files that readers see in a partition folder, or in the whole target for "". */
-    private Optional<String> firstFile(String within, Predicate<String> test) throws IOException {
-        for (FileStatus entry : visibleIn(within)) {
-            String name =
-                    (within.isEmpty() ? "" : within + "/") + entry.getPath().getName();
-            Optional<String> found = entry.isDirectory()
-                    ? firstFile(name, test)
-                    : Optional.of(name).filter(test);
-            if (found.isPresent()) {
-                return found;
-            }
-        }
-        return Optional.empty();
-    }
-
-    /** A partition that the user may not list is none that the user writes. */
-    private List<FileStatus> visibleIn(String within) throws IOException {
-        try {
-            return folder().list(folder().pathOf(within)).stream()
-                    .filter(entry -> MissingFileSearch.isVisible(entry.getPath()))
-                    .toList();
-        } catch (AccessDeniedException | AccessControlException denied) {
-            return List.of();
         }
     }
 

@@ -149,7 +149,11 @@ public final class RunWrite {
         return new RecordedOutput(
                 output,
                 (job, ifExists) -> output.preview(job, IfExists.OVERWRITE),
-                (job, ifExists) -> recording(output.begin(job, ifExists), Optional::empty));
+                (job, ifExists) -> recording(
+                        output instanceof InPlaceOutput folder
+                                ? folder.beginUnderRunId(job, ifExists)
+                                : output.begin(job, ifExists),
+                        Optional::empty));
     }
 
     BeginResult recording(BeginResult result, Supplier<Optional<Committed>> winner) {
@@ -321,8 +325,9 @@ public final class RunWrite {
                 return entries;
             }
             for (RunEntry entry : open) {
-                target.outlast(entry, record, waitsForRivals || !key.isSame(entry.statement()));
-                fenced.add(entry.job());
+                if (target.outlast(entry, record, waitsForRivals || !key.isSame(entry.statement()))) {
+                    fenced.add(entry.job());
+                }
             }
         }
     }

@@ -90,6 +90,24 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
+    /** For a {@link FirstCommit}: moves the staging directory from beside the output folder into it. */
+    StagedResult moveTo(FolderOutput inside) throws IOException {
+        store.rename(folder.result() + "/" + Manifest.HIDDEN_NAME, folder.result() + "/" + Manifest.FILE_NAME);
+        store.force(folder.result());
+        StagedResult moved =
+                new StagedResult(inside, job, new JobFolder(inside.store(), inside.name(), folder.jobId()));
+        try {
+            if (!store.rename(folder.directory(), output.name() + "/" + moved.folder.directory())) {
+                throw new IOException("another job took this one for dead");
+            }
+            store.force("");
+            return moved;
+        } catch (IOException e) {
+            moved.close();
+            throw e;
+        }
+    }
+
     JobDescription job() {
         return job;
     }
@@ -123,12 +141,13 @@ final class StagedResult implements AutoCloseable {
     }
 
     /** Makes {@link JobFolder#result} hold exactly these files and their manifest, durably. */
-    Manifest complete(List<DataFile> files, JoinReport report, Consumer<CommitStep> steps) throws IOException {
+    Manifest complete(List<DataFile> files, JoinReport report, String manifestName, Consumer<CommitStep> steps)
+            throws IOException {
         Manifest manifest = Manifest.of(folder.jobId(), job, files, report);
         store.gather(folder.attempts(), files.stream().map(DataFile::baseName).collect(toSet()), folder.result());
         PartitionFolders.arrange(store, folder.result(), files);
         steps.accept(CommitStep.STAGED);
-        writeAndCheck(manifest);
+        writeAndCheck(manifest, manifestName);
         FoldersAbove.awaitReplacements(output.hadoop(), output.path());
         if (progress != null) {
             progress.end();
@@ -191,8 +210,8 @@ final class StagedResult implements AutoCloseable {
         }
     }
 
-    private void writeAndCheck(Manifest manifest) throws IOException {
-        write(folder.result() + "/" + Manifest.FILE_NAME, manifest.toJson());
+    private void writeAndCheck(Manifest manifest, String name) throws IOException {
+        write(folder.result() + "/" + name, manifest.toJson());
         store.create(folder.result() + "/" + SUCCESS_MARKER).close();
         ExistingOutput staged = ExistingOutput.of(store.listDurable(folder.result()));
         if (staged.entries().size() != manifest.files().size() || !staged.isExactly(manifest.files())) {

@@ -11,8 +11,9 @@ package io.evenjoin.storage.commit;
  * @param inputs equal for statements that read the same versions of the same files
  */
 public record StatementKey(String id, String identity, String shape, String outline, String inputs) {
+    /** The identity of a statement that version 0.3 has recorded is its id. */
     boolean isSame(StatementKey other) {
-        return id.equals(other.id) || identity.equals(other.identity);
+        return id.equals(other.identity) || identity.equals(other.identity);
     }
 
     /** Whether the other may be the same statement with another time or id in it. */

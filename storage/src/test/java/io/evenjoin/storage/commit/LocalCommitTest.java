@@ -52,7 +52,7 @@ class LocalCommitTest extends CommitContract {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, -3})
     void aRandomProgramTakesEffectOnceWhereverItIsKilled(long seed) throws IOException {
         RandomRuns.check(seed, 2, this::newFixture);
     }

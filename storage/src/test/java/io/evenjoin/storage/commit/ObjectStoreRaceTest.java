@@ -18,15 +18,19 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Phaser;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.mapreduce.JobContext;
@@ -106,6 +110,47 @@ class ObjectStoreRaceTest {
         assertThat(failure).hasMessageContaining("[COMMIT_UNKNOWN]");
         assertThat(winner).succeedsWithin(Duration.ofMinutes(2)).isNull();
         assertThat(visible()).isEqualTo(FAST);
+    }
+
+    /** Both have written their records before either looks, and neither fences before the other has decided. */
+    @Test
+    void ofTwoOverwritesAtOnceOneSucceeds() throws Exception {
+        overwrite(CALM, "", OLD);
+        Phaser both = new Phaser(2);
+        List<FutureTask<Throwable>> jobs = new ArrayList<>();
+        for (List<String> rows : List.of(SLOW, FAST)) {
+            Queue<String> meetings =
+                    new ArrayDeque<>(List.of("create " + CommitterOverwrite.RECORD, "list", "delete _temporary"));
+            Hook inStep = request -> {
+                if (!meetings.isEmpty() && request.startsWith(meetings.element())) {
+                    meetings.remove();
+                    both.arriveAndAwaitAdvance();
+                }
+            };
+            jobs.add(new FutureTask<>(() -> catchThrowable(() -> overwrite(inStep, "", rows))));
+        }
+
+        jobs.forEach(job -> new Thread(job).start());
+
+        boolean hasFirstWon = jobs.get(0).get() == null;
+        assertThat(jobs.get(1).get() == null).isNotEqualTo(hasFirstWon);
+        assertThat(visible()).isEqualTo(hasFirstWon ? SLOW : FAST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoWritesThatCreateOneFolderOrShareARunIdNeverBothAddTheirRows(boolean haveRunId) throws IOException {
+        for (int request = 0; ; request++) {
+            useANewFolder();
+            List<List<String>> committed = new ArrayList<>();
+            Pause pause = new Pause(request, held -> addOnce(CALM, haveRunId, FAST, committed));
+            addOnce(pause, haveRunId, SLOW, committed);
+            if (!pause.happened()) {
+                break;
+            }
+            assertThat(visible()).as("request %d", request).isIn(SLOW, FAST);
+            assertThat(committed).as("request %d", request).isSubsetOf(List.of(visible()));
+        }
     }
 
     @Test
@@ -475,6 +520,28 @@ class ObjectStoreRaceTest {
         Throwable unused = catchThrowable(() -> overwrite(late, "", SLOW));
 
         assertThat(out.resolve("_SUCCESS")).exists();
+    }
+
+    private void addOnce(Hook hook, boolean hasRunId, List<String> rows, List<List<String>> committed) {
+        Configuration hadoop = client(hook);
+        hadoop.set(CommitterFolder.PATIENCE, "1ms");
+        RunWrite run = new RunWrite(
+                new RunRecord(hadoop, PausingBucket.path(out), "monday"),
+                new RunAttempt(),
+                new StatementKey("same", "same", "same", "same", ""),
+                new RunWrite.Effect(
+                        true, files -> List.of(), () -> false, "", Optional.empty(), RerunPolicy.Choice.FAIL));
+        Statement statement = new Statement(
+                files -> List.of(),
+                folders -> Optional.of(Statement.Digest.ofLine("same")),
+                hasRunId ? Optional.of(files -> Failable.run(() -> run.finish(files))) : Optional.empty());
+        Output output = new CommitterOutput(hadoop, PausingBucket.path(out), statement, "", !hasRunId);
+        Throwable unused = catchThrowable(() -> {
+            if (!hasRunId || run.decide().isEmpty()) {
+                commit(hasRunId ? run.recording(output) : output, "any", KEEP, rows);
+                committed.add(rows);
+            }
+        });
     }
 
     private void overwrite(Hook hook, String folder, List<String> contents) throws IOException {

@@ -56,7 +56,10 @@ final class RandomRuns {
         this.isBucket = "bucket".equals(fixture.root().toUri().getScheme());
     }
 
-    /** @param stride how many calls lie between two kills, on average */
+    /**
+     * @param seed with a negative one, the folder is missing at first
+     * @param stride how many calls lie between two kills, on average
+     */
     static void check(long seed, int stride, Supplier<CommitFixture> fixtures) throws IOException {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<Write> program = IntStream.range(0, 3)
@@ -75,13 +78,16 @@ final class RandomRuns {
         for (int call = 0; wasKilled; call += 1 + random.nextInt(2 * stride - 1)) {
             Meanwhile meanwhile = Meanwhile.values()[random.nextInt(Meanwhile.values().length)];
             String trial = "seed %d: %s, killed at call %d, then %s".formatted(seed, program, call, meanwhile);
-            wasKilled = new RandomRuns(fixtures.get()).killAndRetry(program, call, meanwhile, trial);
+            wasKilled = new RandomRuns(fixtures.get()).killAndRetry(seed >= 0, program, call, meanwhile, trial);
         }
     }
 
-    private boolean killAndRetry(List<Write> program, int call, Meanwhile meanwhile, String trial) throws IOException {
-        Write first = new Write("old", Kind.WHOLE, List.of("day=0", "day=1"));
-        run("sunday", new RunAttempt(), first, "");
+    private boolean killAndRetry(boolean exists, List<Write> program, int call, Meanwhile meanwhile, String trial)
+            throws IOException {
+        Write first = new Write("old", Kind.WHOLE, exists ? List.of("day=0", "day=1") : List.of());
+        if (exists) {
+            run("sunday", new RunAttempt(), first, "");
+        }
         int finished = runUntil(call, program);
         if (meanwhile == Meanwhile.ANOTHER_LOAD) {
             run("tuesday", new RunAttempt(), LATER_LOAD, "");
