@@ -6,7 +6,7 @@
 
 **Cause.** The commit published the manifest, and the statement deleted it afterwards. A batch's statement never did.
 
-**Fix.** A result of Spark's writer has it as `.evenjoin-manifest` from the start, and keeps it. It cannot be left out, since recovery knows a committed folder by it, and reads its partitions there.
+**Fix.** A result of Spark's writer, other than a batch's Parquet, has it as `.evenjoin-manifest` from the start, and keeps it. It cannot be left out, since recovery knows a committed folder by it, and reads its partitions there.
 
 **Test.** `OpenWriteBugsTest.aCrashJustAfterTheCommitLeavesNoManifestAmongFilesOfJson`.
 

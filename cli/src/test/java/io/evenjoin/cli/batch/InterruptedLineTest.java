@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +109,20 @@ class InterruptedLineTest {
                 .succeeded();
 
         assertThat(night.rows(SUMS)).isEqualTo("200 9900");
+    }
+
+    @Test
+    void aRunIdIsNotIgnored() throws Exception {
+        night.run(TABLES + APPEND, "--conf=spark.evenjoin.runId=monday").failed(2, "BAD_OPTION", "--checkpoint");
+    }
+
+    @Test
+    void aCheckpointWithoutItsEmptyFoldersIsRefused() throws Exception {
+        night.run(TABLES + APPEND).succeeded();
+        night.forgetWhatIsDone();
+        PathUtils.deleteDirectory(night.work().path("checkpoint/first-run"));
+
+        night.run(TABLES + APPEND).failed(2, "BAD_OPTION", "empty folders");
     }
 
     private Path staged(String name) throws Exception {

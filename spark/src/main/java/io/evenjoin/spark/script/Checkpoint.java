@@ -82,6 +82,14 @@ public final class Checkpoint implements AutoCloseable {
                 tell.accept(OldCheckpoint.NOTICE);
             }
         }
+        if (noted(FIRST_RUN).isEmpty()
+                && !old().hasLines()
+                && store.names().stream().anyMatch(name -> name.endsWith(".begun"))) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_OPTION,
+                    "The checkpoint " + store.root() + " has lost its empty folders, which say what is done.",
+                    "Restore it with those. Or take the finished lines out of the batch, and use a new checkpoint.");
+        }
         noteOnce(FIRST_RUN, firstRun, Optional.empty());
         firstRun = noted(FIRST_RUN).orElseThrow();
     }

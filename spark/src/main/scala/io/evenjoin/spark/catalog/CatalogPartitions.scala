@@ -1,7 +1,6 @@
 package io.evenjoin.spark.catalog
 
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.storage.parquet.DataFile
 import io.evenjoin.storage.store.{Location, Polling}
 import io.evenjoin.storage.table.TableFiles
 import java.io.FileNotFoundException
@@ -13,6 +12,7 @@ import org.apache.spark.sql.catalyst.analysis.NoSuchTableException
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.catalog.CatalogTypes.TablePartitionSpec
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.escapePathName
 import org.apache.spark.sql.execution.command.{AlterTableAddPartitionCommand, AlterTableDropPartitionCommand, CommandUtils}
 import org.apache.spark.sql.execution.datasources.PartitioningUtils
 import scala.collection.compat._
@@ -72,16 +72,22 @@ private[spark] final class CatalogPartitions private (spark: SparkSession, table
   }
 
   /**
-   * Lists the partitions of an overwrite, for a job that may have died before it could. It leaves out
-   * those that have been removed since, and those by other columns, which a `saveAsTable` may have written.
+   * Lists the partitions that have files where an overwrite was, for a job that may have died before it could. A later
+   * append's count too, since the job may have dropped them. It leaves out those by other columns, which a `saveAsTable` may have written.
    *
    * @param replaced the folders that it has replaced, where the table's own is the empty string
    */
-  def recover(written: Seq[DataFile], replaced: Seq[String]): Unit = {
-    val folders = written.map(_.folder).distinct.filter { folder =>
-      folder.nonEmpty && PartitioningUtils.parsePathFragmentAsSeq(folder).map(_._1) == table.partitionColumnNames &&
-        hasFiles(new Path(s"$root/$folder"))
-    }
+  def recover(replaced: Seq[String]): Unit = {
+    val files = root.getFileSystem(hadoop)
+    def isIn(folder: String, other: String) = other.isEmpty || s"$folder/".startsWith(s"$other/")
+    val folders = table.partitionColumnNames.foldLeft(Seq("")) { (above, column) =>
+      for {
+        parent <- above
+        entry <- files.listStatus(new Path(s"$root/$parent")).toSeq if entry.isDirectory
+        folder = s"$parent/${entry.getPath.getName}".stripPrefix("/")
+        if entry.getPath.getName.startsWith(s"${escapePathName(column)}=") && replaced.exists(own => isIn(folder, own) || isIn(own, folder))
+      } yield folder
+    }.filter(folder => hasFiles(new Path(s"$root/$folder")))
     add(folders)
     replaced.map(folder => if (folder.isEmpty) Map.empty[String, String] else PartitioningUtils.parsePathFragment(folder))
       .filter(_.size < table.partitionColumnNames.size).foreach(dropEmptied(_, kept = folders))

@@ -108,7 +108,7 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
           partitions <- table.flatMap(CatalogPartitions.of(spark, _, root))
           pending <- unlessItFails(Some(new PendingCatalog(hadoop, root.toString, partitions.hasId(_))).filter(_.exists)).flatten
         } yield suspended(CatalogPartitions.withRetries {
-          pending.finish((files, replaced) => partitions.recover(files.asScala.toSeq, replaced.asScala.toSeq))
+          pending.finish((_, replaced) => partitions.recover(replaced.asScala.toSeq))
         })
         wereMissing || untold.nonEmpty
       }

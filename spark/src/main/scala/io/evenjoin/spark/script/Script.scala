@@ -3,6 +3,7 @@ package io.evenjoin.spark.script
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.failure.JobFailures
 import io.evenjoin.spark.script.Statement._
+import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
 import io.evenjoin.spark.write.FixedTime
 import io.evenjoin.storage.commit.MissingFiles
@@ -58,6 +59,12 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       case other => Some(statement(text, other, other))
     }
     val job = found.filterNot(isDeclaration)
+    if (job.nonEmpty && Setting.RUN_ID.text(spark.sessionState.conf).nonEmpty) {
+      throw new EvenJoinException(
+        ErrorCode.BAD_OPTION,
+        s"A batch's statement cannot honour ${Setting.RUN_ID.key}, so a retry with that id would apply it again.",
+        "Leave that setting out, and give all tries of a run the same --checkpoint. A join line takes --run-id.")
+    }
     found.filter(isDeclaration).foreach(declarations.add(_, text))
     statements ++= job
     job.toJava

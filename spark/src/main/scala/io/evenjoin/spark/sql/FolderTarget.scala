@@ -48,7 +48,7 @@ final class FolderTarget private (
     command: ParquetCommand,
     override val fileOptions: FileOptions,
     ofBatch: Option[FolderTarget.Once],
-    hasReport: Boolean = true)
+    showsManifest: Boolean = true)
     extends WriteTarget {
   import FolderEffect._
   import FolderTarget._
@@ -232,7 +232,7 @@ final class FolderTarget private (
 
   private def folder: FolderOutput = {
     val whole = FolderOutput.of(hadoop, root.toString).asInSpark
-    if (hasReport) whole else whole.withHiddenManifest
+    if (showsManifest) whole else whole.withHiddenManifest
   }
 
   private def inPlace = catalog.map(_.id).foldLeft(InPlaceOutput.of(hadoop, root.toString, statement))(_.withCatalog(_))
@@ -369,9 +369,10 @@ object FolderTarget extends SQLConfHelper {
     command.fileOptions.map(new FolderTarget(SparkSession.active, command, _, once))
   }
 
-  /** The target of a write whose files Spark's writer makes, so that only the commit is ours. */
+  /** The target of a write whose files Spark's writer makes, so that only the commit is ours. Only a batch's Parquet shows its manifest. */
   def ofAnyFormat(write: InsertIntoHadoopFsRelationCommand, once: Option[Once]): FolderTarget =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once, hasReport = false)
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once,
+      showsManifest = once.nonEmpty && FileSettings.timestampsIn(write.fileFormat).nonEmpty)
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */
   private[sql] def hasInterruptedRun(write: InsertIntoHadoopFsRelationCommand): Boolean =

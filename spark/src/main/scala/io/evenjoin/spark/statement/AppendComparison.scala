@@ -57,7 +57,7 @@ private[spark] final class AppendComparison(spark: SparkSession, root: Path, wri
 
     val (arrived, pending, own) = (read(files.arrived), read(files.pending), read(files.own))
     val later = writtenSince(files)
-    if (later.isEmpty && total(own) == total(arrived ++ pending)) new Overlap(false, false, true, true, false)
+    if (later.isEmpty && total(own) == total(arrived ++ pending)) new Overlap(false, false, true, true, false, false)
     else overlap(Seq(arrived, pending, own, hashes(later, _ => false, isStable)))
   }
 
@@ -90,10 +90,10 @@ private[spark] final class AppendComparison(spark: SparkSession, root: Path, wri
   private def overlap(byOrigin: Seq[RDD[(Long, Long)]]): Overlap = {
     val rows = byOrigin.zipWithIndex.map { case (hashes, origin) => hashes.map { case (whole, stable) => Row(origin, whole, stable) } }
     val all = spark.createDataFrame(spark.sparkContext.union(rows), StructType.fromDDL("origin INT, whole BIGINT, stable BIGINT"))
-    val counts = any(all, "whole", "own > arrived + pending", "own < arrived + pending", "own > 0 AND arrived > 0")
+    val counts = any(all, "whole", "own > arrived + pending", "own < arrived + pending", "own > 0 AND arrived > 0", "own < pending")
     val repeats = any(all, "stable", "own > 0 AND arrived > 0", "own > 0 AND pending > 0", "later > 0 AND pending > 0")
     // If each of its rows is one of the other run's, whole rows show which. A query may have no stable column at all.
-    new Overlap(counts(0), counts(1), if (counts(0)) repeats(0) else counts(2), repeats(1), repeats(2))
+    new Overlap(counts(0), counts(1), if (counts(0)) repeats(0) else counts(2), repeats(1), counts(3), repeats(2))
   }
 }
 

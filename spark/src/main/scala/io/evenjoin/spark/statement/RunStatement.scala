@@ -55,7 +55,7 @@ private[spark] final class RunStatement(
   }
 
   /** Equal for two runs of the statement only if they would give the same rows. */
-  val rows: String = if (digest.reads.compareTo(Statement.Reads.TIME) > 0) UUID.randomUUID.toString else digest.text
+  val rows: String = if (digest.reads.compareTo(Statement.Reads.TIME) > 0 || !query.deterministic) UUID.randomUUID.toString else digest.text
 
   def unknownPart: Option[String] = identity.left.toOption
 }

@@ -191,7 +191,7 @@ class CommittedInsertTest {
     private List<String> filesIn(String name) throws IOException {
         List<String> files = new ArrayList<>();
         try (Stream<Path> all = Files.walk(folder.resolve(name))) {
-            for (Path file : all.filter(path -> !path.toString().endsWith(".crc"))
+            for (Path file : all.filter(path -> !path.toString().matches(".*(\\.crc|/\\.evenjoin-manifest)"))
                     .sorted()
                     .toList()) {
                 files.add(folder.resolve(name).relativize(file).toString().replaceAll("(part-\\d{5})-.*\\.", "$1.")

@@ -91,6 +91,31 @@ class InterruptedAppendTest {
     }
 
     @Test
+    void anAppendOfWhatItsFolderLacksIsCompletedByItsRerun() throws IOException {
+        String lacking = "SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)";
+        append("SELECT -1L a, -1L b, -1L day");
+        Path obstacle = Files.createFile(out().resolve("day=2"));
+        assertThatThrownBy(() -> append(lacking)).hasMessageContaining("[COMMIT_UNKNOWN]");
+        Files.delete(obstacle);
+
+        append(lacking);
+
+        assertThat(sorted(table().where("day >= 0"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    void aWriteToOneOfItsPartitionsDoesNotReadThePart() throws IOException {
+        interrupt(JOIN);
+
+        assertThatThrownBy(() -> session()
+                        .sql("SELECT a, b FROM parquet.`" + out() + "` JOIN r USING (b)")
+                        .write()
+                        .mode("overwrite")
+                        .parquet(out() + "/day=1"))
+                .hasMessageContaining("[INCOMPLETE_INPUT]");
+    }
+
+    @Test
     void aRepairIsKnownEvenIfEachColumnHasAConstant() throws IOException {
         String query = "SELECT a + 1 AS a, b + 1 AS b, a % 3 AS day FROM l JOIN r USING (k)";
         interrupt(query);

@@ -82,6 +82,17 @@ class InterruptedOverwriteTest {
         SparkSession.setActiveSession(spark);
     }
 
+    @Test
+    void recoveryListsAPartitionThatWasFilledSince() throws ParseException {
+        fill(true);
+        commitFiles(overwrite());
+        spark.sql("SELECT 1L AS a")
+                .write()
+                .parquet(warehouse.resolve(table + "/day=7").toString());
+
+        assertThat(sessions.newSession().table(table).where("day = 7").count()).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"SELECT * FROM %s", "SHOW PARTITIONS %s", "INSERT INTO %s SELECT 1, 1 WHERE false"})
     void theNextStatementTellsTheCatalogWhatADeadOverwriteHasCommitted(String next) throws ParseException {

@@ -204,7 +204,7 @@ class ObjectStoreWriteTest {
         }
     }
 
-    /** The record is that of a write that has died while it created the folder. */
+    /** The record and the work folder are those of an unknown write that has died while it created the folder. */
     @Test
     void theModeIgnoreDoesNotTakeAPartForTheResult() throws IOException {
         org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/created");
@@ -212,9 +212,15 @@ class ObjectStoreWriteTest {
         FileSystem files = out.getFileSystem(spark.sessionState().newHadoopConf());
         files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
 
+        files.mkdirs(out.suffix("/_temporary-0123456789abcdef"));
+        Runnable write =
+                () -> spark.sql("SELECT a, b" + FROM).write().mode("ignore").parquet(out.toString());
+
         files.getConf().set(PATIENCE, "100ms");
         try {
-            spark.sql("SELECT a, b" + FROM).write().mode("ignore").parquet(out.toString());
+            assertThatThrownBy(write::run).hasMessageContaining("[OUTPUT_EXISTS]");
+            files.delete(out.suffix("/.evenjoin-append---0123456789abcdef"), false);
+            write.run();
             spark.sql("SELECT b, a" + FROM).write().mode("ignore").parquet(out.toString());
         } finally {
             files.getConf().unset(PATIENCE);

@@ -309,6 +309,29 @@ class RetriedJobTest {
     }
 
     @Test
+    void completeDoesNotTakeAnotherPartitionsWriteForThisOne() {
+        String insert = "INSERT OVERWRITE $t SELECT *, %d FROM (" + ROWS + ")";
+        run("monday", BY_DAY, DYNAMIC, insert.formatted(0), insert.formatted(1));
+
+        run(
+                "monday",
+                DYNAMIC,
+                "SET spark.evenjoin.ambiguousRerun=complete",
+                insert.formatted(1) + " WHERE k >= 0",
+                insert.formatted(2));
+
+        assertThat(total()).isEqualTo(300);
+    }
+
+    @Test
+    void anAppendWithAnotherLongSeedIsNotSkippedByItsSession() {
+        String append = "INSERT INTO $t" + ROWS + " ORDER BY rand(20270109000%d) LIMIT 10";
+
+        assertThatThrownBy(() -> run("monday", CREATE, append.formatted(1), append.formatted(2)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
     void aRenamedTableKeepsItsRuns() {
         run("monday", CREATE.replace("$t", "$t_old"), "INSERT INTO $t_old" + ROWS);
         run("", "ALTER TABLE $t_old RENAME TO $t");

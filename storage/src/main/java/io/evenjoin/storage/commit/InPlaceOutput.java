@@ -216,7 +216,13 @@ public final class InPlaceOutput implements Output {
                 List<DataFile> files = filesOf(dead);
                 List<String> folders =
                         files.stream().map(DataFile::folder).distinct().toList();
-                if (!dead.stillStaged(files).isEmpty()
+                // The commit compares the rows of an append with those of its earlier run.
+                boolean isItsAppend = dead.moves()
+                        .filter(moves -> !moves.replacesPartitions())
+                        .flatMap(statement::digestIfSame)
+                        .isPresent();
+                if (!isItsAppend
+                        && !dead.stillStaged(files).isEmpty()
                         && statement.reruns().mayRead().test(folders)) {
                     return Optional.of(Location.child(folder.path(), dead.manifestFile()));
                 }

@@ -6,6 +6,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -179,7 +180,7 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
         for (String job : List.of(staging(), fenced())) {
             if (store.exists(job + PREVIOUS)
                     && store.exists(out)
-                    && !Manifest.isIn(store, out)
+                    && !isReplaced(job)
                     && store.exists(job + RESULT)
                     && store.exists(job + PREVIOUS)) {
                 return Optional.of(job + PREVIOUS);
@@ -377,7 +378,26 @@ record JobFolder(Store store, String out, String jobId, boolean nested) {
     private boolean restorePrevious() throws IOException {
         // Even an empty folder is in the way: it may be that of a table which was truncated, or dropped and created
         // again.
-        return (!store.exists(out) && store.rename(fenced() + PREVIOUS, out)) || Manifest.isIn(store, out);
+        return (!store.exists(out) && store.rename(fenced() + PREVIOUS, out)) || isReplaced(fenced());
+    }
+
+    /**
+     * Whether OUT holds a result that was committed after the one that this job has set aside, and not a copy of an older one.
+     * If that has no manifest, a rival's result is about as young as this job's own.
+     */
+    private boolean isReplaced(String job) throws IOException {
+        Optional<Instant> present = commitTimeOf(out);
+        Optional<Instant> old = present.isEmpty() ? present : commitTimeOf(job + PREVIOUS);
+        if (present.isPresent() && old.isEmpty()) {
+            old = commitTimeOf(job + RESULT).map(own -> own.minus(Store.LEASE_TIMEOUT));
+        }
+        return old.isPresent() && present.get().isAfter(old.get());
+    }
+
+    private Optional<Instant> commitTimeOf(String folder) throws IOException {
+        return store.list(folder).isEmpty()
+                ? Optional.empty()
+                : Manifest.ofCommitIn(store, folder).map(result -> Instant.parse(result.committedAt()));
     }
 
     String fenced() {

@@ -78,11 +78,6 @@ public record Manifest(
         return shown.isPresent() ? shown : at(store, folder + "/" + HIDDEN_NAME);
     }
 
-    /** Whether one of our commits has published the folder. */
-    static boolean isIn(Store store, String folder) throws IOException {
-        return store.exists(folder + "/" + FILE_NAME) || store.exists(folder + "/" + HIDDEN_NAME);
-    }
-
     private static Optional<Manifest> at(Store store, String file) throws IOException {
         Optional<byte[]> json = store.read(file);
         return json.isPresent() ? ifValid(json.get()) : Optional.empty();

@@ -18,6 +18,8 @@ import java.util.function.Predicate;
  *   the plan shows that it would give the same rows                  COMPLETE, without a join
  *   otherwise an append joins, and compares the rows:
  *     the same rows, or on the same inputs some of them              COMPLETE
+ *     all that have not arrived, if it is that run's statement
+ *     and reads the folder                                           COMPLETE
  *     only rows of the interrupted run that have not arrived         LEAVE
  *   anything else                                                    AMBIGUOUS: the user chooses
  * </pre>
@@ -177,6 +179,10 @@ public record RerunPolicy(
         boolean mayComplete = sameConstants && run.canComplete() && !overlap.mended();
         if (mayComplete && !overlap.ownHasMore() && (sameInputs || !overlap.interruptedHasMore())) {
             return Action.COMPLETE;
+        }
+        if (mayComplete && !overlap.ownHasMore() && scansFolder.getAsBoolean()) {
+            // It appends what the folder lacks, so the rows that have arrived have changed its input.
+            return overlap.repeatsArrived() || overlap.lacksPending() ? Action.AMBIGUOUS : Action.COMPLETE;
         }
         boolean mayRepeat = overlap.ownHasMore()
                 || overlap.repeatsArrived()

@@ -21,6 +21,7 @@ public interface RowComparison {
      * @param interruptedHasMore the other way round
      * @param repeatsArrived whether this append repeats a row of the interrupted one that has moved in
      * @param repeatsPending whether it repeats one that is still staged
+     * @param lacksPending whether it lacks one that is still staged, or has it less often
      * @param mended whether a later write to the folder has already repeated a row that is still staged
      */
     record Overlap(
@@ -28,10 +29,11 @@ public interface RowComparison {
             boolean interruptedHasMore,
             boolean repeatsArrived,
             boolean repeatsPending,
+            boolean lacksPending,
             boolean mended) {}
 
     /** The overlap of rows that cannot be read. */
-    Overlap UNKNOWN = new Overlap(true, true, true, true, false);
+    Overlap UNKNOWN = new Overlap(true, true, true, true, true, false);
 
     /**
      * Compares the files' rows. Random values never make two rows differ, unless they are mixed with inputs that have

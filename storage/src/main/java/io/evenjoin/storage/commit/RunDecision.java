@@ -2,6 +2,7 @@ package io.evenjoin.storage.commit;
 
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,10 +24,16 @@ import java.util.stream.Collectors;
  *
  * <p>A try's own entries count because a program may retry within one session.
  *
+ * @param written the folders of the statement's files, once it has staged them
  * @param entries oldest first. Each has taken effect, in whole or in part, or may have.
  */
 record RunDecision(
-        RunRecord record, RunAttempt attempt, StatementKey own, RunWrite.Effect effect, List<RunEntry> entries) {
+        RunRecord record,
+        RunAttempt attempt,
+        StatementKey own,
+        RunWrite.Effect effect,
+        Optional<List<String>> written,
+        List<RunEntry> entries) {
     private static final String WITH = "run it once with " + RerunPolicy.SETTING + " set to ";
     private static final String NEW_LOAD = "If it is another load, give it a run id of its own";
 
@@ -37,10 +44,7 @@ record RunDecision(
                 .filter(entry -> !effect.inputs().areNewInThisTry());
         Optional<RunEntry> repeated = last(entry -> isOfThisTry(entry) && isSame(entry));
         if (effect.choice() == Choice.COMPLETE) {
-            List<RunEntry> unclaimed = unclaimedIn(List.of(effect.partition()));
-            return retried.or(() -> repeated)
-                    .or(() -> unclaimed.stream().filter(this::resembles).findFirst())
-                    .or(() -> unclaimed.stream().findFirst());
+            return retried.or(() -> repeated).or(this::meantByTheUser);
         }
         return retried.isEmpty() && repeated.isPresent() && isUnchangedSince(repeated.get()) ? repeated : retried;
     }
@@ -54,7 +58,9 @@ record RunDecision(
     List<RunEntry> requireNew(List<String> replaced) throws IOException {
         requireNoRepeat(replaced);
         List<RunEntry> unclaimed = unclaimedIn(List.of(effect.partition()));
-        if (unclaimed.isEmpty() || effect.choice() == Choice.KEEP) {
+        if (unclaimed.isEmpty()
+                || effect.choice() == Choice.KEEP
+                || (effect.choice() == Choice.COMPLETE && written.isEmpty())) {
             return List.of();
         }
         if (!effect.appends()
@@ -126,6 +132,20 @@ record RunDecision(
                     "and its files were dropped, but " + other.get() + " has come since and may hold its rows",
                     "If the rows are there, leave the statement out. If they are not, " + WITH + "keep.");
         }
+    }
+
+    /** The entry that {@code complete} means. If the rows decide the partitions, a finished one is chosen only by those. */
+    private Optional<RunEntry> meantByTheUser() {
+        List<String> folders = written.filter(own -> !own.isEmpty()).orElse(List.of(effect.partition()));
+        int reached = last(entry -> attempt.hasClaimed(entry) && entry.touches(folders))
+                .map(RunEntry::sequence)
+                .orElse(0);
+        return unclaimedIn(folders).stream()
+                .filter(entry -> entry.sequence() >= reached)
+                .filter(entry -> !entry.isDone()
+                        || written.isPresent()
+                        || entry.folders().equals(folders))
+                .min(Comparator.comparing(RunEntry::isDone).thenComparing(entry -> !resembles(entry)));
     }
 
     /** It compares the recorded inputs, so that a retry stops at the same repeat as the first try did. */

@@ -73,6 +73,7 @@ public final class RunWrite {
     /** Those that stand for nothing once this statement has committed, unless their commit is still interrupted. */
     private final Set<RunEntry> superseded = new LinkedHashSet<>();
 
+    private Optional<List<String>> writtenFolders = Optional.empty();
     private Optional<RunEntry> skipped = Optional.empty();
     private Optional<RunEntry> resumed = Optional.empty();
     private Optional<RunEntry> begun = Optional.empty();
@@ -207,7 +208,12 @@ public final class RunWrite {
                 .toList();
         while (true) {
             RunEntry entry = entryFor(job, files, target.witness());
+            writtenFolders = Optional.of(entry.folders());
             if (resumed.isEmpty() && !refills()) {
+                if (effect.choice() == Choice.COMPLETE
+                        && decision().earlierRun().isPresent()) {
+                    throw overtaken();
+                }
                 superseded.addAll(decision().requireNew(entry.replaced()));
             }
             begun = Optional.of(entry);
@@ -376,6 +382,7 @@ public final class RunWrite {
         return !attempt.hasClaimed(entry) && entry.touches(List.of(effect.partition()));
     }
 
+    /** The caller then decides again. */
     private EvenJoinException overtaken() {
         return new EvenJoinException(
                 ErrorCode.OUTPUT_EXISTS,
@@ -385,7 +392,7 @@ public final class RunWrite {
     }
 
     private RunDecision decision() {
-        return new RunDecision(record, attempt, key, effect, seen);
+        return new RunDecision(record, attempt, key, effect, writtenFolders, seen);
     }
 
     private RunEntry entryFor(String job, List<DataFile> files, String witness) {

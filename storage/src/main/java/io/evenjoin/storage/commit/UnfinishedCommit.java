@@ -47,6 +47,9 @@ sealed interface UnfinishedCommit {
     /** The file that lists the commit's files. Once the user deletes it, the commit no longer counts. */
     Path list();
 
+    /** The folder that its statement writes. */
+    Path root();
+
     List<Path> files();
 
     /** Whether some of its files have yet to arrive, or the listing has files that it replaces. */
@@ -118,6 +121,11 @@ sealed interface UnfinishedCommit {
 
     /** A {@link CommitterCommit}. Its record names its files, and the folders that it replaces. */
     record OnStore(CommitterFolder folder, FileStatus record, List<String> lines) implements UnfinishedCommit {
+        @Override
+        public Path root() {
+            return folder.root();
+        }
+
         @Override
         public Path list() {
             return record.getPath();

@@ -255,10 +255,9 @@ public final class WholeListing {
                         + AS_IT_IS + (commit instanceof UnfinishedCommit.InPlace ? BEHIND_A_CACHE : ""));
     }
 
+    /** A write to a folder above or below would not find the commit's record. */
     private static boolean isRepaired(UnfinishedCommit commit, Reader reader) {
-        Set<Path> folders = new HashSet<>();
-        commit.files().forEach(file -> addUpToTable(file.getParent(), folders));
-        return reader.writes(folders);
+        return reader.writes(Set.of(commit.root()));
     }
 
     /** One that the reader repairs must not hide another. */

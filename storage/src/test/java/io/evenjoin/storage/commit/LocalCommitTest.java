@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.storage.commit.FaultInjector.Fault;
+import io.evenjoin.storage.store.Store;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,24 @@ class LocalCommitTest extends CommitContract {
         for (String out : List.of("", "/", "/tmp/..", "/tmp/.out.evenjoin-0123456789abcdef.staging/out")) {
             assertFails(ErrorCode.BAD_OPTION, "--out", () -> FolderOutput.of(HADOOP, out));
         }
+    }
+
+    @Test
+    void aCopyOfAnOlderResultDoesNotCountAsANewerOne() throws IOException {
+        Store store = fixture.output().store();
+        fixture.run("backup", KEEP);
+        store.rename("out", "backup");
+        fixture.run("latest", KEEP);
+        JobFolder dead = JobFolder.forNewJob(store, "out");
+        dead.create();
+        store.makeFolder(dead.result());
+        dead.prepareToSetAside();
+        store.rename("out", dead.previous());
+        store.rename("backup", "out");
+
+        new DeadJobCleaner(store).cleanUp();
+
+        assertThat(dead.displaced()).isPresent();
     }
 
     @Test

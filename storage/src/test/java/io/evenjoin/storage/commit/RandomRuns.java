@@ -97,7 +97,9 @@ final class RandomRuns {
 
         // A load into partitions that an overwrite has half replaced leaves no order in which both ran once.
         // In a bucket, one into a partition that an append has yet to reach looks like a compaction.
+        // So does one after a first write, since no older file shows that the folder was not rewritten.
         boolean mayAsk = meanwhile == Meanwhile.COMPACTION
+                || (meanwhile == Meanwhile.ANOTHER_LOAD && !exists && finished == 0)
                 || meanwhile == Meanwhile.NEW_PLANS
                 || (meanwhile == Meanwhile.ANOTHER_LOAD
                         && finished < program.size()
