@@ -101,7 +101,7 @@ final class HdfsStore implements Store {
 
     @Override
     public Optional<byte[]> read(String file) throws IOException {
-        try (InputStream in = hdfs.open(resolve(file))) {
+        try (InputStream in = UnclosedFiles.open(hdfs, resolve(file))) {
             return Optional.of(in.readAllBytes());
         } catch (FileNotFoundException e) {
             return Optional.empty();

@@ -12,6 +12,7 @@ import io.evenjoin.storage.store.Location;
 import io.evenjoin.storage.store.Polling;
 import io.evenjoin.storage.store.ReplicaCheck;
 import io.evenjoin.storage.store.Store;
+import io.evenjoin.storage.store.UnclosedFiles;
 import io.evenjoin.storage.version.FileVersion;
 import java.io.Closeable;
 import java.io.IOException;
@@ -213,6 +214,10 @@ public final class AtomicCopy {
             throws IOException {
         Optional<List<String>> names = from instanceof RawLocalFileSystem ? localNames(original) : names(original);
         if (names.isEmpty()) {
+            // Closing it changes its version.
+            if (from instanceof DistributedFileSystem hdfs && !hdfs.isFileClosed(original)) {
+                UnclosedFiles.open(hdfs, original).close();
+            }
             entries.add(new Entry(relative, Optional.of(FileVersion.of(original, configuration))));
             return;
         }
