@@ -168,6 +168,11 @@ public final class FolderCommit implements PendingCommit {
         boolean renamed;
         try {
             renamed = store.rename(folder.result(), output.name());
+            if (!renamed && store.exists(folder.previous())) {
+                // A metastore makes the folder of each partition that it is told of.
+                PartitionFolders.deleteIfWithoutFiles(store, output.name());
+                renamed = !store.exists(output.name()) && store.rename(folder.result(), output.name());
+            }
         } catch (IOException replyLost) {
             if (fenceAndCheckPublished()) {
                 return true;

@@ -75,6 +75,16 @@ final class PartitionFolders {
         return own.map(found -> all);
     }
 
+    /** A file that comes meanwhile keeps its folders. */
+    static void deleteIfWithoutFiles(Store store, String folder) throws IOException {
+        if (list(store, folder).filter(List::isEmpty).isPresent()) {
+            for (Store.Entry partition : store.list(folder).orElse(List.of())) {
+                deleteIfWithoutFiles(store, folder + "/" + partition.name());
+            }
+            store.deleteIfEmpty(folder);
+        }
+    }
+
     /** Whether all folders on a file's path are partition folders, so that the path stays inside its result. */
     static boolean contain(DataFile file) {
         return !file.isInFolder() || isPartition(file.folder());

@@ -114,6 +114,19 @@ class NestedWritersTest {
         }
     }
 
+    @Test
+    void emptyFoldersThatAppearBetweenItsRenamesDoNotStopAnOverwrite() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+
+        commit(fixture.output().asInSpark(), OVERWRITE, NEW, step -> {
+            if (step == CommitStep.SET_ASIDE) {
+                Failable.run(() -> fixture.files().mkdirs(new Path(fixture.out(), "day=3/at=9")));
+            }
+        });
+
+        assertThat(visible(fixture, "out")).isEqualTo(NEW);
+    }
+
     private static void dieAfterSettingAside(CommitFixture fixture) {
         Failable.run(() -> {
             JobFolder dead = JobFolder.forNewJob(fixture.output().store(), "out");
