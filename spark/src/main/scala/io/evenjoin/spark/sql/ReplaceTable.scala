@@ -34,13 +34,13 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
 
   override def run(spark: SparkSession): Seq[Row] = {
     val old = new ReplacedTable(spark, table.identifier)
-    if (old.definition.nonEmpty) old.dropSetAside()
     if (write.catalogTable.nonEmpty) keepDefinition(spark)
     else {
       requireAcceptable(spark)
       old.definition.map(found => new Path(found.location)).filter(_ != write.outputPath)
         .fold(inSameFolder(spark, old))(inOtherFolderThan(spark, _))
     }
+    old.dropSetAside()
     spark.sessionState.catalog.refreshTable(table.identifier)
     Nil
   }
@@ -56,16 +56,20 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     if (new ParquetCommand(write).overwritesDynamically) listPartitions(spark)
   }
 
-  /** A write that its run id has already committed sets nothing aside. The table is then its own, or that of a later run. */
+  /**
+   * A write that its run id has already committed sets nothing aside. A table of that name is then its own or a later run's, unless
+   * the old one is still aside: the job may begin with CREATE TABLE IF NOT EXISTS.
+   */
   private def inSameFolder(spark: SparkSession, old: ReplacedTable): Unit = {
-    try writeRows(spark)(old.setAside())
+    val isNew = old.definition.orElse(old.leftAside).isEmpty
+    try writeRows(spark)(if (isNew) spark.sessionState.catalog.validateTableLocation(table) else old.setAside())
     catch {
       case failure: EvenJoinException if failure.code != ErrorCode.COMMIT_UNKNOWN =>
         old.putBack().failed.foreach(failure.addSuppressed)
         throw failure
     }
+    if (!old.isSetAside && old.leftAside.nonEmpty) old.dropDefinition()
     if (old.isSetAside || !spark.sessionState.catalog.tableExists(table.identifier)) create(spark)
-    old.dropSetAside()
   }
 
   /** The commit guards only its own folder, and the drop takes the old one's rows away. */

@@ -41,7 +41,10 @@ object ReplaceTableStrategy extends SparkStrategy {
         def joins = LateJoins.mayJoin(query) || WriteFallbackReasons.mayRefuseLater(query)
         if (ours.isEmpty && WholeStatements.mustBeCommitted && old.definition.nonEmpty && joins)
           WriteFallbackReasons.failIfRequired("Spark would drop the old table before it writes the new one.")
-        ours
+        // The files in a new table's folder may be those of the run's earlier try, and Spark would refuse them.
+        def retry = asNewTable(spark, table.copy(identifier = name), query)
+          .filter(anew => Try(spark.sessionState.catalog.validateTableLocation(anew.table)).isFailure && hasOurCommit(spark, anew))
+        if (ours.isEmpty && old.definition.isEmpty && CommittedInsert.hasRunId) retry else ours
       case _ => None
     }
 

@@ -40,6 +40,7 @@ private final class ReplacedTable(spark: SparkSession, name: TableIdentifier) {
       Try(RestoreTables.suspended(spark.catalog.uncacheTable(name.quotedString))): Unit
       original = now
       if (table.tableType != CatalogTableType.EXTERNAL) catalog.alterTable(table.copy(tableType = CatalogTableType.EXTERNAL))
+      dropSetAside()
       rename(name, aside)
     }
   }
@@ -52,6 +53,9 @@ private final class ReplacedTable(spark: SparkSession, name: TableIdentifier) {
   })
 
   def dropSetAside(): Unit = leftAside.foreach(dropEntry)
+
+  /** Drops the table as it was when this statement began, and leaves its files. */
+  def dropDefinition(): Unit = definition.foreach(dropEntry)
 
   /** Some metastores cannot rename a table. */
   private def rename(from: TableIdentifier, to: TableIdentifier): Unit =
@@ -66,7 +70,9 @@ private final class ReplacedTable(spark: SparkSession, name: TableIdentifier) {
 
   /** A property such as `external.table.purge` would make the drop delete the rows. */
   private def dropEntry(table: CatalogTable): Unit = {
-    if (ReplacedTable.ownProperties(table).nonEmpty) catalog.alterTable(table.copy(properties = Map.empty))
+    if (ReplacedTable.ownProperties(table).nonEmpty || table.tableType != CatalogTableType.EXTERNAL) {
+      catalog.alterTable(table.copy(tableType = CatalogTableType.EXTERNAL, properties = Map.empty))
+    }
     catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
   }
 

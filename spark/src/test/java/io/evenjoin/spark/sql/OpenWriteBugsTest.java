@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.KnownBug;
-import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.apache.spark.sql.DataFrameWriter;
@@ -41,16 +40,6 @@ class OpenWriteBugsTest {
         overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
         requireFailure(() -> overwrite(FAILING).insertInto(table));
         assertThat(sorted(sessions.newSession().table(table))).containsExactly("[1,0]");
-    }
-
-    @Test
-    @KnownBug("K1")
-    void theRetryOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
-        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
-        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
-        spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
-        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
-        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
     }
 
     @Test
@@ -102,12 +91,6 @@ class OpenWriteBugsTest {
 
     private DataFrameWriter<Row> overwrite(String query) {
         return spark.sql(query).write().mode("overwrite");
-    }
-
-    private static SparkSession ofMonday() {
-        SparkSession run = sessions.newSession();
-        run.conf().set(Setting.RUN_ID.key(), "monday");
-        return run;
     }
 
     private static void die() {

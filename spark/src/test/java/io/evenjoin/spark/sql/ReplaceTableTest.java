@@ -181,6 +181,37 @@ class ReplaceTableTest {
         assertThat(spark.table(table).inputFiles()).isNotEmpty().allMatch(file -> file.contains("tuesday"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRetryOfARunThatDiedAfterItsCommitDefinesTheTable(boolean createsItFirst) throws IllegalAccessException {
+        String first = createsItFirst
+                ? "CREATE TABLE IF NOT EXISTS %s (price LONG, day LONG) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                        .formatted(table, folder.resolve(table))
+                : "SELECT 1";
+        SparkSession retry = sessions.newSession();
+        List.of(spark, retry).forEach(run -> run.conf().set(Setting.RUN_ID.key(), "monday"));
+        spark.sql(first);
+        crashBeforeTheNewDefinition(createsItFirst);
+
+        retry.sql(first);
+        save(retry, "SELECT a cost, day" + FROM, createsItFirst).saveAsTable(table);
+
+        assertThat(sorted(retry.table(table))).isEqualTo(sessions.sparksRows("SELECT a, day" + FROM));
+        assertThat(retry.catalog().tableExists("evenjoin_old_" + table)).isFalse();
+    }
+
+    @Test
+    void aNewManagedTableDoesNotTakeAFolderOfOtherFiles() {
+        String place = spark.conf().get("spark.sql.warehouse.dir") + "/" + table;
+        spark.range(3).write().parquet(place);
+        spark.conf().set(Setting.RUN_ID.key(), "monday");
+
+        assertThatThrownBy(() -> save("SELECT a, day" + FROM, false).saveAsTable(table))
+                .hasMessageContaining("LOCATION_ALREADY_EXISTS");
+
+        assertThat(spark.read().parquet(place).count()).isEqualTo(3);
+    }
+
     private void crashBeforeTheNewDefinition(boolean isExternal) throws IllegalAccessException {
         try (CatalogFaults faults = new CatalogFaults(spark)) {
             faults.inNextWrite(
@@ -201,7 +232,11 @@ class ReplaceTableTest {
     }
 
     private DataFrameWriter<Row> save(String query, boolean isExternal) {
-        return spark.sql(query)
+        return save(spark, query, isExternal);
+    }
+
+    private DataFrameWriter<Row> save(SparkSession session, String query, boolean isExternal) {
+        return session.sql(query)
                 .write()
                 .options(isExternal ? Map.of("path", folder.resolve(table).toString()) : Map.of())
                 .partitionBy("day")
