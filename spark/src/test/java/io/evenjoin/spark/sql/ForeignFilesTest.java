@@ -2,7 +2,6 @@ package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
