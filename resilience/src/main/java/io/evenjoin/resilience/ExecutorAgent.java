@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
+import org.apache.spark.FetchFailed;
 import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
@@ -70,6 +71,9 @@ final class ExecutorAgent implements ExecutorPlugin {
                     .exists(cause -> StorageFailure.diskFull(cause).isPresent())) {
                 diskFull.set(true);
             }
+            disk.begin();
+        } else if (disk != null && reason instanceof FetchFailed) {
+            // An executor whose blocks cannot be read keeps making them again, and is never idle.
             disk.begin();
         }
     }

@@ -4,15 +4,17 @@ import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.commons.lang3.function.FailableConsumer;
 
 /**
- * Checks a worker's disks by forcing a byte to each. A busy disk is slow at that too, so the probe runs and is timed
+ * Checks a worker's disks by forcing a byte to each, and reading it back. A busy disk is slow at that too, so the probe runs and is timed
  * only while the worker is idle, as it is once its tasks are stuck.
  */
 public final class DiskProbe implements AutoCloseable {
@@ -29,10 +31,16 @@ public final class DiskProbe implements AutoCloseable {
             Executors.newSingleThreadExecutor(DaemonThreads.named("evenjoin-disk-probe"));
     private final List<Path> folders;
     private final int idlePollsUntilHung;
+    private final FailableConsumer<Path, IOException> reader;
     private CompletableFuture<Health> probe;
     private int idlePolls;
 
     public DiskProbe(List<Path> folders, int idlePollsUntilHung) {
+        this(folders, idlePollsUntilHung, Files::readAllBytes);
+    }
+
+    DiskProbe(List<Path> folders, int idlePollsUntilHung, FailableConsumer<Path, IOException> reader) {
+        this.reader = reader;
         this.idlePollsUntilHung = idlePollsUntilHung;
         this.folders = folders;
     }
@@ -58,7 +66,7 @@ public final class DiskProbe implements AutoCloseable {
     /** Starts a probe now, unless one is running. */
     public synchronized void begin() {
         if (probe == null && !writer.isShutdown()) {
-            probe = CompletableFuture.supplyAsync(this::write, writer);
+            probe = CompletableFuture.supplyAsync(this::writeAndRead, writer);
             idlePolls = 0;
         }
     }
@@ -68,12 +76,13 @@ public final class DiskProbe implements AutoCloseable {
         writer.shutdown();
     }
 
-    private Health write() {
+    private Health writeAndRead() {
         for (Path folder : folders) {
             try (FileChannel file =
                     FileChannel.open(folder.resolve(FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 file.write(ByteBuffer.allocate(1));
                 file.force(true);
+                reader.accept(folder.resolve(FILE));
             } catch (IOException failure) {
                 return Health.BROKEN;
             }

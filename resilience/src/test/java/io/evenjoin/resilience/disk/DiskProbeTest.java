@@ -4,6 +4,7 @@ import static io.evenjoin.resilience.disk.DiskProbe.IDLE_POLLS_BETWEEN_PROBES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.resilience.disk.DiskProbe.Health;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,16 @@ class DiskProbeTest {
                             .filter(health -> health != Health.HEALTHY)
                             .findFirst())
                     .contains(Health.BROKEN);
+        }
+    }
+
+    @Test
+    void soIsOneThatTakesAWriteAndRefusesARead() {
+        try (DiskProbe disk = new DiskProbe(List.of(folder), IDLE_POLLS_UNTIL_HUNG, file -> {
+            throw new IOException("Input/output error");
+        })) {
+            disk.begin();
+            assertThat(polls(disk, false).anyMatch(Health.BROKEN::equals)).isTrue();
         }
     }
 
