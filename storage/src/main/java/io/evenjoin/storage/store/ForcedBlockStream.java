@@ -2,6 +2,7 @@ package io.evenjoin.storage.store;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream;
@@ -37,10 +38,12 @@ final class ForcedBlockStream extends OutputStream {
         this.requiredReplicas = requiredReplicas;
     }
 
-    static OutputStream create(DistributedFileSystem hdfs, Path file, int requiredReplicas, long openFiles)
+    static OutputStream create(
+            DistributedFileSystem hdfs, Path file, int requiredReplicas, long openFiles, InetSocketAddress... favored)
             throws IOException {
         long blockBytes = blockBytes(hdfs, file, openFiles);
         HdfsDataOutputStream out = (HdfsDataOutputStream) hdfs.createFile(file)
+                .favoredNodes(favored)
                 .overwrite(false)
                 .replicate() // An erasure-coded file cannot be synced.
                 .replication((short) Math.max(hdfs.getDefaultReplication(file), requiredReplicas))

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -58,6 +61,9 @@ public final class ReplicaCheck {
      * takes longer.
      */
     private static final Duration REPLICATION_TIMEOUT = Duration.ofMinutes(2);
+
+    /** HDFS usually adds a copy sooner. If it has chosen a bad data node, it tries again only after a minute or more. */
+    private static final Duration COPY_WAIT = Duration.ofSeconds(10);
 
     private final DistributedFileSystem hdfs;
     private final int required;
@@ -111,14 +117,31 @@ public final class ReplicaCheck {
         return files.stream().<FileStatus>map(FileReplicas::file).toList();
     }
 
-    /** HDFS adds the copies by itself, for example after a write has lost a data node. Waits as long as it adds any. */
+    /**
+     * HDFS adds the copies by itself, for example after a write has lost a data node. Waits as long as it adds any. It keeps
+     * choosing data nodes that send heartbeats but take no blocks, so the files are written again if it adds none.
+     */
     public void awaitSpread(Path folder) throws IOException {
         Polling polling = new Polling(replicationTimeout);
+        Set<DatanodeInfo> proven = new HashSet<>();
+        long quietSinceNanos = System.nanoTime();
         for (long fewest = Long.MAX_VALUE; spread > required && fewest > 0; ) {
-            long missing = missingCopies(count(folder));
+            List<FileReplicas> lacking = count(folder).stream()
+                    .filter(file -> missingCopies(file.file()) > 0)
+                    .toList();
+            long missing = missingCopies(lacking);
             if (missing < fewest) {
                 fewest = missing;
                 polling = new Polling(replicationTimeout);
+                quietSinceNanos = System.nanoTime();
+            } else if (System.nanoTime() - quietSinceNanos > COPY_WAIT.toNanos()
+                    && bytesOf(lacking) <= maxRewrittenBytes) {
+                // What is left of a pipeline that has shrunk can take blocks.
+                lacking.stream()
+                        .flatMap(file -> blocksOf(file.file()))
+                        .forEach(block -> proven.addAll(List.of(block.getLocations())));
+                Concurrently.map(lacking, file -> tryToRewrite(file.file().getPath(), proven));
+                quietSinceNanos = System.nanoTime();
             } else if (!polling.pause()) {
                 throw new EvenJoinException(
                         ErrorCode.TOO_FEW_MACHINES,
@@ -164,10 +187,11 @@ public final class ReplicaCheck {
     }
 
     private boolean isTooMuchToRewrite(List<FileReplicas> files) {
-        return underReplicated(files).stream()
-                        .mapToLong(file -> file.file().getLen())
-                        .sum()
-                > maxRewrittenBytes;
+        return bytesOf(underReplicated(files)) > maxRewrittenBytes;
+    }
+
+    private static long bytesOf(List<FileReplicas> files) {
+        return files.stream().mapToLong(file -> file.file().getLen()).sum();
     }
 
     private List<FileReplicas> underReplicated(List<FileReplicas> files) {
@@ -219,17 +243,35 @@ public final class ReplicaCheck {
 
     private void rewrite(List<FileReplicas> files) throws IOException {
         try {
-            files.parallelStream().forEach(file -> rewrite(file.file().getPath()));
+            files.parallelStream()
+                    .forEach(file ->
+                            rewrite(file.file().getPath(), file.file().getPath().suffix(".copy")));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
     }
 
-    private void rewrite(Path file) {
-        Path copy = file.suffix(".copy");
+    /** The file is safe as it is, and HDFS may yet add its copies. So a failure only leaves it as it was. */
+    private boolean tryToRewrite(Path file, Set<DatanodeInfo> favored) throws IOException {
+        Path copy = new Path(file.getParent(), "." + UUID.randomUUID() + ".copy");
+        try {
+            rewrite(
+                    file,
+                    copy,
+                    favored.stream()
+                            .map(node -> new InetSocketAddress(node.getIpAddr(), node.getXferPort()))
+                            .toArray(InetSocketAddress[]::new));
+            return true;
+        } catch (UncheckedIOException | EvenJoinException tooFewNodes) {
+            hdfs.delete(copy, /* recursive= */ false);
+            return false;
+        }
+    }
+
+    private void rewrite(Path file, Path copy, InetSocketAddress... favored) {
         try {
             try (InputStream in = hdfs.open(file);
-                    OutputStream out = ForcedBlockStream.create(hdfs, copy, required, /* openFiles= */ 0)) {
+                    OutputStream out = ForcedBlockStream.create(hdfs, copy, required, /* openFiles= */ 0, favored)) {
                 in.transferTo(out);
             }
             hdfs.rename(copy, file, Options.Rename.OVERWRITE);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.storage.table.AtomicCopy;
 import java.io.File;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,32 @@ class ReplicaCheckTest {
             cluster.restartDataNode(away);
 
             assertThat(checked.get()).hasSize(1);
+        }
+    }
+
+    /** To a commit, a name node that never adds a copy looks like one that keeps choosing a data node which takes none. */
+    @Test
+    void aFileIsWrittenAgainIfHdfsAddsNoCopy(@TempDir File scratch) throws Exception {
+        Configuration hadoop = new Configuration();
+        hadoop.set("dfs.namenode.redundancy.interval.seconds", "1h");
+        hadoop.set("dfs.namenode.redundancy.considerLoad", "false");
+        hadoop.setInt(ReplicaCheck.SPREAD_SETTING, 3);
+        try (MiniDFSCluster cluster =
+                new MiniDFSCluster.Builder(hadoop, scratch).numDataNodes(3).build()) {
+            DistributedFileSystem hdfs = cluster.getFileSystem();
+            Path file = new Path("/result/part");
+            try (OutputStream onTwo = hdfs.create(file, (short) 2)) {
+                onTwo.write(7);
+            }
+            hdfs.setReplication(file, (short) 3);
+
+            new ReplicaCheck(hdfs, hadoop).awaitSpread(file.getParent());
+
+            assertThat(hdfs.listStatus(file.getParent())).hasSize(1);
+            assertThat(hdfs.getFileBlockLocations(file, 0, 1)[0].getHosts()).hasSize(3);
+            try (InputStream bytes = hdfs.open(file)) {
+                assertThat(bytes.readAllBytes()).containsExactly(7);
+            }
         }
     }
 
