@@ -24,6 +24,8 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -42,6 +44,9 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpAutoWidth = true)
 public final class Main {
+    /** Each of Hadoop's shutdown hooks waits 30 s for a name node that is gone. */
+    private static final long EXIT_TIMEOUT_SECONDS = 15;
+
     private Main() {}
 
     public static void main(String[] args) {
@@ -50,7 +55,12 @@ public final class Main {
             ClassPreloader.begin();
             Console.silenceLibraries();
         }
-        System.exit(run(new PrintWriter(System.out, true, UTF_8), err, args));
+        int exitCode = run(new PrintWriter(System.out, true, UTF_8), err, args);
+        if (exitCode != 0) {
+            CompletableFuture.delayedExecutor(EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
+                    .execute(() -> Runtime.getRuntime().halt(exitCode));
+        }
+        System.exit(exitCode);
     }
 
     /** Runs one command and returns its exit code. */

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.rows.Expressions;
+import io.evenjoin.spark.scan.Footers;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.storage.scan.InputFile;
 import java.io.File;
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.junit.jupiter.api.Tag;
@@ -28,6 +33,28 @@ class TooFewWorkersTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void onlyTheFirstTableWaitsForWorkersToReadItsFooters() throws Exception {
+        Map<String, Object> settings =
+                Map.of(Setting.FOOTERS_ON_WORKERS.key(), "always", Setting.TIMEOUT_SECONDS.key(), 1);
+        try (LocalCluster cluster = new LocalCluster(0, settings)) {
+            SparkSession spark = cluster.spark();
+            List<InputFile> files = List.of(new InputFile(URI.create("file:/table/0"), 7));
+
+            for (int table = 0; table < 3; table++) {
+                List<Long> read = Footers.read(
+                        spark.sparkContext(),
+                        spark.sessionState().conf(),
+                        files,
+                        new Configuration(false),
+                        (file, hadoop) -> file.lengthBytes());
+                assertThat(read).containsExactly(7L);
+            }
+
+            assertThat(spark.sparkContext().dagScheduler().numTotalJobs()).isLessThanOrEqualTo(1);
+        }
+    }
 
     /** Alone, the last worker would need a small part of the timeout. */
     @Test

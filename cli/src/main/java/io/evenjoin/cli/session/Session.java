@@ -89,7 +89,8 @@ public final class Session implements AutoCloseable {
      * again for each job.
      */
     public JobMonitor monitor() {
-        return cluster.map(client -> new JobMonitor(spark(), client.quorum())).orElseGet(() -> new JobMonitor(spark()));
+        return cluster.map(client -> new JobMonitor(spark(), client.quorum(), client::giveUpWithoutNameNode))
+                .orElseGet(() -> new JobMonitor(spark()));
     }
 
     /**

@@ -11,6 +11,7 @@ import io.evenjoin.cluster.layout.Leaders.NameNode;
 import io.evenjoin.cluster.layout.Leaders.Worker;
 import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.cluster.layout.WorkerVersion;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.Quorum;
 import io.evenjoin.spark.failure.RetryPolicy;
@@ -121,6 +122,13 @@ public final class ClusterClient {
     /** The quorum that this client's waits share with the command's job monitors, so that one timeout covers both. */
     public Quorum quorum() {
         return quorumWait.quorum();
+    }
+
+    /** Fails the command's other jobs with this one's error too, if the file system that it has lost is the cluster's. */
+    public void giveUpWithoutNameNode(EvenJoinException error) {
+        if (folder.leaders().nameNode().isEmpty()) {
+            quorum().giveUp(error);
+        }
     }
 
     /** Waits until the application has its executors; see {@link ResourceWait}. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Fails a job whose output's file system has not answered for the timeout. */
 final class FileSystemCheck implements HealthCheck {
@@ -18,9 +19,11 @@ final class FileSystemCheck implements HealthCheck {
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("evenjoin-file-system-check"));
     private final Output output;
     private final OutageTimer outage;
+    private final Consumer<EvenJoinException> onFailure;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Should the probes ever stop, the check fails.
-    FileSystemCheck(Output output, Duration timeout) {
+    FileSystemCheck(Output output, Duration timeout, Consumer<EvenJoinException> onFailure) {
+        this.onFailure = onFailure;
         this.output = output;
         this.outage = new OutageTimer(timeout);
         long millis = Math.max(1, timeout.toMillis() / PROBES_PER_TIMEOUT);
@@ -29,12 +32,15 @@ final class FileSystemCheck implements HealthCheck {
 
     @Override
     public Optional<EvenJoinException> check() {
-        return outage.hasTimedOut()
-                ? Optional.of(new EvenJoinException(
-                        ErrorCode.TOO_FEW_MACHINES,
-                        "The file system of " + output + " has not answered for " + outage + ".",
-                        "Bring its name node back, and run the same command again."))
-                : Optional.empty();
+        if (!outage.hasTimedOut()) {
+            return Optional.empty();
+        }
+        EvenJoinException error = new EvenJoinException(
+                ErrorCode.TOO_FEW_MACHINES,
+                "The file system of " + output + " has not answered for " + outage + ".",
+                "Bring its name node back, and run the same command again.");
+        onFailure.accept(error);
+        return Optional.of(error);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -40,18 +41,25 @@ public final class JobMonitor {
     private final SparkContext spark;
     private final SQLConf conf;
     private final QuorumCheck workers;
+    private final Consumer<EvenJoinException> onLostFileSystem;
 
     /** With the quorum that the session's settings ask for, if any. */
     public JobMonitor(SparkSession session) {
-        this(session, Quorum.of(session.sparkContext(), session.sessionState().conf()));
+        this(session, Quorum.of(session.sparkContext(), session.sessionState().conf()), error -> {});
     }
 
     /** With a quorum that was counting workers before the session started. */
     public JobMonitor(SparkSession session, Quorum quorum) {
-        this(session, Optional.of(quorum));
+        this(session, quorum, error -> {});
     }
 
-    private JobMonitor(SparkSession session, Optional<Quorum> quorum) {
+    /** @param onLostFileSystem gets the error of a job whose output has not answered for the timeout */
+    public JobMonitor(SparkSession session, Quorum quorum, Consumer<EvenJoinException> onLostFileSystem) {
+        this(session, Optional.of(quorum), onLostFileSystem);
+    }
+
+    private JobMonitor(SparkSession session, Optional<Quorum> quorum, Consumer<EvenJoinException> onLostFileSystem) {
+        this.onLostFileSystem = onLostFileSystem;
         spark = session.sparkContext();
         conf = session.sessionState().conf();
         workers = new QuorumCheck(spark, quorum);
@@ -76,13 +84,17 @@ public final class JobMonitor {
     }
 
     private <T> T run(Optional<Output> output, JoinProgress progress, Function<CommitLatch<T>, T> work) {
+        workers.quorum().flatMap(Quorum::finalError).ifPresent(error -> {
+            throw error;
+        });
         Duration inputTimeout = RetryPolicy.inputTimeout(spark, conf);
         RetryPolicy.ForJob retries = new RetryPolicy.ForJob(spark, inputTimeout, workers, progress);
         List<HealthCheck> checks = new ArrayList<>();
         // Without a quorum, a job waits for missing machines for as long as Spark and Hadoop are set to.
         if (workers.quorum().isPresent()) {
             checks.addAll(List.of(workers, new MissingInputCheck(spark, inputTimeout)));
-            output.ifPresent(target -> checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf))));
+            output.ifPresent(target ->
+                    checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf), onLostFileSystem)));
         }
         try {
             return await(

@@ -34,6 +34,7 @@ public final class Quorum {
     private final long minWorkers;
     private final OutageTimer outage;
     private int mostWorkers;
+    private volatile Optional<EvenJoinException> finalError = Optional.empty();
 
     /** The application's {@link Departures} at the last look. Those before the first look are not this job's. */
     private int departures = Integer.MAX_VALUE;
@@ -83,6 +84,16 @@ public final class Quorum {
      */
     synchronized void passToStages(SparkContext spark) {
         spark.setLocalProperty(PROPERTY, minWorkers + " " + mostWorkers + " " + departures);
+    }
+
+    /** Fails all of the command's jobs from now on, since they need something that has been away for the whole timeout. */
+    public void giveUp(EvenJoinException error) {
+        finalError = Optional.of(error);
+    }
+
+    /** Each job gets an error of its own, to which it may add. */
+    Optional<EvenJoinException> finalError() {
+        return finalError.map(error -> new EvenJoinException(error.code(), error.problem(), error.remedy()));
     }
 
     /** Counts workers towards the most that the job has had, although they may be gone. */

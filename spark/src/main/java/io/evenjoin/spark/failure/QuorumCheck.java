@@ -13,7 +13,8 @@ record QuorumCheck(SparkContext spark, Optional<Quorum> quorum) implements Healt
 
     @Override
     public Optional<EvenJoinException> check() {
-        return enforced().flatMap(needed -> needed.check(spark, this::workers));
+        return quorum.flatMap(Quorum::finalError)
+                .or(() -> enforced().flatMap(needed -> needed.check(spark, this::workers)));
     }
 
     /**

@@ -60,7 +60,7 @@ public final class Footers {
      */
     public static <T> List<T> read(
             SparkContext spark, SQLConf conf, List<InputFile> files, Configuration hadoop, Reader<T> reader) {
-        if (!areReadByWorkers(spark, conf, files.size())) {
+        if (!areReadByWorkers(spark, conf, files.size()) || hasNoWorkers(spark, conf)) {
             return onDriver(files, hadoop, reader);
         }
         Broadcast<SerializableConfiguration> shared =
@@ -96,6 +96,15 @@ public final class Footers {
 
     public static <T> List<T> onDriver(List<InputFile> files, Configuration hadoop, Reader<T> reader) {
         return ParquetScan.inParallel(files, file -> reader.read(file, hadoop));
+    }
+
+    /** Each table would otherwise wait for them in turn, before any job could say that they are missing. */
+    private static boolean hasNoWorkers(SparkContext spark, SQLConf conf) {
+        return !spark.isLocal()
+                && !ExecutorState.isDynamic(spark)
+                && ExecutorState.activeIds(spark).isEmpty()
+                && System.currentTimeMillis() - spark.startTime()
+                        > Setting.TIMEOUT_SECONDS.seconds(conf).toMillis();
     }
 
     private static <T> List<List<T>> inGroups(List<T> items, int size) {
