@@ -21,6 +21,20 @@ The join's own loops keep their rules, since they must also tell the placement w
 - A pause must not fail a query that Spark would finish. So blocks of a silent executor are forgotten only if they come out the same again, or if the write can start over. Otherwise the fetches are ended once Spark has removed the executor, when the blocks are lost anyway.
 - The deadline is 15 hours. A merge join can test the pairs of one key for hours without changing any metric, and work that is merely slow must finish.
 
+## Measured
+
+Three executors of two cores shared three real cores, from SQL at default settings and without the plugin. One machine had the fault. Each figure is one run, and every result was exact.
+
+| the fault | the query | seconds |
+| --- | --- | --- |
+| none, in the application's first query | a side with `GROUP BY` | 26 |
+| a hung shuffle disk from the start | the same | 38 |
+| frozen after the first `profile`, which made the write start over | the same | 37 |
+| frozen after `route 1` | the same | 39 |
+| frozen after the lower join's `route 1` | a chain of two joins | 28 |
+| frozen after `route 1` | an aggregate after the join | 33 |
+| a hung shuffle disk after `route 1` | a window after the join | 32 |
+
 ## What went wrong
 
 - **No stage that collects rows was recognised.** We looked for the name `mapPartitionsInternal`, but Spark 4.3 names that RDD after the plan's last operator. Three tests timed out.

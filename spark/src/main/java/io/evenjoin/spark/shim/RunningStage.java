@@ -36,11 +36,11 @@ public final class RunningStage {
         this.tasks = tasks;
     }
 
-    /** All that have running tasks, but for those whose tasks can only run together. */
+    /** All but those whose tasks can only run together. */
     public static List<RunningStage> all(SparkContext spark) {
         synchronized (spark.taskScheduler()) {
             return RunningAttempts.stagesIn(spark.taskScheduler().rootPool())
-                    .filter(stage -> stage.runningTasks() > 0 && !stage.isBarrier())
+                    .filter(stage -> !stage.isBarrier())
                     .map(stage -> new RunningStage(spark, stage))
                     .toList();
         }

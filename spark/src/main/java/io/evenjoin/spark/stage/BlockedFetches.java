@@ -36,6 +36,7 @@ final class BlockedFetches {
     private final Silences silences;
     private final Set<String> everSilent = new HashSet<>();
     private final Set<Long> restarted = new HashSet<>();
+    private Set<String> lastSilent = Set.of();
     private long firstAttemptAfterLoss;
     private long firstAttemptAfterRemoval;
 
@@ -65,6 +66,7 @@ final class BlockedFetches {
         if (!silent.isEmpty()) {
             forgetBlocks(silent, stages);
         }
+        lastSilent = silent;
         if (firstAttemptAfterLoss > 0) {
             stages.stream().filter(WatchedStage::toleratesCopies).forEach(stage -> restart(stage, silent));
         }
@@ -77,7 +79,8 @@ final class BlockedFetches {
                 .flatMapToInt(WatchedStage::repeatableShuffles)
                 .map(shuffle -> MapOutputs.discardOn(silent, shuffle))
                 .sum();
-        if (outputs + BroadcastCopies.forgetOn(spark, silent) > 0) {
+        int pieces = lastSilent.containsAll(silent) ? 0 : BroadcastCopies.forgetOn(spark, silent);
+        if (outputs + pieces > 0) {
             firstAttemptAfterLoss = MapOutputs.nextAttempt(spark);
             silences.noteRepeatedWork();
             LoggerFactory.getLogger(BlockedFetches.class)
