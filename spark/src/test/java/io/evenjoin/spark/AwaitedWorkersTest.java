@@ -188,7 +188,11 @@ class AwaitedWorkersTest {
 
         JoinReport report = whileHolding(WORKERS / 2, this::join);
 
-        assertThat(report.workers()).hasSize(WORKERS / 2).allMatch(worker -> worker.load() > 0);
+        assertThat(report.workers())
+                .hasSize(WORKERS)
+                .filteredOn(worker -> worker.load() > 0)
+                .hasSize(WORKERS / 2);
+        assertThat(report.loadRatio()).isGreaterThanOrEqualTo(2.0);
     }
 
     @Test

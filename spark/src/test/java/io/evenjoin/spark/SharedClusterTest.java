@@ -6,12 +6,14 @@ import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.CoreTime;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.report.StageSpan;
+import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
@@ -128,9 +130,10 @@ class SharedClusterTest {
         }
     }
 
-    @Test
-    void aJoinNeverWaitsForOneCoreThatAnotherJobHolds() throws Exception {
-        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), 3600);
+    @ParameterizedTest
+    @ValueSource(strings = {"3600", "auto"})
+    void aJoinNeverWaitsForOneCoreThatAnotherJobHolds(String waitSeconds) throws Exception {
+        spark.conf().set(Setting.PLACEMENT_WAIT_SECONDS.key(), waitSeconds);
 
         JoinReport report = whileHolding(1, () -> join("out", slowly()));
 
@@ -139,6 +142,35 @@ class SharedClusterTest {
         assertThat(time.computing()).isGreaterThanOrEqualTo(ROWS);
         assertThat(time.writing()).isPositive();
         assertThat(time.idle()).isGreaterThanOrEqualTo(time.total() / WORKERS);
+    }
+
+    @Test
+    @KnownBug("K73")
+    void byDefaultTheBoundHoldsAlthoughAnotherJobHoldsMostWorkers() throws Exception {
+        assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
+                .isLessThanOrEqualTo(2.0);
+    }
+
+    @Test
+    void byDefaultASideThatMayDifferEachTimeIsJoinedOnTheOneFreeWorker() throws Exception {
+        JoinReport report = whileHolding(WORKERS - 1, () -> reportOf(idsThatMayDiffer(), JoinProgress.NONE));
+
+        assertThat(report.loadRatio()).isEqualTo(WORKERS);
+        assertEachRowOnce();
+    }
+
+    @Test
+    void everyRowThatAFilterSeesIsSomeWorkersLoadAndTheBoundHolds() {
+        Dataset<Long> ofOneFile = spark.read()
+                .parquet(tables.resolve("ids").toString())
+                .where("id div 1000 = 2")
+                .as(Encoders.LONG());
+
+        JoinReport report = reportOf(ofOneFile, JoinProgress.NONE);
+
+        assertThat(report.workers().stream().mapToLong(WorkerLoad::rowsIn).sum())
+                .isGreaterThanOrEqualTo(2 * ROWS);
+        assertThat(report.loadRatio()).isLessThanOrEqualTo(2.0);
     }
 
     @Test

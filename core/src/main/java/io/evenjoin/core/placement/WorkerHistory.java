@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * Records which workers a job has had, and for how long each was available to it. A worker is one of the {@link Places}
  * that has been free for the job, whether or not it got a task. An executor that was only asked for is none, and
- * neither is one that other jobs have held all along.
+ * neither is one that other jobs have held all along. The report counts those too; see {@link #neverFree}.
  */
 public final class WorkerHistory {
     /**
@@ -27,6 +27,7 @@ public final class WorkerHistory {
     static final Duration HELD_WAIT = Duration.ofSeconds(2);
 
     private final Places places;
+    private final Places freeOrNot;
     private final LongSupplier nanoClock;
     private final Set<Worker> throughout;
     private final Map<Worker, Long> availableNanos = new HashMap<>();
@@ -44,7 +45,9 @@ public final class WorkerHistory {
     public WorkerHistory(Census atStart, boolean onePerHost, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         long hosts = atStart.up().stream().map(Worker::host).distinct().count();
-        places = new Places(atStart.free(), onePerHost && hosts == atStart.up().size());
+        boolean hasOnePerHost = onePerHost && hosts == atStart.up().size();
+        places = new Places(atStart.free(), hasOnePerHost);
+        freeOrNot = new Places(atStart.up(), hasOnePerHost);
         throughout = new HashSet<>(atStart.free());
         lastCensusNanos = nanoClock.getAsLong();
         note(atStart);
@@ -57,6 +60,7 @@ public final class WorkerHistory {
                 .filter(executor -> !census.held().contains(executor) || offered.contains(executor))
                 .toList();
         places.seat(census.up(), free);
+        freeOrNot.seat(census.up(), census.up());
         free.forEach(executor -> lastFreeNanos.put(executor, now));
         there = census.up().stream()
                 .filter(each -> lastFreeNanos.containsKey(each) && now - lastFreeNanos.get(each) < HELD_WAIT.toNanos())
@@ -79,6 +83,15 @@ public final class WorkerHistory {
 
     public synchronized List<Worker> workers() {
         return places.all();
+    }
+
+    /** The application's other places, which other jobs have held all along. No task waits for them, but they lower the average. */
+    public synchronized List<Worker> neverFree() {
+        Set<Worker> used = places.executors().stream().map(freeOrNot::of).collect(toSet());
+        return freeOrNot.all().stream()
+                .filter(place -> !used.contains(place))
+                .limit(Math.max(0, freeOrNot.count() - places.count()))
+                .toList();
     }
 
     synchronized int workerCount() {
@@ -130,6 +143,7 @@ public final class WorkerHistory {
     /** A finished task shows that its executor was alive, which a census cannot. */
     synchronized void noteSuccess(Worker executor) {
         places.noteAlive(executor);
+        freeOrNot.noteAlive(executor);
     }
 
     /** The workers that are up, and that other jobs have not held for long. */

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * What a join did, from measured counts in the attempts that won.
  *
- * @param workers every place in the cluster that was free for the job at some time
+ * @param workers every place that the application had during the job, even if other jobs held it
  * @param hotKeys heaviest first
  * @param sentRatio the bytes sent, over those that a plain hash shuffle would send
  * @param seed that of the job's hash function, with which a run can be repeated
@@ -198,7 +198,10 @@ public record JoinReport(
 
     private String absentWorkers() {
         long away = workers.stream().filter(worker -> !worker.upThroughout()).count();
-        return away > 0 ? " Of its %d workers, %d came late or were lost.".formatted(workers.size(), away) : "";
+        return away > 0
+                ? " Of its %d workers, %d came late, were lost, or were held by other jobs."
+                        .formatted(workers.size(), away)
+                : "";
     }
 
     private double ratio(ToDoubleFunction<WorkerLoad> load) {

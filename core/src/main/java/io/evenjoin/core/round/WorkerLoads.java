@@ -100,7 +100,7 @@ public final class WorkerLoads {
         return volumes;
     }
 
-    /** Returns the load of every worker that the job has had, idle ones included. */
+    /** Returns the load of every worker that the application has had during the job, idle and held ones included. */
     public List<WorkerLoad> report(WorkerHistory history) {
         Map<String, Load> byExecutor = all();
         Map<Worker, List<String>> executors = history.executorsByWorker(byExecutor.keySet());
@@ -116,6 +116,8 @@ public final class WorkerLoads {
                         names.stream()
                                 .filter(name -> !name.equals(worker.name()))
                                 .toList())));
+        history.neverFree()
+                .forEach(held -> report.add(Load.NONE.of(held, /* upThroughout= */ false, Duration.ZERO, List.of())));
         return report;
     }
 

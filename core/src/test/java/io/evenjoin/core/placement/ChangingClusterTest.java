@@ -65,7 +65,6 @@ class ChangingClusterTest {
     }
 
     @Test
-    @KnownBug("K75")
     void theRatioShowsThatOneExecutorOfFourHasDoneEverything() {
         SimulatedCluster job = run(DEFAULT, 4, 4, (number, executor) -> executor.held(second -> number < 3));
 
@@ -134,6 +133,29 @@ class ChangingClusterTest {
         assertThat(job.seconds()).isLessThan(320 + 160 / 4 + 3);
         assertThat(job.loadRatio()).isGreaterThan(2);
         assertThat(job.loadRatioByTime()).isLessThan(1.1);
+    }
+
+    @Test
+    @KnownBug("K73")
+    void andKeepsThePlainBound() {
+        SimulatedCluster job =
+                run(DEFAULT, 4, 4, (number, executor) -> executor.up(second -> number == 0 || second >= 320));
+
+        assertThat(job.loadRatio()).isLessThanOrEqualTo(2);
+    }
+
+    /** Two of five are replaced at the start, and the other three run at 4% of their speed. */
+    @Test
+    void replacementsKeepTheBoundBesideASlowMajorityThroughBothStages() {
+        SimulatedCluster job = run(
+                DEFAULT,
+                5,
+                7,
+                (number, executor) ->
+                        number < 3 ? executor.at(0.04) : executor.up(second -> number < 5 ? second < 1 : second > 3));
+
+        assertThat(job.history().workers()).hasSize(5);
+        assertThat(job.loadRatio()).isLessThanOrEqualTo(2);
     }
 
     /** Left alone, it would do nearly all that remains. */

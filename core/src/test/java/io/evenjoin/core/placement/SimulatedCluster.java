@@ -127,7 +127,9 @@ class SimulatedCluster implements StallPolicy.Cluster {
     double loadRatio() {
         Map<Worker, Double> byPlace = new HashMap<>();
         loads.forEach((executor, load) -> byPlace.merge(history.workerOf(executor), load.rows(), Double::sum));
-        return Collections.max(byPlace.values()) * history.workers().size() / totalLoad();
+        return Collections.max(byPlace.values())
+                * (history.workers().size() + history.neverFree().size())
+                / totalLoad();
     }
 
     /** The most that an executor had of its share by the time that it was available. */

@@ -26,7 +26,7 @@ class StagePlacementTest {
     private static final String[] FIVE = {"0@a", "1@b", "2@c", "3@d", "4@e"};
 
     private final List<Attempt> admitted = new ArrayList<>();
-    private boolean awaitsMissing = true;
+    boolean awaitsMissing = true;
     private int tasksInAll;
     private WorkerHistory history;
     private WorkerPool pool;

@@ -191,7 +191,18 @@ class WorkerLoadsTest {
         read("2@c", 250_000);
 
         assertThat(report().loadRatio()).isEqualTo(2.5);
-        assertThat(report().loadWarning().orElseThrow()).contains("Of its 5 workers, 2 came late or were lost.");
+        assertThat(report().loadWarning().orElseThrow())
+                .contains("Of its 5 workers, 2 came late, were lost, or were held by other jobs.");
+    }
+
+    @Test
+    void executorsThatOtherJobsHoldThroughoutCountTowardsTheAverage() {
+        List<Worker> up = executors("0@a", "1@b", "2@c", "3@d").up();
+        history = new WorkerHistory(new Census(up, Set.copyOf(up.subList(1, 4)), Set.of()), false, () -> nanos);
+        read("0@a", 400_000);
+
+        assertThat(report().loadRatio()).isEqualTo(4);
+        assertThat(report().loadWarning().orElseThrow()).contains("Of its 4 workers, 3");
     }
 
     @Test

@@ -88,7 +88,7 @@ class StreamTest {
 
     @Test
     void noWorkerGetsTwiceTheAverage() {
-        List<Double> ratios = Seeds.check(300, this::loadIfStreamed).stream()
+        List<Double> ratios = Seeds.check(600, this::loadIfStreamed).stream()
                 .filter(ratio -> ratio > 0)
                 .sorted()
                 .toList();
@@ -97,7 +97,7 @@ class StreamTest {
                 "%d joins were streamed; load ratios %s%n",
                 ratios.size(), ratios.stream().mapToDouble(ratio -> ratio).summaryStatistics());
         if (Seeds.runsAllCases()) {
-            assertThat(ratios).hasSizeGreaterThan(50);
+            assertThat(ratios).hasSizeGreaterThan(100);
         }
     }
 

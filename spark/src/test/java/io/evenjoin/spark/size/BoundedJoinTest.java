@@ -46,13 +46,17 @@ class BoundedJoinTest {
 
     @BeforeAll
     static void start() {
+        start("local[2]", /* claims= */ false);
+    }
+
+    static void start(String master, boolean claims) {
         spark = SparkSession.builder()
-                .master("local[2]")
+                .master(master)
                 .config("spark.ui.enabled", "false")
                 // Results are compared to the byte, and their size depends on which keys share a bucket.
                 .config("spark.evenjoin.seed", "1")
                 // It also depends on which units share a file.
-                .config("spark.evenjoin.claimUnits", "false")
+                .config("spark.evenjoin.claimUnits", claims)
                 .getOrCreate();
     }
 
@@ -117,7 +121,8 @@ class BoundedJoinTest {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
         long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
         write(sql, ResultLimit.ofFreeSpace(bytes), bytes, bytes);
-        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(bytes / 2), bytes / 2, bytes / 2))
+        long free = tooLittleFor(bytes);
+        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(free), free, free))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
     }
 
@@ -137,6 +142,10 @@ class BoundedJoinTest {
                 .isGreaterThan(100);
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(1 << 30), restarted, 1000))
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
+    }
+
+    long tooLittleFor(long bytes) {
+        return bytes / 2;
     }
 
     private long write(String sql, ResultLimit limit) {
