@@ -174,7 +174,7 @@ class Benchmark:
             GROUP BY device_id, shown_at WINDOW w AS (PARTITION BY device_id ORDER BY shown_at))"""
         rows = f"""(SELECT country, sum(coalesce(n, 1)) AS pairs, sum(s) AS total FROM clicks c ASOF LEFT JOIN {running} i
             ON c.device_id = i.device_id AND clicked_at >= shown_at GROUP BY country)"""
-        columns = "country, pairs::BIGINT, total::BIGINT"
+        columns = "(md5_number(country) >> 64)::UBIGINT, pairs::BIGINT, total::BIGINT"
         assert self.fingerprint(columns) == self.fingerprint(columns, rows)
 
     def cpu_seconds(self):

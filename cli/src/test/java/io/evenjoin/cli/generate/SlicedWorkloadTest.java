@@ -60,7 +60,8 @@ class SlicedWorkloadTest {
 
     private List<String> fingerprint(DuckDb duckDb, String table) throws SQLException {
         String files = DuckDb.literal(folder.resolve(table) + "/*.parquet");
-        return duckDb.query("SELECT count(*), sum(hash(t)) FROM read_parquet(" + files + ") t")
+        return duckDb.query("SELECT count(*), sum((md5_number(t::VARCHAR) >> 64)::UBIGINT) FROM read_parquet(" + files
+                        + ") t")
                 .get(0);
     }
 }

@@ -3,6 +3,7 @@ package io.evenjoin.harness.bench;
 import static java.util.stream.Collectors.joining;
 
 import io.evenjoin.harness.bench.Job.Field;
+import io.evenjoin.harness.digest.RowDigest;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Function;
@@ -86,9 +87,8 @@ record Answer(Job job, long rows, String fingerprint, String fingerprinted) {
 
     /** 31 bits, so that a product fits a BIGINT and a sum of products a HUGEINT. */
     private static String hash(List<Field> fields, Function<Field, String> value) {
-        return fields.stream()
-                .map(field -> value.apply(field) + "::" + field.type())
-                .collect(joining(", ", "(hash(hash(", ")) >> 33)::BIGINT"));
+        return "(" + RowDigest.of(fields.stream().map(field -> value.apply(field) + "::" + field.type()))
+                + " >> 33)::BIGINT";
     }
 
     /** In a form that lets DuckDB skip the key's row groups by their statistics. */

@@ -1,5 +1,6 @@
 package io.evenjoin.harness.bench;
 
+import io.evenjoin.harness.digest.RowDigest;
 import io.evenjoin.harness.s3.S3Proxy;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -183,12 +184,10 @@ public final class PipelinesCommand implements Callable<Integer> {
         String views = TABLES.stream()
                 .map(table -> "CREATE VIEW %s AS FROM %s;".formatted(table, DuckDb.scan(folderOf(table))))
                 .collect(Collectors.joining("", "CREATE MACRO costly(id) AS 0;", ""));
-        String row = duckDb.rows(views + "DESCRIBE " + form.query()).stream()
-                .map(column -> column.get(0) + "::" + column.get(1))
-                .collect(Collectors.joining(", "));
-        String sums = views
-                + "WITH result AS NOT MATERIALIZED (%s) SELECT (SELECT count(*) FROM result), sum(hash(hash(" + row
-                + "))) FROM result" + (checkOneIn == 1 ? "" : " WHERE click_id %% " + checkOneIn + " = 0");
+        String digest = RowDigest.of(duckDb.rows(views + "DESCRIBE " + form.query()).stream()
+                .map(column -> column.get(0) + "::" + column.get(1)));
+        String sums = views + "WITH result AS NOT MATERIALIZED (%s) SELECT (SELECT count(*) FROM result), sum(" + digest
+                + ") FROM result" + (checkOneIn == 1 ? "" : " WHERE click_id %% " + checkOneIn + " = 0");
         List<List<String>> expected = duckDb.rows(sums.formatted(form.query()));
         List<List<String>> found = duckDb.rows(sums.formatted("FROM " + DuckDb.scan(out() + "/**")));
         if (!found.equals(expected)) {

@@ -1,5 +1,6 @@
 package io.evenjoin.harness.bench;
 
+import io.evenjoin.harness.digest.RowDigest;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -273,9 +274,9 @@ public final class QueriesCommand implements Callable<Integer> {
 
     /** The rows of a written result, and a hash of those of one click in a hundred. */
     private List<String> fingerprint(Path out) throws SQLException {
-        return duckDb.rows(
-                        "SELECT (SELECT count(*) FROM %1$s), sum(hash(hash(*COLUMNS(*)))) FROM %1$s WHERE click_id %% 101 = 0"
-                                .formatted(DuckDb.scan(out)))
+        String digest = RowDigest.of(duckDb.describe(out).fields().stream().map(field -> '"' + field.name() + '"'));
+        return duckDb.rows("SELECT (SELECT count(*) FROM %1$s), sum(%2$s) FROM %1$s WHERE click_id %% 101 = 0"
+                        .formatted(DuckDb.scan(out), digest))
                 .get(0);
     }
 

@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,7 +17,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -30,7 +33,7 @@ public record EventLog(Path folder) {
     /** A stage that is submitted again has a new id, but computes the same RDD. */
     private record Task(int rdd, int partition) {}
 
-    private record Attempt(String host, long rows, long bytes, boolean scannedAndWrote) {}
+    private record Attempt(String host, long rows, long bytes, boolean passedRowsOn, boolean scannedAndWrote) {}
 
     /** Makes the folder, and returns Spark's settings that fill it. */
     Map<String, String> settings() throws IOException {
@@ -44,11 +47,20 @@ public record EventLog(Path folder) {
 
     /** The loads in the command's last application. Read them only after it has ended by itself. */
     public LoggedLoads loads() {
+        return lastLoads(pool -> true);
+    }
+
+    /** Those of one line of a batch. Of the lines that share a join, one has all of its loads. */
+    LoggedLoads loadsOfLine(int line) {
+        return lastLoads(("line " + line)::equals);
+    }
+
+    private LoggedLoads lastLoads(Predicate<String> pools) {
         try (Stream<Path> files = Files.list(folder)) {
             Optional<Path> last = files.filter(
                             file -> !file.getFileName().toString().startsWith("."))
                     .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
-            return last.isEmpty() ? LoggedLoads.NONE : loads(last.get());
+            return last.isEmpty() ? LoggedLoads.NONE : loads(last.get(), pools);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -60,6 +72,10 @@ public record EventLog(Path folder) {
      * since it may be huge.
      */
     public static LoggedLoads loads(Path log) throws IOException {
+        return loads(log, pool -> true);
+    }
+
+    private static LoggedLoads loads(Path log, Predicate<String> pools) throws IOException {
         Map<Integer, Integer> rddByStage = new HashMap<>();
         Map<Task, Attempt> attempts = new HashMap<>();
         Standstills standstills = new Standstills();
@@ -69,7 +85,10 @@ public record EventLog(Path folder) {
             for (String line; (line = lines.readLine()) != null && line.endsWith("}"); ) {
                 JsonNode event = JSON.readTree(line);
                 String ofEvent = event.at("/Properties/evenjoin.run").asText();
-                if (event.path("Event").asText().equals("SparkListenerStageSubmitted") && !ofEvent.isEmpty()) {
+                if (event.path("Event").asText().equals("SparkListenerStageSubmitted")
+                        && !ofEvent.isEmpty()
+                        && pools.test(
+                                event.at("/Properties/spark.scheduler.pool").asText())) {
                     if (!ofEvent.equals(run)) {
                         rddByStage.clear();
                         attempts.clear();
@@ -87,6 +106,12 @@ public record EventLog(Path folder) {
                 }
             }
         }
+        // A task whose filter keeps no row looks like one that samples, but the others of its stage do not.
+        Set<Integer> working = attempts.keySet().stream()
+                .filter(task -> attempts.get(task).passedRowsOn())
+                .map(Task::rdd)
+                .collect(toSet());
+        attempts.keySet().removeIf(task -> !working.contains(task.rdd()));
         Collection<Attempt> all = attempts.values();
         return new LoggedLoads(
                 byHost(all, Attempt::rows),
@@ -119,10 +144,12 @@ public record EventLog(Path folder) {
                 + output.path("Bytes Written").asLong();
         String host = taskEnd.at("/Task Info/Host").asText();
         // A mapper that reads a cached bucket shows only the rows that it passes on.
-        return received + shuffled + written == 0
-                ? new Attempt(host, 0, 0, false)
-                : new Attempt(
-                        host, Math.max(scanned + received, shuffled) + written, bytes, scanned > 0 && written > 0);
+        return new Attempt(
+                host,
+                Math.max(scanned + received, shuffled) + written,
+                bytes,
+                received + shuffled + written > 0,
+                scanned > 0 && written > 0);
     }
 
     private static Map<String, Long> byHost(Collection<Attempt> attempts, ToLongFunction<Attempt> measure) {

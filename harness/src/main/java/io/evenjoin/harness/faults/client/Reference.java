@@ -2,6 +2,7 @@ package io.evenjoin.harness.faults.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenjoin.harness.digest.RowDigest;
 import io.evenjoin.harness.faults.history.Fingerprint;
 import io.evenjoin.harness.faults.history.Request;
 import io.evenjoin.harness.faults.history.SubmitMode;
@@ -92,11 +93,17 @@ public final class Reference {
 
     static Fingerprint fingerprint(Statement statement, String rows) throws SQLException {
         String query = RunDependentColumns.normalize(statement, rows);
+        List<String> columns = new ArrayList<>();
+        try (ResultSet described = statement.executeQuery("DESCRIBE " + query)) {
+            while (described.next()) {
+                columns.add("#" + (columns.size() + 1));
+            }
+        }
         String sql = """
                 SELECT count(*),
                        (SELECT string_agg(column_name || ' ' || column_type, ', ') FROM (DESCRIBE %s)),
-                       coalesce(sum(hash(hash(*COLUMNS(*)))), 0)
-                FROM (%s)""".formatted(query, query);
+                       coalesce(sum(%s), 0)
+                FROM (%s)""".formatted(query, RowDigest.of(columns.stream()), query);
         try (ResultSet row = statement.executeQuery(sql)) {
             row.next();
             return new Fingerprint(row.getLong(1), row.getString(2), row.getString(3));

@@ -3,6 +3,7 @@ package io.evenjoin.harness.faults.client;
 import io.evenjoin.harness.faults.history.Job;
 import io.evenjoin.harness.faults.history.LoggedLoads;
 import io.evenjoin.harness.faults.history.Request;
+import io.evenjoin.harness.faults.history.SubmitMode;
 import io.evenjoin.harness.faults.schedule.InjectionPoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,8 +23,8 @@ public final class RunningJob {
         this.client = client;
         ProcessBuilder submit = client.submit(requests, logFolder.resolve(name + ".batch"));
         EventLog events = new EventLog(logFolder.resolve(name + ".events").toAbsolutePath());
-        boolean logged = requests.get(0).mode().detailed();
-        if (logged) {
+        SubmitMode mode = requests.get(0).mode();
+        if (mode.commandLine()) {
             submit.command().addAll(Client.options(events.settings()));
         }
         command = new RunningCommand(submit, RunningCommand.PROGRESS, logFolder.resolve(name));
@@ -37,8 +38,17 @@ public final class RunningJob {
                                 outcome.span(),
                                 outcome.stages(),
                                 outcome.reply().ofLine(i + 1),
-                                logged && outcome.reply().committed() ? events.loads() : LoggedLoads.NONE))
+                                outcome.reply().ofLine(i + 1).committed()
+                                        ? loads(events, mode, i + 1)
+                                        : LoggedLoads.NONE))
                         .toList());
+    }
+
+    private static LoggedLoads loads(EventLog events, SubmitMode mode, int line) {
+        if (mode == SubmitMode.BATCH) {
+            return events.loadsOfLine(line);
+        }
+        return mode.commandLine() ? events.loads() : LoggedLoads.NONE;
     }
 
     public String client() {

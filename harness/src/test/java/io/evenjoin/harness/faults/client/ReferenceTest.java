@@ -34,6 +34,13 @@ class ReferenceTest {
     }
 
     @Test
+    void tellsApartWhatDuckDbsHashConfuses() throws IOException, SQLException {
+        assertThat(fingerprint("('0000000000000002')")).isNotEqualTo(fingerprint("('0000000900000007')"));
+        assertThat(fingerprint("('-0.0'::DOUBLE)")).isNotEqualTo(fingerprint("('0.0'::DOUBLE)"));
+        assertThat(fingerprint("([]::INT[])")).isNotEqualTo(fingerprint("(NULL::INT[])"));
+    }
+
+    @Test
     void everyQueryHasAnAnswerOfItsOwn() throws IOException, SQLException {
         Reference reference = new Reference(folder, 1, 1, Tables.PLAIN);
 

@@ -1,0 +1,2 @@
+/** The hash by which benchmarks and fault runs compare rows. */
+package io.evenjoin.harness.digest;
