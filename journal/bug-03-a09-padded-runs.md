@@ -11,4 +11,4 @@ Dropping DuckDB from the known writers would have covered only that writer. A le
 
 **Test.** `ForeignFilesTest.sparkReadsASmallRowGroupThatWasCopiedFromDuckDb`, on Spark 3.5.
 
-**Cost.** One pass over the headers of a page's runs. A mended page is compressed again.
+**Cost.** One pass over the headers of a page's runs. A mended page is compressed again. A huge page of under 256 values is held whole in memory. None of this was timed.

@@ -11,3 +11,5 @@
 **Test.** `CsvLinesTest.refusesTheHeaderOfASecondFile` and `refusesTheStartOfASecondFileWithoutHeaders`.
 
 **Cost.** A table of one column that holds its own name needs `header=false`, `skipRows=1` and `schema`, as the error says.
+
+**Later.** An independent test pointed out that a second header with its columns in another order still became a row, and swapped the values below it. The order no longer counts.

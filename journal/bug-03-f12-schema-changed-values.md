@@ -12,3 +12,5 @@ Printing a time back with its pattern was the first idea. It would refuse `01/05
 **Test.** `DeclaredTypesTest`.
 
 **Cost.** The survey parses a time that has a pattern twice. A number with more digits than a double keeps needs `DECIMAL`.
+
+**Later.** An independent test pointed out that `HH:mm:SS` reads the seconds as a fraction. That pattern is now refused, and so is `HH:MM`.

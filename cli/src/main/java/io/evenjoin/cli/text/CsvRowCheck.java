@@ -38,12 +38,21 @@ final class CsvRowCheck {
         }
     }
 
+    /** In any order, since another file's columns may have been moved. */
     private static boolean spellsHeader(String[] fields, String[] header) {
-        boolean isEqual = fields.length == header.length;
-        for (int i = 0; isEqual && i < fields.length; i++) {
-            isEqual = name(fields[i]).equalsIgnoreCase(name(header[i]));
+        return fields.length == header.length && hasAll(header, fields) && hasAll(fields, header);
+    }
+
+    private static boolean hasAll(String[] names, String[] wanted) {
+        boolean isFound = true;
+        for (int i = 0; isFound && i < wanted.length; i++) {
+            String name = name(wanted[i]);
+            isFound = false;
+            for (int j = 0; !isFound && j < names.length; j++) {
+                isFound = name.equalsIgnoreCase(name(names[j]));
+            }
         }
-        return isEqual;
+        return isFound;
     }
 
     private static String name(String field) {

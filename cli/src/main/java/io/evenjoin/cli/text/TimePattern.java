@@ -60,6 +60,12 @@ final class TimePattern {
             if (StringUtils.containsAny(letters, 'h', 'K') && !letters.contains("a")) {
                 throw options.invalid(option, "the hour as HH, or add the letter a for AM and PM");
             }
+            if (letters.contains("S") && !letters.contains("s")) {
+                throw options.invalid(option, "the second as ss, since SS is a fraction of it");
+            }
+            if (letters.matches(".*[Hh]:M.*")) {
+                throw options.invalid(option, "the minute as mm, since MM is the month");
+            }
             try {
                 return new TimePattern(pattern);
             } catch (IllegalArgumentException malformed) {

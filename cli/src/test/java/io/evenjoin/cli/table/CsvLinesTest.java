@@ -40,6 +40,7 @@ class CsvLinesTest extends InputFixture {
                 "\uFEFF\"id\",cost\na,9\n\uFEFF\"id\",cost\n",
                 "id,cost\na,9\n\uFEFFcost,id\n",
                 "id,cost\na,9\nID,Cost \n",
+                "id,cost\na,9\ncost,id\n100,b\n",
                 "id\na\nid\nb\n"
             })
     void refusesTheHeaderOfASecondFile(String text) {

@@ -62,7 +62,12 @@ class DeclaredTypesTest extends InputFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"05.03.2027, dd.mm.yyyy, month as MM", "05.03.2027 12:30, dd.MM.yyyy hh:mm, hour as HH"})
+    @CsvSource({
+        "05.03.2027, dd.mm.yyyy, month as MM",
+        "05.03.2027 12:30, dd.MM.yyyy hh:mm, hour as HH",
+        "05.03.2027 12:30:45, dd.MM.yyyy HH:mm:SS, second as ss",
+        "05.03.2027 12:03, dd.MM.yyyy HH:MM, minute as mm"
+    })
     void refusesAPatternThatLacksAPart(String value, String pattern, String remedy) {
         assertRefused(
                 () -> read(save("t.csv", "v\n" + value), "schema=v TIMESTAMP", "timestampFormat=" + pattern),
