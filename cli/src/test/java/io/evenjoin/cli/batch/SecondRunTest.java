@@ -163,7 +163,7 @@ class SecondRunTest {
     void refusesToSkipAStatementWhoseTableHasOtherColumns(String name) throws Exception {
         Files.writeString(Files.createDirectory(night.work().path("rates")).resolve("1.csv"), "1.25\n");
         String lines = """
-                CREATE TABLE rates (rate INT) USING csv LOCATION 'DIR/rates';
+                CREATE TABLE rates (rate INT) USING csv OPTIONS (mode 'PERMISSIVE') LOCATION 'DIR/rates';
                 INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT rate FROM %s;
                 """.formatted(name);
         night.run(lines).succeeded();
