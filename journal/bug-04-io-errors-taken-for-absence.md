@@ -11,3 +11,5 @@
 **Test.** `WholeListingTest.aLookThatFailsDoesNotHideAnInterruptedCommit` and `MetadataStoreTest.aReplicaThatCannotBeReadIsNeitherEmptyNorWithoutAPromise`.
 
 **Cost.** Such a read fails, where it was most often right.
+
+A batch made the same mistake when it looked for a table's partitions, and then read the table as empty. `NewTableTest` shows it.

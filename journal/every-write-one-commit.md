@@ -32,6 +32,8 @@ An unchanged definition is an `INSERT OVERWRITE`. An independent test showed tha
 
 ## What was not built
 
-- **K13 and K3.** Before Spark 4.1, the drop precedes any plan. A listener could rename the table away for the drop and back afterwards, but it cannot see the query, so every `saveAsTable` would get that crash window.
+- **K13 and K3** were [fixed later](bug-03-d06-save-as-table-before-spark-41.md).
 - **K25.** Listing new partitions before the swap would mend it, but would wake schedulers that wait for a partition before its rows exist.
+  Switching the catalog's list off around the swap would make Spark list the folder. But Hive's readers ignore that switch, and other jobs' `ADD PARTITION` fails while it is off. The folder and the catalog change in two steps in any order, so a crash between them shows in one of the two.
+- **K26.** Altering the old table in place would keep it there, but a crash before or after the swap would then leave rows under the wrong columns, which is D4. A missing table at least gives an error.
 - **K24.** [The exchange of folders](bug-w15-between-two-renames.md) was not tried again.

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.catalog
 
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
+import io.evenjoin.storage.commit.PendingDrops
 import io.evenjoin.storage.store.{Location, Polling}
 import io.evenjoin.storage.table.TableFiles
 import java.io.FileNotFoundException
@@ -16,6 +17,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.escapePathName
 import org.apache.spark.sql.execution.command.{AlterTableAddPartitionCommand, AlterTableDropPartitionCommand, CommandUtils}
 import org.apache.spark.sql.execution.datasources.PartitioningUtils
 import scala.collection.compat._
+import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 /** The list of a table's partitions in its catalog. A reader finds a partition only once it is listed there. */
@@ -65,11 +67,25 @@ private[spark] final class CatalogPartitions private (spark: SparkSession, table
     val emptied = spark.sessionState.catalog.listPartitions(table.identifier, Some(values))
       .filterNot(partition => spared(partition.spec) || hasFiles(new Path(partition.location)))
     if (emptied.nonEmpty) {
+      val note = drops.add(emptied.map(partition => PartitioningUtils.getPathFragment(partition.spec, table.partitionSchema)).asJava)
       AlterTableDropPartitionCommand(table.identifier, emptied.map(_.spec), ifExists = true, purge = false, retainData = true).run(spark)
       val refilled = emptied.filter(partition => hasFiles(new Path(partition.location)))
       if (refilled.nonEmpty) spark.sessionState.catalog.createPartitions(table.identifier, refilled, ignoreIfExists = true)
+      drops.remove(note)
     }
   }
+
+  /** Lists the partitions again that an unfinished [[dropEmptied]] has dropped, although they had got files. Returns whether there were any. */
+  def relistRefilled(): Boolean = {
+    val lost = drops.folders.asScala.toList.distinct.filter { folder =>
+      PartitioningUtils.parsePathFragmentAsSeq(folder).map(_._1) == table.partitionColumnNames &&
+        hasFiles(Location.child(root, folder)) && !has(PartitioningUtils.parsePathFragment(folder))
+    }
+    CatalogPartitions.withRetries(add(lost))
+    lost.nonEmpty
+  }
+
+  private def drops = new PendingDrops(hadoop, root, id, hasId(_))
 
   /**
    * Lists the partitions that have files where an overwrite was, for a job that may have died before it could. A later

@@ -23,7 +23,7 @@ import scala.jdk.CollectionConverters._
 
 /** Delta's transaction, which writes its data files with our writer if they are those of our join. */
 private final class JoinTransaction(started: OptimisticTransaction, isMerge: Boolean)
-    extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) {
+    extends OptimisticTransaction(started.deltaLog, started.catalogTable, started.snapshot) with DeltaRelease.Guards {
 
   /**
    * The query with its generated and default columns; its stored columns; the generated ones' constraints; the identity

@@ -110,7 +110,8 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
         } yield suspended(CatalogPartitions.withRetries {
           pending.finish((_, replaced) => partitions.recover(replaced.asScala.toSeq))
         })
-        wereMissing || untold.nonEmpty
+        val wereDropped = table.flatMap(CatalogPartitions.of(spark, _, root)).exists(partitions => suspended(partitions.relistRefilled()))
+        wereMissing || untold.nonEmpty || wereDropped
       }
     }
   }

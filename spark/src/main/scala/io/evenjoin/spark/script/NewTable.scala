@@ -2,7 +2,9 @@ package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.shim.SinceSpark40.{classicSession, ClassicSession}
+import io.evenjoin.storage.store.{Location, Store}
 import java.net.URI
+import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SaveMode
 import org.apache.spark.sql.catalyst.TableIdentifier
@@ -106,12 +108,18 @@ private object NewTable {
   def findPartitions(spark: ClassicSession, name: TableIdentifier): Unit = spark.withActive {
     val table = spark.sessionState.catalog.getTableRawMetadata(name)
     for (root <- table.storage.locationUri.map(new Path(_)) if table.partitionColumnNames.nonEmpty) {
-      if (root.getFileSystem(spark.sessionState.newHadoopConf()).exists(root)) {
+      if (exists(spark.sessionState.newHadoopConf(), root)) {
         RepairTableCommand(name, enableAddPartitions = true, enableDropPartitions = false).run(spark)
       } else if (Names.withoutPattern(root) != root.toString) {
         spark.sessionState.catalog.alterTable(table.copy(tracksPartitionsInCatalog = false))
       }
     }
+  }
+
+  /** Hadoop takes a local folder for absent if its disk fails. */
+  private def exists(hadoop: Configuration, folder: Path): Boolean = {
+    val path = Location.of(folder, hadoop).path
+    if (Store.isLocal(path.toUri)) Store.at(path.toUri, () => hadoop).exists("") else path.getFileSystem(hadoop).exists(path)
   }
 
   /** By name, since not every line of Spark has these types. */

@@ -81,11 +81,14 @@ object CommittedInsert extends SQLConfHelper {
     case cached: InMemoryRelation => hasJoin(CachedPlans.of(cached))
   }.contains(true)
 
+  /** Whether an earlier plan of the command had our commit. */
+  private[sql] def wasOurs(command: LogicalPlan): Boolean = command.getTagValue(Submitted).nonEmpty
+
   private[sql] def hasRunId: Boolean = Setting.RUN_ID.text(conf).nonEmpty
 
   /** The optimizer may remove a join on one day and keep it on the next, so the analysed query counts too. */
   private def needsOurCommit(write: InsertIntoHadoopFsRelationCommand): Boolean =
-    hasRunId || write.getTagValue(Submitted).nonEmpty || {
+    hasRunId || wasOurs(write) || {
       if (Setting.MODE.text(conf).equalsIgnoreCase("never")) WrittenRows.largeJoinIn(write.query).nonEmpty
       else (write +: RunningStatement.asAnalysed(SparkSession.active, write).toSeq).exists(each => hasJoin(each.query))
     }
@@ -105,7 +108,9 @@ object CommittedInsert extends SQLConfHelper {
     val committer = (Seq(conf.fileCommitProtocolClass) ++ Option(hadoop.get(committerKey))).find(!_.matches("org\\.apache\\.(spark|parquet|hadoop)\\..*"))
     val hasSideFiles = isParquet && (!hadoop.get("parquet.summary.metadata.level", "NONE").equalsIgnoreCase("NONE") ||
       hadoop.getBoolean("parquet.enable.summary-metadata", false) || !hadoop.getBoolean("parquet.encryption.key.material.store.internally", true))
-    if (!FolderOutput.supports(hadoop, write.outputPath)) Some(TARGET.because("Spark writes its files, and not to a local disk or HDFS"))
+    // On an object store, our commit is not atomic either, but it deletes the old files last.
+    val gainsNothing = write.mode != SaveMode.Overwrite && !FolderOutput.supports(hadoop, write.outputPath)
+    if (gainsNothing) Some(TARGET.because("Spark writes its files, and not to a local disk or HDFS"))
     else if (!write.fileFormat.getClass.getName.matches(BuiltInFormats)) Some(FILE_FORMAT.because("its format is not one of Spark's own"))
     else if (hasSideFiles) Some(FILE_OPTIONS.because("it asks for summaries or key material beside its Parquet files"))
     else if (!spellsPartitionAsItsFolder(write)) Some(TARGET.because("its PARTITION clause spells a value otherwise than its folder"))

@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.rerun.NewPlan
+import io.evenjoin.spark.scan.ScannedFiles
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SparkPlan
@@ -31,12 +32,14 @@ sealed trait InsertingExec extends FileWriteExec {
     /** Spark's own error, which reaches the user as it would without us. */
     @volatile var failure: Option[Throwable] = None
 
+    private def rows = ScannedFiles.withoutStages(insert.rows)
+
     def run(write: SparkPlan => Unit): Unit =
-      try write(asPlanned(if (failure.isEmpty) child else NewPlan.adaptive(session, insert.rows)))
+      try write(asPlanned(if (failure.isEmpty) child else NewPlan.adaptive(session, rows)))
       catch {
         case NonFatal(thrown) =>
           failure = Some(thrown)
-          if (WrittenRows.mayRunAgain(insert.rows.children.head)) throw thrown
+          if (WrittenRows.mayRunAgain(rows.children.head)) throw thrown
           throw new EvenJoinException(ErrorCode.BAD_QUERY, "The query has failed, and may have effects besides its rows.", "Run it again.", thrown)
       }
   }

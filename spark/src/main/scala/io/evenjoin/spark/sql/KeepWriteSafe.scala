@@ -31,7 +31,7 @@ object KeepWriteSafe extends Rule[SparkPlan] {
     plan match {
       // Our commit deletes nothing before all rows are written.
       case _: RowsToWriteExec =>
-      case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, _) if DirectWrite.wasOurs(write) =>
+      case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, _) if DirectWrite.wasOurs(write) || CommittedInsert.wasOurs(write) =>
         throw InvalidAQEPlanException("The write would no longer be evenjoin's", plan)
       case DataWritingCommandExec(write: InsertIntoHadoopFsRelationCommand, query) if write.mode == SaveMode.Overwrite =>
         write.getTagValue(LateScans) match {

@@ -13,6 +13,9 @@ private object DeltaRelease {
   /** What a transaction normalizes. */
   type Data = DataFrame
 
+  /** What a transaction must refuse because of a bug in this release. */
+  trait Guards
+
   /** We extend classes that Delta may change in any release. */
   val Versions: Seq[String] = Seq("4.4.", "4.5.")
 

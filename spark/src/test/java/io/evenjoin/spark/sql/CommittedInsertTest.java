@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,16 +15,20 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.execution.CommandResultExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +42,9 @@ class CommittedInsertTest {
     private static final String FROM = " FROM l JOIN r ON a = b";
     private static final String JOIN = "SELECT a, text, day" + FROM;
     private static final String FAILING = "SELECT a, IF(a + b = 14, raise_error('a bad value'), text) text, day" + FROM;
+
+    private static final AtomicInteger FIRST_STAGE = new AtomicInteger();
+    private static volatile SparkSession running;
 
     @AutoClose
     private static TestSessions sessions;
@@ -78,6 +87,45 @@ class CommittedInsertTest {
         spark.sql("INSERT OVERWRITE " + table + " " + JOIN);
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(JOIN));
         assertThat(sorted(spark.table(table).where("a = 7"))).containsExactly("[7,7,1]");
+    }
+
+    @Test
+    void aWriteThatWasPlannedAgainAfterItsShuffleStartsOverAfterALoss() {
+        FIRST_STAGE.set(-1);
+        spark.udf().register("lost", (UDF1<Long, Long>) CommittedInsertTest::lostOnce, DataTypes.LongType);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        spark.conf().set("spark.sql.adaptive.autoBroadcastJoinThreshold", "1g");
+
+        spark.sql("SELECT lost(a + b) v" + FROM).write().parquet(folder + "/out");
+
+        assertThat(spark.read().parquet(folder + "/out").count()).isEqualTo(2000);
+    }
+
+    @Test
+    void aNewPlanDoesNotHandTheCommitToSpark() {
+        running = spark;
+        spark.udf()
+                .register("changing", (UDF1<Long, Long>) CommittedInsertTest::askForSparksCommit, DataTypes.LongType);
+        spark.range(3).write().parquet(folder + "/out");
+        String query = "SELECT IF(a + b = 14, raise_error('a bad value'), a) v FROM l FULL JOIN r ON changing(a) = b";
+
+        assertThatThrownBy(() -> spark.sql(query).write().mode("overwrite").parquet(folder + "/out"))
+                .hasStackTraceContaining("a bad value");
+
+        assertThat(spark.read().parquet(folder + "/out").count()).isEqualTo(3);
+    }
+
+    private static Long lostOnce(Long value) {
+        FIRST_STAGE.compareAndSet(-1, TaskContext.get().stageId());
+        if (FIRST_STAGE.get() == TaskContext.get().stageId()) {
+            throw new EvenJoinException(ErrorCode.NOT_REPEATABLE, "A side was lost.", "Run it again.");
+        }
+        return value;
+    }
+
+    private static Long askForSparksCommit(Long value) {
+        TestSessions.SPARKS_COMMIT.forEach((key, setting) -> running.conf().set(key, setting));
+        return value;
     }
 
     @Test

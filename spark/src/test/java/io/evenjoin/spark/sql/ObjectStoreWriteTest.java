@@ -104,6 +104,30 @@ class ObjectStoreWriteTest {
         assertThat(spark.read().parquet(out).count()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"magic", "file"})
+    void soDoThoseThatASmallJoinReplaces(String committer) {
+        spark.conf().set("fs.s3a.committer.name", committer);
+        spark.conf().set(Setting.MIN_JOIN_BYTES.key(), "1000000000");
+        String out = "s3a://lake/small-" + committer;
+        String query = "SELECT %s AS a, day FROM l JOIN r ON a = b";
+        spark.range(3).write().parquet(out);
+
+        assertThatThrownBy(() -> spark.sql(query.formatted("IF(a + b = 14, raise_error('a bad value'), a)"))
+                        .write()
+                        .mode("overwrite")
+                        .parquet(out))
+                .hasStackTraceContaining("a bad value");
+        assertThat(spark.read().parquet(out).count()).isEqualTo(3);
+
+        spark.sql(query.formatted("a"))
+                .write()
+                .mode("overwrite")
+                .partitionBy("day")
+                .parquet(out);
+        assertThat(sorted(spark.read().parquet(out))).isEqualTo(sessions.sparksRows(query.formatted("a")));
+    }
+
     @Test
     void anEmptyPartitionedResultReplacesTheOldOne() throws IOException {
         spark.conf().set("fs.s3a.committer.name", "magic");

@@ -19,6 +19,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.execution.datasources.PartitioningUtils;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.Option;
 
 /** {@code saveAsTable} over a table has the guards of any other overwrite. */
 class ReplaceTableTest {
@@ -141,6 +143,24 @@ class ReplaceTableTest {
             save("SELECT a, day" + FROM, isExternal).saveAsTable(table);
             assertThat(spark.table(table).count()).as(mode).isEqualTo(rows);
         }
+    }
+
+    @Test
+    void anAppendOutlivesTheLateDropOfItsPartitionByAnOverwriteThatThenDies() throws IllegalAccessException {
+        save("SELECT 1L a, 9L day", false).saveAsTable(table);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("dropPartitions", () -> {
+                CompletableFuture.runAsync(() -> sessions.newSession().sql("INSERT INTO " + table + " VALUES (-1, 9)"))
+                        .join();
+                var ninth = Option.apply(PartitioningUtils.parsePathFragment("day=9"))
+                        .toList();
+                spark.sharedState().externalCatalog().dropPartitions("default", table, ninth, true, false, true);
+                throw new LinkageError("the driver dies");
+            });
+            assertThatThrownBy(() -> spark.sql("INSERT OVERWRITE " + table + " SELECT a, day" + FROM))
+                    .hasStackTraceContaining("the driver dies");
+        }
+        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
     }
 
     @Test

@@ -3,10 +3,12 @@ package io.evenjoin.spark.tableformat;
 import static io.evenjoin.spark.tableformat.Lake.JOIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.delta.tables.DeltaTable;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.sql.Connection;
@@ -53,6 +55,26 @@ class DeltaWriteTest extends WriteContract {
                 .containsEntry(
                         "numOutputRows", String.valueOf(lake.stock.sql(ROWS).count()));
         table.keepForOtherReaders();
+    }
+
+    @Test
+    void aDynamicOverwriteOfATimestampKeepsNoOldRowsInAnotherZone() {
+        SparkSession away = lake.newSession();
+        away.conf().set("spark.sql.session.timeZone", "Pacific/Marquesas");
+        away.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        Lake.Table table = lake.table("by_hour");
+        away.sql(table.text(
+                "CREATE TABLE $t $using PARTITIONED BY (hour) AS SELECT -1L a, TIMESTAMP '2027-01-01 10:00:00' hour"));
+
+        Throwable refusal = catchThrowable(
+                () -> away.sql(table.text("INSERT OVERWRITE $t SELECT a, TIMESTAMP '2027-01-01 10:00:00' " + JOIN)));
+
+        if (SparkLine.isAtLeast("4.0")) {
+            assertThat(away.table(table.name).where("a = -1").count()).isZero();
+        } else {
+            assertThat(refusal).hasMessageContaining("[UNSUPPORTED_WRITE]");
+            assertThat(away.table(table.name).count()).isOne();
+        }
     }
 
     @Test
