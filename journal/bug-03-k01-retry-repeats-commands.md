@@ -1,30 +1,32 @@
-# K1, C5 and C7: a retry repeated what Spark or a table format had committed
+# K1, C5 and C7: a retry repeats what Spark or a table format has committed
+
+This is open. One fix was built, and was undone because it was worse than the bug.
 
 **Found by** independent tests of retries. K1 was a known issue.
 
-**How it showed.** The retry of a Delta or Iceberg overwrite removed a later load. `TRUNCATE t; INSERT t FROM staging; TRUNCATE staging` left `t` empty after its retry. The retry of a `saveAsTable` whose folder had been cleaned up replaced the table of a later run.
+**How it shows.** The retry of a Delta or Iceberg overwrite removes a later load. `TRUNCATE t; INSERT t FROM staging; TRUNCATE staging` leaves `t` empty after its retry. The retry of a `saveAsTable` whose folder has been cleaned up replaces the table of a later run.
+`OpenWriteBugsTest` and `RetriedJobTest` have the expected failures.
 
-**Cause.** Only evenjoin's own commit left a record. Every other command ran again.
+**Cause.** Only evenjoin's own commit leaves a record. Every other command runs again.
 
-| option | verdict |
+## The attempt: leave recorded commands out
+
+Each overwrite, `DELETE`, `TRUNCATE`, `DROP`, `CREATE` and `RENAME` was recorded after it had succeeded, with the files that it had added and removed. A retry left it out if its effect seemed to stand.
+That took about 750 lines, mended the three cases above, and passed its own tests on Parquet, Delta and Iceberg. An independent test then showed seven ordinary programs that 0.3 gets right and that now ended wrongly, with success:
+
+| the program | what went wrong |
 | --- | --- |
-| Refuse such commands under a run id. | Most jobs have one. Not built. |
-| Repeat a deletion, but first prove that its rows can be made again. | Nothing shows that the job has moved its input files away by hand. Not built. |
-| Give them a `RunEntry` and `RunDecision`. | That decision rests on a fence, and on files that are in place while they count. A table format keeps the files that it has removed, and a `DROP` has a name and no folder. Not built. |
-| **Record each command after it, in the same `RunRecord`, and leave it out of a retry.** | Chosen. It is a second, smaller decision (`RunCommand`), which we had wanted to avoid. |
+| A backfill goes through a table that it drops and creates for each missing day. | The second day was taken for the first. |
+| A retry has a corrected query early in a chain of tables. | The later tables kept the old rows, and a table that was built for a rename was dropped. |
+| A retry corrects an option of a table. | The option was not part of the command's identity. |
+| A loop points one external table at each day's folder. | The first day was filled from the last day's rows. |
+| A job drops and adds a partition of an external table. | The drop ran, and the addition was left out. |
+| A job resets an Iceberg branch and overwrites it. | The reset ran, and the overwrite was left out. |
+| An error handler deletes one of the run's own partitions. | Its overwrite was left out. |
 
-No entry is needed before the command. If the driver dies between the two, nobody was told of a success, and the retry is the command's one run. Overwrites that read their own table were refused already.
+The wrong guess was that a table's files show whether a command's effect stands. It may lie in a catalog, a branch or another table. Once one command is left out, every command that depends on it must be known too, and each one that is missed gives a silent wrong answer.
 
-Leaving everything out was the first guess. It is wrong in four ways, each of which has a test:
+## What is left to try
 
-- After a skipped `DROP`, the `CREATE`, `ADD PARTITION` or `RENAME` that follows would fail. They are left out too. On Spark 3.5, `saveAsTable` asks the catalog before it has a plan, so `DeferredDrop` hides the table from it.
-- A scratch table would show its last rows to a query of its first. So a command runs again if the run has later discarded all its rows there.
-- A table that the retry has filled again must be emptied again.
-- A job may append without its id, as it must to Delta. After a skipped deletion, those rows would be doubled. They look like a later load, so the command asks.
-
-**Test.** `RetriedCommandsTest`, and three cases of `WriteContract` for Delta and Iceberg. They replace two expected failures.
-
-**Cost.** Under a run id, each such command lists its table or partition twice, and listeners see it twice. Neither was timed.
-An insert after a `TRUNCATE` now asks if its retry has another plan, where both ran again. A command that is not recorded, such as Delta's `CLONE` or `ADD COLUMNS`, fails after a skipped `DROP`.
-
-**What is left.** A job that builds a table, renames it and then empties its input asks in its retry, and keeps its rows. An overwrite of a database's table has no folder for a record. A session that repeats one of these commands cannot be told from a loop, so it runs.
+Never leave such a command out. Record only the run's files and a hash of the names of the others, and stop a repeat with `AMBIGUOUS_RERUN` if another writer has changed the table since.
+The attempt had that check, and it held for Parquet, Delta and Iceberg. By itself it can cost an error but no row. It would not save a table whose input the run has emptied, and it would stop the retry of a job that also writes without its id.

@@ -11,7 +11,6 @@ import io.evenjoin.spark.operator.OperatorRules
 import io.evenjoin.spark.plan.{CheckStoredSums, MarkUses, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.{ChecksummedCache, RerunRules}
-import io.evenjoin.spark.retry.RecordCommands
 import io.evenjoin.spark.scan.{SparksParquetScans, VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
@@ -51,8 +50,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |         5 KeepRerunOurs, PinInputVersions,      The query has its final shape, so it is known whose write it is.
  *      |           and the table formats' rules          Only the inputs of evenjoin's write are pinned.
  *      v
- *   planner      6 RecordCommands                        A command that a retry leaves out is neither noted nor refused.
- *      |           RunIdStrategy, the table formats'     Spark takes the first plan that a strategy offers,
+ *   planner      6 RunIdStrategy, the table formats'     Spark takes the first plan that a strategy offers,
  *      |           ReplaceTableStrategy                  so special writes come before the general one.
  *      |           EvenJoinStrategy
  *      |           PartialAggregationStrategy, AsOfJoins
@@ -94,7 +92,6 @@ private object EvenJoinRules {
 
     SqlRules.settleWrite(extensions) // 5
 
-    extensions.injectPlannerStrategy(_ => RecordCommands)
     extensions.injectPlannerStrategy(_ => NoteDeletions)
     extensions.injectPlannerStrategy(_ => RefuseLaterInput)
     extensions.injectPlannerStrategy(_ => SessionInputs)

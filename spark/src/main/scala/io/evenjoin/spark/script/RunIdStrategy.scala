@@ -22,7 +22,7 @@ import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, 
  *   any other append, MERGE or UPDATE               is refused
  *   any other overwrite or DELETE whose rows may    is refused
  *   come from its own table
- *   the rest of those                               are recorded by RecordCommands, if they have a folder
+ *   the rest of those, and CREATE TABLE             run again in a retry
  * }}}
  */
 object RunIdStrategy extends SparkStrategy with SQLConfHelper {

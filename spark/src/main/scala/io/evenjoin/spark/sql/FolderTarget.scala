@@ -383,7 +383,7 @@ object FolderTarget extends SQLConfHelper {
   private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
     new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).run.exists(_.mayHaveHappened)
 
-  private[spark] def choiceOnRerun: RerunPolicy.Choice = {
+  private[sql] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))
     RerunPolicy.Choice.values.apply(names.indexOf(Setting.AMBIGUOUS_RERUN.choice(conf, names: _*)))
   }

@@ -52,7 +52,7 @@ object RefuseLaterInput extends SparkStrategy {
   }
 
   /** For a write whose rows were dropped. The earlier try may have gone on to drop or truncate its input, or to move these files of its result there. */
-  private[spark] def requireNoEmptiedInput(spark: SparkSession, query: LogicalPlan, written: Seq[String]): Unit = {
+  private[sql] def requireNoEmptiedInput(spark: SparkSession, query: LogicalPlan, written: Seq[String]): Unit = {
     val runId = Setting.RUN_ID.text(spark.sessionState.conf)
     val names = written.map(file => file.substring(file.lastIndexOf('/') + 1)).toSet
     for (index <- ScannedFiles.indexes(query) if index.inputFiles.exists(file => names(file.substring(file.lastIndexOf('/') + 1)))) {

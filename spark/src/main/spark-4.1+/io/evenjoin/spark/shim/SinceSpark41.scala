@@ -1,7 +1,6 @@
 package io.evenjoin.spark.shim
 
-import org.apache.spark.sql.{SaveMode, SparkSession, SparkSessionExtensions}
-import org.apache.spark.sql.catalyst.TableIdentifier
+import org.apache.spark.sql.{SaveMode, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.expressions.{EvalMode, Expression, NumericEvalContext}
 import org.apache.spark.sql.catalyst.expressions.aggregate.Sum
@@ -21,7 +20,4 @@ object SinceSpark41 {
 
   /** The step of that command which writes the new table. */
   def creationBySaveAsTable(table: CatalogTable, query: LogicalPlan): LogicalPlan = CreateTable(table, SaveMode.Overwrite, Some(query))
-
-  /** Nothing is needed: only that command asks whether the table exists. */
-  def hideFromSaveAsTable(spark: SparkSession, isHidden: TableIdentifier => Boolean): Unit = ()
 }

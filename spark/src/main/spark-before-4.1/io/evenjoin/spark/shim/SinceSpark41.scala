@@ -1,7 +1,6 @@
 package io.evenjoin.spark.shim
 
-import org.apache.spark.sql.{SaveMode, SparkSession, SparkSessionExtensions}
-import org.apache.spark.sql.catalyst.TableIdentifier
+import org.apache.spark.sql.{SaveMode, SparkSessionExtensions}
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.expressions.{EvalMode, Expression}
 import org.apache.spark.sql.catalyst.expressions.aggregate.Sum
@@ -26,6 +25,4 @@ object SinceSpark41 {
     creation.setTagValue(PlanSaveAsTable.IsStep, ())
     creation
   }
-
-  def hideFromSaveAsTable(spark: SparkSession, isHidden: TableIdentifier => Boolean): Unit = DeferredDrop.in(spark).foreach(_.isHidden = isHidden)
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -40,6 +43,32 @@ class OpenWriteBugsTest {
         overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
         requireFailure(() -> overwrite(FAILING).insertInto(table));
         assertThat(sorted(sessions.newSession().table(table))).containsExactly("[1,0]");
+    }
+
+    @Test
+    @KnownBug("K1")
+    void theRetryOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
+        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
+        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
+        spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
+        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
+        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
+    }
+
+    @Test
+    @KnownBug("retry-replaces-later-table")
+    void theRetryOfASaveAsTableWhoseFolderIsGoneLeavesALaterTable(@TempDir Path folder) throws IOException {
+        Runnable monday = () -> ofMonday()
+                .sql(JOIN)
+                .write()
+                .mode("overwrite")
+                .option("path", folder + "/monday")
+                .saveAsTable(table);
+        monday.run();
+        overwrite(OLD).option("path", folder + "/tuesday").saveAsTable(table);
+        FileUtils.deleteDirectory(folder.resolve("monday").toFile());
+        Throwable unused = catchThrowable(monday::run);
+        assertThat(sessions.newSession().table(table).count()).isOne();
     }
 
     @Test
@@ -91,6 +120,12 @@ class OpenWriteBugsTest {
 
     private DataFrameWriter<Row> overwrite(String query) {
         return spark.sql(query).write().mode("overwrite");
+    }
+
+    private static SparkSession ofMonday() {
+        SparkSession run = sessions.newSession();
+        run.conf().set(Setting.RUN_ID.key(), "monday");
+        return run;
     }
 
     private static void die() {

@@ -4,10 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
-import java.io.File;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +19,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
@@ -422,7 +420,7 @@ class RetriedJobTest {
     }
 
     @Test
-    void aWriteThatRunsAgainDoesNotReadTheLaterRowsOfAScratchTable() throws IOException {
+    void aWriteThatRunsAgainDoesNotReadTheLaterRowsOfAScratchTable() {
         run("", CREATE, CREATE.replace("$t", "$t_scratch"));
         String[] job = {
             "INSERT OVERWRITE $t_scratch" + ROWS,
@@ -431,9 +429,6 @@ class RetriedJobTest {
             "INSERT OVERWRITE $t_scratch" + ROWS + " WHERE b < 7"
         };
         run("monday", job);
-        run("monday", job);
-        assertThat(total()).isEqualTo(100);
-        FileUtils.deleteDirectory(new File(URI.create(session("").table(table).inputFiles()[0])).getParentFile());
 
         assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "a later statement");
 
@@ -545,6 +540,18 @@ class RetriedJobTest {
 
         assertThat(wasVisible).isFalse();
         assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(isOvertaken ? 200 : 100);
+    }
+
+    @Test
+    @KnownBug("retry-truncates-first")
+    void aRetryThatCannotFillItsTableAgainDoesNotTruncateIt() {
+        run("", CREATE, "CREATE TABLE $t_staging USING parquet AS" + ROWS);
+        String[] job = {"TRUNCATE TABLE $t", copy("$t_staging", "v", "$t"), "TRUNCATE TABLE $t_staging"};
+        run("monday", job);
+
+        Throwable unused = catchThrowable(() -> run("monday", job));
+
+        assertThat(total()).isEqualTo(100);
     }
 
     /** The second may be the session's retry of the first. */

@@ -111,58 +111,6 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
-    void theRetryOfAnOverwriteLeavesALaterLoad() {
-        List<String> overwrites = List.of(
-                "INSERT OVERWRITE $t SELECT max(a) " + JOIN, "CREATE OR REPLACE TABLE $t $using AS SELECT 999L AS a");
-        Lake.Table table = lake.table("overwritten_once");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
-        for (String overwrite : overwrites) {
-            attempt(overwrite, table, overwrite);
-            attempt("", table, "INSERT INTO $t VALUES (7)");
-
-            assertThat(attempt(overwrite, table, overwrite)).containsExactly("{\"a\":7}", "{\"a\":999}");
-        }
-    }
-
-    @Test
-    void theRetryOfADeleteOrDropAsksBeforeItTakesALaterLoad() {
-        String[] job = {"DROP TABLE IF EXISTS $t", "CREATE TABLE $t $using AS SELECT id AS a FROM range(0, 2, 1, 1)"};
-        String delete = "DELETE FROM $t WHERE a > 0";
-        Lake.Table table = lake.table("deleted_once");
-        attempt("monday", table, job[0], job[1], delete);
-        assertThat(attempt("monday", table, job[0], job[1], delete)).hasSize(1);
-        attempt("", table, "INSERT INTO $t VALUES (7)");
-
-        assertThatThrownBy(() -> attempt("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        assertThatThrownBy(() -> attempt("monday", table, delete)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-
-        assertThat(attempt("", table)).hasSize(2);
-    }
-
-    @Test
-    void anAppendThatTheJobMakesWithoutItsIdIsNotDoubled() {
-        String[] job = {"INSERT OVERWRITE $t SELECT 1", "RESET " + Setting.RUN_ID.key(), "INSERT INTO $t VALUES (2)"};
-        Lake.Table table = lake.table("appended_without_id");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
-        attempt("monday", table, job);
-
-        assertThatThrownBy(() -> attempt("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-
-        assertThat(attempt("monday", table, "SET spark.evenjoin.ambiguousRerun=keep", job[0], job[1], job[2]))
-                .hasSize(2);
-    }
-
-    /** Returns the table's rows afterwards. */
-    private List<String> attempt(String runId, Lake.Table table, String... statements) {
-        SparkSession session = lake.newSession();
-        session.conf().set(Setting.RUN_ID.key(), runId);
-        for (String statement : statements) {
-            session.sql(table.text(statement));
-        }
-        return Lake.sorted(session.table(table.name));
-    }
-
-    @Test
     void aRunIdRefusesAnOverwriteThatReadsItsTable() {
         SparkSession retried = lake.newSession();
         retried.conf().set(Setting.RUN_ID.key(), "monday");

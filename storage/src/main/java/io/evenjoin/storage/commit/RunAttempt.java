@@ -60,12 +60,6 @@ public final class RunAttempt {
         findsOtherRows = wasReplaced;
     }
 
-    /** Notes that it has left out a command, and so is level with what that has done to the target. */
-    void noteSkippedCommand() {
-        isBeforeADeletion = false;
-        findsOtherRows = false;
-    }
-
     void noteWrite(boolean departs) {
         findsOtherRows = false;
         hasDeparted |= departs;

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.security.AccessControlException;
-import org.slf4j.LoggerFactory;
 
 /**
  * The writes that one run id has made to one folder. It is found by those two alone, and lies beside the folder, so
@@ -35,7 +34,6 @@ import org.slf4j.LoggerFactory;
  *                            _JOB.cleared   marker: the run itself was about to delete those files
  *                            _JOB.trimmed-N lists those of its files that a later statement of the run has deleted
  *                            _deleted       marker: the run has dropped or truncated a part of the folder
- *                            _ID-N.command  a {@link CommandEntry}, written after its command has run for the Nth time
  * </pre>
  *
  * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
@@ -192,42 +190,6 @@ public final class RunRecord {
         return left.isEmpty();
     }
 
-    /** The files of {@link RunCommand} whose names end in this way, by their paths. */
-    Map<String, byte[]> notes(String suffix) throws IOException {
-        Map<String, byte[]> found = new LinkedHashMap<>();
-        for (RunFolder folder : folders()) {
-            for (String name : namesIn(folder)) {
-                if (name.endsWith(suffix)) {
-                    folder.read(name).ifPresent(content -> found.put(folder.path() + "/" + name, content));
-                }
-            }
-        }
-        return found;
-    }
-
-    /** The file appears whole. A missing target is not made for it, since Spark could then create no table there. */
-    void addNote(String name, byte[] content) throws IOException {
-        String draft = "_" + JobFolder.newJobId() + ".draft";
-        for (RunFolder folder : target.isMissing() ? List.of(beside) : List.of(beside, inside)) {
-            try {
-                folder.write(draft, content);
-                folder.rename(draft, name);
-                return;
-            } catch (IOException e) {
-                if (!isDenied(e) && !String.valueOf(e.getMessage()).contains("Read-only file system")) {
-                    throw e;
-                }
-            }
-        }
-        LoggerFactory.getLogger(RunRecord.class).warn("A retry will repeat this statement: {} is not writable", this);
-    }
-
-    EvenJoinException damaged(Object file) {
-        return ambiguous(
-                "and its record " + file + " is damaged",
-                "Delete that file, and leave out the statements whose rows are there.");
-    }
-
     void add(RunEntry entry) throws IOException {
         write(name(entry.job(), BEGUN), StoredRunEntry.toJson(entry));
     }
@@ -290,7 +252,9 @@ public final class RunRecord {
         if (stored.isEmpty() && done.isPresent()) {
             stored = StoredRunEntry.parse(done.get());
             if (stored.isEmpty()) {
-                throw damaged(Location.child(folder.path(), name(job, DONE)));
+                throw ambiguous(
+                        "and its record " + Location.child(folder.path(), name(job, DONE)) + " is damaged",
+                        "Delete that file, and leave out the statements whose rows are there.");
             }
         }
         return stored.map(entry -> entry.live(job, done.isPresent(), false));
