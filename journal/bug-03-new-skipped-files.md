@@ -12,7 +12,7 @@ Each new listing of Spark's is checked in the same way, by reading the local fol
 
 **Test.** `SkippedFilesTest`. It needs a failure that root gets too, and so uses a path that is too long.
 
-**The second fix.** Spark's listing still lost a dangling link, which is now `MISSING_INPUT`, and a partition's file whose `stat` failed only for that moment. Such a file cannot be told from one that was added since, but need not be:
+**The second fix.** Spark's listing still lost a dangling link, which is now `MISSING_INPUT` unless `pathGlobFilter` excludes it, and a partition's file whose `stat` failed only for that moment. Such a file cannot be told from one that was added since, but need not be:
 a listing that no query has seen yet may have both. So the first listing of a partitioned folder, or of a catalog's partition, is made once more if it lacks a file. The test is `SparksOwnScanTest`.
 
 **What is left.** The listing after a `REFRESH` is not made again, since nothing shows when Spark made it. Nor is a third made if `stat` fails in both listings and in neither check.

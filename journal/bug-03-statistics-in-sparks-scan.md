@@ -6,8 +6,10 @@
 
 **Fix.** `SparksParquetScans` gives every filtered scan of Spark's plain Parquet format that reader. The second version of Spark's file sources, Hive's reader, table formats and other engines have readers of their own, and are not covered.
 
+The first version also read Arrow's files whole. An independent test showed plain queries that then failed on values which Spark skips, so the bounds of their flat columns count again.
+
 **Test.** `SparksOwnScanTest.theBoundsOfAnUnknownWriterSkipNothing`.
 
-**Cost.** One more read of the footer for each split. Files of [writers that are not wholly trusted](whose-statistics.md) are read whole.
+**Cost.** One more read of the footer for each split. Files of [other writers](whose-statistics.md), including DuckDB, are read whole, and can fail in that way.
 
 **Found by** reading the first fix.

@@ -27,6 +27,7 @@ The shuffle is read by map task, so partitions and their order stay as they were
 - `INTERSECT` is no join before the optimizer, and kept 1 row of 30.
 - The fuzzer found a division by zero that Spark does not make. We blamed the null tests that Spark puts first in a filter on the barrier, and now drop them, but the error stayed.
   `RestateFilters` had hidden the quotient in `greatest(x, x)` while the barrier held the filter up. It now waits for the second run.
+- An independent test read one folder before and after an append, and got 0 new rows of 25. Spark's listings are equal if their folders are. Two uses must now read the very same table objects.
 
 ## What is left
 

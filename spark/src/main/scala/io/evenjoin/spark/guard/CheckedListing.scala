@@ -10,10 +10,11 @@ import java.util.concurrent.ConcurrentHashMap
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
 import org.apache.commons.collections4.map.ReferenceIdentityMap
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.Path
+import org.apache.hadoop.fs.{GlobFilter, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources
 import org.apache.spark.sql.execution.datasources.{FileIndex, InMemoryFileIndex, LogicalRelation}
 import scala.jdk.CollectionConverters._
@@ -44,15 +45,18 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
     else {
       var incomplete = WholeListing.settle(hadoop, last, this).toScala
       // A file that the disk failed to describe for a moment looks like one that was added since, which a new listing may have.
-      if (LocalListing.lacksFiles(last.roots, last.files) && isNew(last)) {
+      if (lacksFiles() && isNew(last)) {
         refresh()
         incomplete = WholeListing.settle(hadoop, listing(), this).toScala
-        LocalListing.lacksFiles(last.roots, last.files): Unit
+        lacksFiles(): Unit
       }
       if (incomplete.isEmpty) whole.add(fingerprint(last))
       incomplete
     }
   }
+
+  private def lacksFiles(): Boolean =
+    LocalListing.lacksFiles(last.roots, last.files, new GlobFilter(CaseInsensitiveMap(options).getOrElse("pathGlobFilter", "*")))
 
   override def listing(): Listing = {
     last = listingOf(listed())

@@ -1,9 +1,12 @@
 package io.evenjoin.spark.plan
 
+import java.util.IdentityHashMap
 import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, AttributeSet, SubExprUtils}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{EXCEPT, INTERSECT, OUTER_REFERENCE}
+import org.apache.spark.sql.execution.datasources.LogicalRelation
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.types.DataType
 import scala.collection.mutable
 
@@ -36,12 +39,13 @@ object MarkUses extends Rule[LogicalPlan] {
   def areUnder(node: LogicalPlan): Boolean = node.exists(_.isInstanceOf[Use])
 
   private final class Query(plan: LogicalPlan) {
-    private type Form = (LogicalPlan, Seq[DataType])
+    private type Form = (LogicalPlan, Seq[DataType], Seq[Int])
 
     private val lineage: ColumnLineage = new ColumnLineage(plan)
     private val hasInexactSum: LogicalPlan => Boolean = MakeComparedSumsExact.keepsASum(plan)
     private val seen: mutable.Set[Form] = mutable.Set.empty
     private val numbers: mutable.Map[Form, Int] = mutable.Map.empty
+    private val tables: IdentityHashMap[AnyRef, Int] = new IdentityHashMap
 
     def marked: LogicalPlan = {
       // A recursive query computes its operators anew in each round. Its class is not in every line of Spark.
@@ -61,7 +65,13 @@ object MarkUses extends Rule[LogicalPlan] {
     /** What all uses of such an operator have in common. None for any other, and for one that reads a column of an outer query. */
     private def formOf(node: LogicalPlan): Option[Form] =
       Some(node).filter(dependsOnOrder).map(inlined).filterNot(SubExprUtils.hasOuterReferences)
-        .map(whole => (whole.canonicalized, whole.output.map(_.dataType)))
+        .map(whole => (whole.canonicalized, whole.output.map(_.dataType), tablesOf(whole)))
+
+    /** By identity, since two reads of one table are equal even if it has changed in between. */
+    private def tablesOf(whole: LogicalPlan): Seq[Int] = whole.collectWithSubqueries[AnyRef] {
+      case source: LogicalRelation => source.relation
+      case source: DataSourceV2Relation => source.table
+    }.map(tables.computeIfAbsent(_, _ => tables.size))
 
     private def dependsOnOrder(node: LogicalPlan): Boolean = node match {
       case unique: Deduplicate => !unique.outputSet.subsetOf(AttributeSet(unique.keys))

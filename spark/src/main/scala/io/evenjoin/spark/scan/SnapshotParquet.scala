@@ -45,7 +45,7 @@ final class SnapshotParquet(
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     // Spark writes the columns into the configuration, so each reader needs its own.
     def reader(schema: StructType, offered: Seq[Filter]) = TrustedPushdown.reader(spark, offered, hadoop) {
-      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, schema, _, options, new Configuration(hadoop))
+      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, schema, _, options, _)
     }
     val schemas = names.values.map(_.schema).toVector.distinct
     val readers = (reader(requiredSchema, filters) +: schemas.map(stored => reader(asStored(requiredSchema, columns, stored), Nil))).toArray

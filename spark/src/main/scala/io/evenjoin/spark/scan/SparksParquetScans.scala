@@ -23,7 +23,7 @@ final class GuardedParquet extends ParquetFileFormat {
       options: Map[String, String],
       hadoop: Configuration): VersionCheck.Reader =
     TrustedPushdown.reader(spark, filters, hadoop) {
-      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, _, options, new Configuration(hadoop))
+      super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, _, options, _)
     }
 }
 

@@ -10,20 +10,34 @@ import org.apache.spark.sql.execution.datasources.PartitionedFile
 import org.apache.spark.sql.sources.Filter
 import org.apache.spark.util.SerializableConfiguration
 
-/** Spark's Parquet reader believes any statistic. So it gets a scan's filters only for a file in which all are trusted. */
+/** Spark's Parquet reader believes any statistic. So for each file it gets only the filters that trusted ones decide. */
 private[scan] object TrustedPushdown {
-  def reader(spark: SparkSession, filters: Seq[Filter], hadoop: Configuration)(build: Seq[Filter] => VersionCheck.Reader): VersionCheck.Reader = {
-    val ofAllRows = build(Nil)
+
+  /** @param build gets a configuration of its own each time, since Spark writes the columns into it */
+  def reader(spark: SparkSession, filters: Seq[Filter], hadoop: Configuration)(
+      build: (Seq[Filter], Configuration) => VersionCheck.Reader): VersionCheck.Reader = {
+    val ofAllRows = build(Nil, new Configuration(hadoop))
     if (filters.isEmpty) ofAllRows
     else {
-      val skipping = build(filters)
+      val skipping = build(filters, new Configuration(hadoop))
+      val byFlatColumns = build(filters.filter(_.v2references.forall(_.length == 1)), withoutIndexes(hadoop))
       val shared = spark.sparkContext.broadcast(new SerializableConfiguration(hadoop))
-      file => if (isTrusted(file, shared.value.value)) skipping(file) else ofAllRows(file)
+      file => trustIn(file, shared.value.value) match {
+        case TrustedStatistics.ALL => skipping(file)
+        case TrustedStatistics.FLAT_COLUMNS => byFlatColumns(file)
+        case _ => ofAllRows(file)
+      }
     }
   }
 
+  private def withoutIndexes(hadoop: Configuration): Configuration = {
+    val own = new Configuration(hadoop)
+    Seq("parquet.filter.columnindex.enabled", "parquet.filter.bloom.enabled").foreach(own.setBoolean(_, false))
+    own
+  }
+
   /** A file that cannot be read is left to Spark's reader, which knows whether the session ignores such files. */
-  private def isTrusted(file: PartitionedFile, hadoop: Configuration): Boolean = Try {
-    InputParquetFile.inspect(new InputFile(file.toPath.toUri, file.fileSize), hadoop, (footer: Footer) => Optional.of(TrustedStatistics.of(footer)))
-  }.toOption.contains(Optional.of(TrustedStatistics.ALL))
+  private def trustIn(file: PartitionedFile, hadoop: Configuration): TrustedStatistics = Try {
+    InputParquetFile.inspect(new InputFile(file.toPath.toUri, file.fileSize), hadoop, (footer: Footer) => Optional.of(TrustedStatistics.of(footer))).get
+  }.getOrElse(TrustedStatistics.NONE)
 }

@@ -31,8 +31,7 @@ final class VersionedParquet(@transient val versions: FileVersions, @transient v
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     val open = schemas.reader(requiredSchema, partitionSchema, filters) { (columns, offered) =>
       TrustedPushdown.reader(spark, offered, hadoop) {
-        // Spark writes the columns into the configuration, so each reader needs its own.
-        super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, columns, _, options, new Configuration(hadoop))
+        super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, columns, _, options, _)
       }
     }
     VersionCheck.around(open, versions, spark, options, hadoop)

@@ -4,6 +4,7 @@ import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,6 +109,26 @@ class ComputedOnceTest {
 
         assertThat(out.resolve("_manifest.json")).exists();
         assertThat(spark.read().parquet(out.toString()).count()).isEqualTo(GROUPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void twoListingsOfOneFolderAreTwoTables(String firstVersionSources, @TempDir Path folder) {
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstVersionSources);
+        spark.range(5).selectExpr("id", "id v").write().mode("append").parquet(folder.toString());
+        Dataset<Row> before = spark.read().parquet(folder.toString()).dropDuplicates("id");
+        spark.range(5, 8).selectExpr("id", "id v").write().mode("append").parquet(folder.toString());
+        Dataset<Row> after = spark.read().parquet(folder.toString()).dropDuplicates("id");
+
+        assertThat(after.join(before, "id", "anti").collectAsList()).hasSize(3);
+    }
+
+    @Test
+    @KnownBug("K10")
+    void twoSpellingsAgreeToo() {
+        String query = "SELECT e FROM picked JOIN (SELECT k, first(x) d FROM t GROUP BY k) USING (k, d)";
+
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
     @Test

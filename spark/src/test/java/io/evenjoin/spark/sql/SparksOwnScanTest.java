@@ -3,11 +3,13 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -50,24 +52,37 @@ class SparksOwnScanTest {
                 .parquet(table.toString());
     }
 
-    /** Only the first "most" of a file is its value. The others are bounds. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void theBoundsOfAnUnknownWriterSkipNothing(boolean adaptive) throws IOException {
         spark.conf().set("spark.sql.adaptive.enabled", adaptive);
-        try (Stream<Path> all = Files.walk(table)) {
-            for (Path file :
-                    all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
-                String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
-                String falsified = bytes.replace("most", "lost")
-                        .replaceFirst("lost", "most")
-                        .replace("parquet-mr", "any-writer");
-                Files.writeString(file, falsified, StandardCharsets.ISO_8859_1);
-            }
-        }
+        falsifyBounds();
 
         assertThat(spark.read().parquet(table.toString()).where("word = 'most'").count())
                 .isEqualTo(4);
+    }
+
+    @Test
+    @KnownBug("K8")
+    void norInTheSecondVersionOfSparksSources() throws IOException {
+        spark.conf().set("spark.sql.sources.useV1SourceList", "");
+        falsifyBounds();
+
+        assertThat(spark.read().parquet(table.toString()).where("word = 'most'").count())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void thoseOfARecentArrowStillSkipFiles() throws IOException {
+        String arrow = "parquet-cpp-arrow version 21.0.0";
+        rewrite(bytes ->
+                bytes.replaceFirst("parquet-mr.{%d}".formatted(arrow.length() - "parquet-mr".length()), arrow));
+
+        assertThat(spark.read()
+                        .parquet(table.toString())
+                        .where("raise_error(word) IS NULL AND word = 'other'")
+                        .count())
+                .isZero();
     }
 
     @Test
@@ -76,6 +91,11 @@ class SparksOwnScanTest {
 
         assertThatThrownBy(() -> spark.read().parquet(table.toString()).count())
                 .hasMessageContainingAll("MISSING_INPUT", "linked.parquet is a link to nothing");
+        assertThat(spark.read()
+                        .option("pathGlobFilter", "part-*")
+                        .parquet(table.toString())
+                        .count())
+                .isEqualTo(8);
     }
 
     @ParameterizedTest
@@ -96,6 +116,24 @@ class SparksOwnScanTest {
 
         assertThat(spark.table("days").where("day = 1").count()).isEqualTo(4);
         assertThat(SKIPPED_ONCE).hasNullValue();
+    }
+
+    /** Only the first "most" of a file is its value. The others are bounds. */
+    private void falsifyBounds() throws IOException {
+        rewrite(bytes ->
+                bytes.replace("most", "lost").replaceFirst("lost", "most").replace("parquet-mr", "any-writer"));
+    }
+
+    private void rewrite(UnaryOperator<String> change) throws IOException {
+        try (Stream<Path> all = Files.walk(table)) {
+            for (Path file :
+                    all.filter(path -> path.toString().endsWith(".parquet")).toList()) {
+                Files.writeString(
+                        file,
+                        change.apply(Files.readString(file, StandardCharsets.ISO_8859_1)),
+                        StandardCharsets.ISO_8859_1);
+            }
+        }
     }
 
     /** Hadoop leaves out a name whose stat fails. */

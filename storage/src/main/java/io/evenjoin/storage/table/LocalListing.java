@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.PathFilter;
 
 /**
  * Hadoop lists a local folder by reading its names, and skips those that it then cannot find. So if an overwrite moves the
@@ -37,14 +38,20 @@ public final class LocalListing {
     /**
      * Whether the local trees have a visible file with data that is not among the listed ones. Throws if
      * a name that is not listed cannot be looked at.
+     *
+     * @param isRead which names of files the reader wants
      */
-    public static boolean lacksFiles(Set<Path> roots, Set<Path> listed) {
+    public static boolean lacksFiles(Set<Path> roots, Set<Path> listed, PathFilter isRead) {
         Set<File> known = localFiles(listed).collect(Collectors.toSet());
         Deque<File> folders = localFiles(roots).filter(not(known::contains)).collect(toCollection(ArrayDeque::new));
         boolean lacks = false;
         while (!folders.isEmpty()) {
             for (File entry : Objects.requireNonNullElse(folders.pop().listFiles(), new File[0])) {
-                if (TableFiles.isVisible(entry.getName()) && !known.contains(entry)) {
+                if (TableFiles.isVisible(entry.getName())
+                        && !known.contains(entry)
+                        && (entry.getName().contains("=")
+                                || entry.isDirectory()
+                                || isRead.accept(new Path(entry.toURI())))) {
                     Optional<BasicFileAttributes> found = lookAt(entry);
                     found.filter(BasicFileAttributes::isDirectory).ifPresent(folder -> folders.add(entry));
                     lacks |= found.filter(file -> file.isRegularFile() && file.size() > 0)
