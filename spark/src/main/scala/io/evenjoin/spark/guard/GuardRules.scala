@@ -14,5 +14,6 @@ private[spark] object GuardRules {
     extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
     extensions.injectPreCBORule(new RestoreTables(_))
     extensions.injectPreCBORule(new ReadWholeCommits(_))
+    extensions.injectPreCBORule(_ => TellListingsApart)
   }
 }

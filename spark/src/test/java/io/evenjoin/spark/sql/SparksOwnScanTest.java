@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A query without a join or a write gets all of its table's rows. The table has two partitions of two files of two rows. */
+/** A query that is not written gets all of its table's rows. The table has two partitions of two files of two rows. */
 class SparksOwnScanTest {
     private static final AtomicReference<String> SKIPPED_ONCE = new AtomicReference<>();
 
@@ -83,6 +83,25 @@ class SparksOwnScanTest {
                         .where("raise_error(word) IS NULL AND word = 'other'")
                         .count())
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoListingsOfOneFolderShareNoShuffle(boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
+        spark.read().parquet(table.toString()).distinct().createOrReplaceTempView("earlier");
+        spark.sql("SELECT 'new' word, 1 day")
+                .write()
+                .mode("append")
+                .partitionBy("day")
+                .parquet(table.toString());
+        spark.read().parquet(table.toString()).distinct().createOrReplaceTempView("later");
+
+        assertThat(spark.sql("SELECT * FROM later FULL JOIN earlier USING (word, day)")
+                        .collectAsList())
+                .hasSize(5);
+        assertThat(spark.sql("TABLE later EXCEPT TABLE earlier").collectAsList())
+                .hasToString("[[new,1]]");
     }
 
     @Test
