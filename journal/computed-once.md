@@ -31,7 +31,8 @@ The shuffle is read by map task, so partitions and their order stay as they were
 
 ## What is left
 
-One result computes every needed column for every needed row. A division that one use guards, and the other does not read, would then fail. So uses with different filters stay apart if the operator's plan may refuse a value.
+One result computes every needed column for every needed row. A division that one use guards, and the other does not read, would then fail. So uses with different filters stay apart unless all their functions are known never to fail.
+We first kept a list of those that do fail, and an independent test found 11 that it lacked.
 Two spellings with different columns are two operators. Both kinds keep the older measures, which we therefore could not delete. Ordered fetches also make a lost shuffle come out the same.
 
 A stored result does not survive its executor, so `NOT_REPEATABLE` after a loss (K43) stays as it was.

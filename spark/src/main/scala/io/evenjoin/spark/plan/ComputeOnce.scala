@@ -1,14 +1,16 @@
 package io.evenjoin.spark.plan
 
-import io.evenjoin.spark.rows.{Expressions, Infallible}
+import io.evenjoin.spark.rows.Infallible
 import io.evenjoin.spark.shim.FixedPointRules
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.dsl.plans.DslLogicalPlan
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.optimizer.{CollapseProject, ColumnPruning, RemoveNoopOperators}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CTE
+import org.apache.spark.sql.types.{DoubleType, LongType}
 
 /**
  * Gives the uses that [[MarkUses]] has found one result, with the columns and rows that any of them needs.
@@ -60,11 +62,14 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
     val columns = (needs.flatMap(_.columns) ++ ordinals(first, AttributeSet(orderOf(first)))).distinct.sorted
     val pruned = FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(first.output), first))
     val filters = needs.map(need => ExpressionSet(need.filtersOn(first)))
-    val hasFurtherRows = filters.exists(own => own != filters.head || !own.forall(Infallible(_)))
+    val haveOneFilter = filters.forall(_ == filters.head) && filters.head.forall(test => test.deterministic && !SubqueryExpression.hasSubquery(test))
+    // One result would compute values that no use needs.
+    val mayFailNeedlessly = !haveOneFilter && (pruned.flatMap(_.expressions) ++ needs.flatMap(_.filters)).exists(_.exists(mayFail))
     val result = new ComputedOnce.Result
-    if (needs.size == 1 || !pruned.exists(TagSharedSides.dependsOnOrder) || (hasFurtherRows && mayFail(pruned))) identity
+    if (needs.size == 1 || !pruned.exists(TagSharedSides.dependsOnOrder) || mayFailNeedlessly) identity
     else { rows =>
-      val shared = ComputedOnce.of(result, Project(columns.map(rows.output), Filter(anyOf(needs, rows), rows)))
+      val isNeeded = if (haveOneFilter) allOf(needs.head.filtersOn(rows)) else anyOf(needs, rows)
+      val shared = ComputedOnce.of(result, Project(columns.map(rows.output), Filter(isNeeded, rows)))
       if (orderOf(rows).isEmpty || !AttributeSet(orderOf(rows)).subsetOf(shared.outputSet)) shared else shared.sortBy(orderOf(rows): _*)
     }
   }
@@ -78,12 +83,20 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
 
   /** It also says what follows for each column alone, since Spark moves only whole conjuncts through an aggregate or a window. */
   private def anyOf(needs: Seq[Need], rows: LogicalPlan): Expression = {
-    val any = needs.map(_.filtersOn(rows).filter(Infallible(_)).foldLeft[Expression](Literal.TrueLiteral)(And(_, _))).reduce(Or(_, _))
+    val any = needs.map(need => allOf(need.filtersOn(rows).filter(Infallible(_)))).reduce(Or(_, _))
     any.references.toSeq.flatMap(column => extractPredicatesWithinOutputSet(any, AttributeSet(column))).foldLeft(any)(And(_, _))
   }
 
-  private def mayFail(rows: LogicalPlan): Boolean =
-    rows.exists(_.expressions.exists(each => Infallible.refusesValues(each) || Expressions.callsUdf(each)))
+  private def allOf(tests: Seq[Expression]): Expression = tests.foldLeft[Expression](Literal.TrueLiteral)(And(_, _))
+
+  /** False only for what is known not to, whatever its children do. */
+  private def mayFail(part: Expression): Boolean = part match {
+    case _: Alias | _: SortOrder | _: CreateNamedStruct | _: SubqueryExpression | _: InSubquery | _: AggregateExpression => false
+    case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: SpecialFrameBoundary | _: WindowFunction => false
+    case _: First | _: Last | _: MaxMinBy | _: Min | _: Max | _: Count | _: CollectList | _: CollectSet => false
+    case _: Sum | _: Average => part.dataType != DoubleType && (conf.ansiEnabled || part.dataType != LongType)
+    case _ => !Infallible.isInfallibleItself(part)
+  }
 
   private def needsIn(plan: LogicalPlan): Seq[Need] = {
     def under(node: LogicalPlan, read: AttributeSet, filters: Seq[Expression]): Seq[Need] = node.subqueries.flatMap(needsIn) ++ (node match {

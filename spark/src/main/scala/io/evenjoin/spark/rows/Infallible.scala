@@ -19,7 +19,8 @@ object Infallible {
     case other => other.isInstanceOf[RaiseError] || other.isInstanceOf[ToNumber]
   }
 
-  private def isInfallibleItself(expression: Expression): Boolean = expression match {
+  /** The same, whatever its children do. */
+  def isInfallibleItself(expression: Expression): Boolean = expression match {
     case _: Attribute | _: Literal | _: GetStructField | _: UnscaledValue => true
     case _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: StringPredicate => true
     case _: And | _: Or | _: Not | _: If | _: CaseWhen | _: Coalesce | _: Greatest => true

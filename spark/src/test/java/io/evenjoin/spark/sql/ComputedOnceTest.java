@@ -162,6 +162,8 @@ class ComputedOnceTest {
                 SELECT * FROM (SELECT k, collect_list(n) FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
                 WITH c AS (SELECT day, first(a) f, 6 / min(day) q, min(day) m FROM l GROUP BY day)
                 SELECT x.q, y.f FROM c x JOIN c y USING (day) WHERE x.m <> 0""", """
+                WITH c AS (SELECT day, max_by(array(7)[day], a) f FROM l GROUP BY day)
+                SELECT x.f, y.day FROM c x JOIN c y ON x.day <= y.day WHERE x.day = 0""", """
                 WITH c AS (SELECT day, first(a) f FROM l GROUP BY day)
                 SELECT day, (SELECT count(*) FROM c WHERE day > 0) FROM c JOIN c y USING (day)""", """
                 WITH drawn AS (SELECT * FROM l WHERE rand() < day + 1), c AS (SELECT day, max_by(a, a) f FROM drawn GROUP BY day)
@@ -174,6 +176,15 @@ class ComputedOnceTest {
         spark.conf().set("spark.sql.ansi.enabled", true);
 
         assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(sessions.sparksRows(query));
+    }
+
+    @Test
+    void anyFilterThatAllUsesHaveReachesTheTable() {
+        String query = """
+                WITH c AS (SELECT day, first(a) f FROM l GROUP BY day), odd AS (SELECT * FROM c WHERE day % 2 = 1)
+                SELECT * FROM odd JOIN odd again USING (day, f)""";
+
+        assertThat(explain(spark, query)).contains("ComputedOnce").containsPattern("DataFilters: .* % 2");
     }
 
     @ParameterizedTest
