@@ -8,7 +8,7 @@
 
 **Fix.** The driver reads footers at once if the application is older than the timeout and has no executor. Under `--cluster`, a job that has lost the cluster's name node for the timeout fails all other jobs of its command.
 
-That was not enough. The nine lines failed together, but the process ended only after 183 s, of which Hadoop's shutdown hooks took 90. A failed command now gives those hooks 15 s.
+That was not enough. The nine lines failed together, but the process ended only after 183 s, of which Hadoop's shutdown hooks took 90. A failed command now gives those hooks 15 s, and the batch ended 93 s after the fault (one run). No test covers that limit.
 
 **Tests.** `TooFewWorkersTest.onlyTheFirstTableWaitsForWorkersToReadItsFooters` and `JobMonitorTest.noFurtherJobWaitsForAFileSystemThatItsCommandHasGivenUp`.
 
