@@ -13,6 +13,14 @@ public final class RunningJobs {
         return JobFolder.outputOf(entry);
     }
 
+    /** Whether the entry is the directory of a commit that has begun to move files, or that holds an old result for good. */
+    public static boolean isRecord(Store store, String entry) throws IOException {
+        Optional<JobFolder> job =
+                JobFolder.owning(store, entry).filter(found -> !found.lease().equals(entry));
+        return job.isPresent()
+                && (job.get().moves().isPresent() || job.get().displaced().isPresent());
+    }
+
     /** Whether the entry's job holds its lease, as it does from before its last check until after its commit. */
     public static boolean isAlive(Store store, String entry) throws IOException {
         Optional<JobFolder> job = JobFolder.owning(store, entry);

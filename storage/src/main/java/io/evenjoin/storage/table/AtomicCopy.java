@@ -2,6 +2,7 @@ package io.evenjoin.storage.table;
 
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
+import io.evenjoin.storage.commit.FolderOutput;
 import io.evenjoin.storage.commit.FoldersAbove;
 import io.evenjoin.storage.commit.MissingFileSearch;
 import io.evenjoin.storage.commit.MissingFiles;
@@ -225,6 +226,10 @@ public final class AtomicCopy {
         Set<String> wanted = new TreeSet<>(names.get().stream().filter(isWanted).toList());
         wanted.remove(CommitWitness.NAME);
         for (String job : names.get().stream().filter(isWanted.negate()).toList()) {
+            if (FolderOutput.supports(configuration, Location.child(original, job))
+                    && RunningJobs.isRecord(Store.at(original.toUri(), () -> configuration), job)) {
+                wanted.add(job);
+            }
             // An overwrite that is between its renames holds the result.
             Optional<String> output = RunningJobs.outputOf(job).filter(name -> !wanted.contains(name));
             if (output.isPresent() && exists(from, Location.child(original, output.get()))) {

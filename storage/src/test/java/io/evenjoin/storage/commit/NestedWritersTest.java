@@ -10,6 +10,7 @@ import static io.evenjoin.storage.commit.PartitionContract.visible;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.storage.table.AtomicCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -125,6 +126,22 @@ class NestedWritersTest {
         });
 
         assertThat(visible(fixture, "out")).isEqualTo(NEW);
+    }
+
+    @Test
+    void aCopyKeepsTheRecordOfAnAppendThatDiedAfterItsLastMove() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        Statement plain = appending(NEW);
+        Statement dying = new Statement(plain.replaced(), plain.digest(), Optional.of(files -> {
+            throw new IllegalStateException("no catalog");
+        }));
+        assertThat(catchThrowable(() -> commit(inPlace(fixture, FaultInjector.none(), dying), KEEP, NEW)))
+                .hasMessageContaining("COMMIT_UNKNOWN");
+
+        new AtomicCopy(HADOOP, "file:" + fixture.out(), "file:" + scratch + "/copy").run();
+
+        assertThat(InPlaceOutput.of(HADOOP, scratch + "/copy", plain).finishInterrupted())
+                .isPresent();
     }
 
     private static void dieAfterSettingAside(CommitFixture fixture) {
