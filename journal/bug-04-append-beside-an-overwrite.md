@@ -8,8 +8,9 @@ A metastore that was told of a partition between the renames made the folder ane
 
 **Fix.** No job makes its folder until it has found it missing and has then settled what is set aside. After a failed move, it settles that too, and so usually finishes.
 An overwrite whose second rename is refused removes a folder that has no files, and tries again.
+An independent test of these fixes showed that Spark's own tasks still make the folder anew, with files. No writer can prevent that. So a reader now lists the parent too, and fails if an old result there cannot go back. That costs one listing for each folder that a query names. An overwrite of such a folder used to go on, and now fails too, until somebody moves the old result back or deletes it.
 
-**What is left.** A second overwrite would have to set the folder aside between that step and the next. If the overwrite dies and another program makes the folder anew, readers still get what that holds.
+**What is left.** A second overwrite would have to set the folder aside between that step and the next.
 
 **Test.** `NestedWritersTest.anAppendNeitherBuriesAFolderThatIsSetAsideNorDeniesItsOwnPart`, which failed without the fix.
 

@@ -59,7 +59,7 @@ public final class MissingFileSearch {
         return found;
     }
 
-    /** Looks at the folders and their first level of partitions. For a table, that costs one listing. */
+    /** Looks at the folders and their first level of partitions. For a table, that costs two listings. */
     public MissingFileSearch inTopsOf(Set<Path> folders) throws IOException {
         enter(folders, MissingFileSearch::isPartition);
         return this;
@@ -154,8 +154,24 @@ public final class MissingFileSearch {
         if (!parents.isEmpty()) {
             enter(parents, folders::contains, isRead);
         }
+        for (Path folder : displacedAmong(own)) {
+            action.accept(new MissingFiles(hadoop, folder.toString()));
+            found.add(folder);
+        }
         // One partition may be a symbolic link, whose job lies elsewhere.
         return visit(own, isWanted, empty -> !isPartition(empty) || own.size() == 1, isRead);
+    }
+
+    /** Another program may have made a folder anew while it was set aside. Only its parent shows that. */
+    private List<Path> displacedAmong(List<Path> folders) {
+        Set<Path> wanted = Set.copyOf(folders);
+        return folders.stream()
+                .filter(folder -> !folder.isRoot())
+                .map(Path::getParent)
+                .distinct()
+                .flatMap(parent -> outputsOfJobs(parent, list(parent), wanted::contains).stream())
+                .filter(output -> wanted.contains(output) && MissingFiles.isDisplaced(hadoop, output))
+                .toList();
     }
 
     /**

@@ -59,6 +59,18 @@ public final class MissingFiles {
         }
     }
 
+    /** Whether the folder is there, but is not the one that an overwrite has set aside. Changes nothing. */
+    static boolean isDisplaced(Configuration hadoop, Path folder) {
+        try {
+            return !FolderOutput.of(hadoop, folder.toString())
+                    .writers()
+                    .trusted(job -> job.displaced().isPresent())
+                    .isEmpty();
+        } catch (IOException e) {
+            throw StorageFailure.opening(folder, e);
+        }
+    }
+
     /** Changes nothing and waits for nobody. For a folder that no job has touched, it costs one listing. */
     boolean exist() throws IOException {
         List<String> names = inside.store().names();

@@ -144,6 +144,17 @@ class NestedWritersTest {
                 .isPresent();
     }
 
+    @Test
+    void aReaderDoesNotTakeAnotherProgramsFilesForAFolderThatIsSetAside() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        dieAfterSettingAside(fixture);
+        fixture.put("out/day=3/added.parquet", "added");
+
+        assertThat(catchThrowable(
+                        () -> MissingFiles.restoreIfAny(HADOOP, fixture.files().makeQualified(fixture.out()))))
+                .hasMessageContaining("lacks the files in");
+    }
+
     private static void dieAfterSettingAside(CommitFixture fixture) {
         Failable.run(() -> {
             JobFolder dead = JobFolder.forNewJob(fixture.output().store(), "out");
