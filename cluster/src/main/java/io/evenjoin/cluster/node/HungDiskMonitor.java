@@ -7,6 +7,7 @@ import io.evenjoin.resilience.disk.Idleness;
 import io.evenjoin.storage.store.DaemonThreads;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -74,9 +75,19 @@ final class HungDiskMonitor {
 
     private boolean storeIsFull() {
         try {
+            readProbe();
             return Files.getFileStore(store).getUsableSpace() < FULL_BELOW_BYTES;
         } catch (IOException dead) {
             return false;
+        }
+    }
+
+    /** A disk that has died still says how full it was. */
+    private void readProbe() throws IOException {
+        try {
+            Files.readAllBytes(store.resolve(DiskProbe.FILE));
+        } catch (NoSuchFileException neverWritten) {
+            // The disk was full before the first probe.
         }
     }
 

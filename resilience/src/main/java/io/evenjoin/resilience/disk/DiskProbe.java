@@ -18,7 +18,7 @@ import org.apache.commons.lang3.function.FailableConsumer;
  * only while the worker is idle, as it is once its tasks are stuck.
  */
 public final class DiskProbe implements AutoCloseable {
-    static final String FILE = "evenjoin-probe";
+    public static final String FILE = "evenjoin-probe";
     static final int IDLE_POLLS_BETWEEN_PROBES = 3;
 
     public enum Health {
