@@ -8,6 +8,9 @@
 That deletes `AddInFixedPoint`, `FixedPointSums` and the serialized form. An integer is no longer taken for a stored total, and a UDF counts as a comparison of its arguments.
 A sum that must still be Spark's is [computed once](computed-once.md). If its uses are not the same plan, the joins under them stay Spark's and are not split.
 
+We had taken the same operator to mean the same order. But the wider state spills where Spark's does not, and an independent test got another `first` in 846,900 of a million groups. So a sum that is computed once now stays Spark's.
+Only where the uses stay apart is it exact, since a lost row is worse than another of the values that `first` may give.
+
 Digits with signs of their own would save carries, but would depend on the order of the terms, and so change a shuffle's checksum in a rerun.
 
 **Test.** In `ComparedSumsTest`: `noGroupIsLostBesideAFunctionThatPicksRows` and the two after it.

@@ -131,8 +131,17 @@ class ComputedOnceTest {
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
+    /** An exact sum is wider, and would make the aggregate spill where Spark's does not. */
     @Test
-    void soIsASumThatMustKeepSparksDigits() {
+    void aSumBesideItStaysSparks() {
+        spark.sql("SELECT k, sum(x) d, first(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
+
+        assertThat(spark.sql(BOTH_USES).collectAsList()).hasSize(GROUPS);
+        assertThat(explain(spark, BOTH_USES)).doesNotContain("exact_sum");
+    }
+
+    @Test
+    void aSumThatMustKeepSparksDigitsIsComputedOnceToo() {
         spark.sql("SELECT k, sum(x) d, max(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
 
         assertThat(spark.sql(BOTH_USES + " WHERE a.d <> a.e").collectAsList()).hasSize(GROUPS);
