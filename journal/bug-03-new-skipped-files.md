@@ -15,4 +15,4 @@ Each new listing of Spark's is checked in the same way, by reading the local fol
 **The second fix.** Spark's listing still lost a dangling link, which is now `MISSING_INPUT` unless `pathGlobFilter` excludes it, and a partition's file whose `stat` failed only for that moment. Such a file cannot be told from one that was added since, but need not be:
 a listing that no query has seen yet may have both. So the first listing of a partitioned folder, or of a catalog's partition, is made once more if it lacks a file. The test is `SparksOwnScanTest`.
 
-**What is left.** The listing after a `REFRESH` is not made again, since nothing shows when Spark made it. Nor is a third made if `stat` fails in both listings and in neither check.
+**What is left.** A batch's statement still skips a dangling link. It is planned before earlier lines have written the link's target, and refusing it failed a sound batch. The listing after a `REFRESH` is not made again, since nothing shows when Spark made it. Nor is a third made if `stat` fails in both listings and in neither check.

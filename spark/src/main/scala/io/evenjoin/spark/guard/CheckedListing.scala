@@ -4,7 +4,9 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.storage.commit.{MissingFileSearch, WholeListing}
 import io.evenjoin.storage.commit.WholeListing.{Listing, Part}
 import io.evenjoin.storage.table.LocalListing
+import java.io.File
 import java.net.URI
+import java.nio.file.Files
 import java.util.Collections
 import java.util.concurrent.ConcurrentHashMap
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
@@ -55,8 +57,13 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
     }
   }
 
-  private def lacksFiles(): Boolean =
-    LocalListing.lacksFiles(last.roots, last.files, new GlobFilter(CaseInsensitiveMap(options).getOrElse("pathGlobFilter", "*")))
+  private def lacksFiles(): Boolean = {
+    val names = new GlobFilter(CaseInsensitiveMap(options).getOrElse("pathGlobFilter", "*"))
+    // A batch plans all its lines first, when an earlier one has yet to write a link's target.
+    def mayComeLater(entry: File) = ReadWholeCommits.isPlanningAhead && Files.notExists(entry.toPath)
+    LocalListing.lacksFiles(
+      last.roots, last.files, path => (path.getName.contains("=") || names.accept(path)) && !mayComeLater(new File(path.toUri.getPath)))
+  }
 
   override def listing(): Listing = {
     last = listingOf(listed())

@@ -90,6 +90,8 @@ private[spark] object ReadWholeCommits {
 
   private val planned = ThreadLocal.withInitial[Seq[LogicalPlan]](() => Nil)
 
+  private[guard] def isPlanningAhead: Boolean = planned.get.nonEmpty
+
   /** Plans a write that Spark is not executing. Its subqueries are optimized alone, and would not know what it writes. */
   def planning[T](write: Option[LogicalPlan])(step: => T): T = {
     val before = planned.get

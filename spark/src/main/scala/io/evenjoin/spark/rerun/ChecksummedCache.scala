@@ -9,7 +9,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.columnar.CachedBatch
-import org.apache.spark.sql.execution.columnar.{DefaultCachedBatch, DefaultCachedBatchSerializer}
+import org.apache.spark.sql.execution.columnar.{DefaultCachedBatch, DefaultCachedBatchSerializer, InMemoryRelation}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.vectorized.ColumnarBatch
 import org.apache.spark.storage.StorageLevel
@@ -37,11 +37,20 @@ final class ChecksummedCache extends DefaultCachedBatchSerializer {
 
 private[spark] object ChecksummedCache {
 
-  /** Spark reads this static setting from the session that makes the first cache. Another engine may know the format by its class. */
-  def install(spark: SparkSession): Unit = {
-    val (conf, setting) = (spark.sessionState.conf, "spark.sql.cache.serializer")
-    if (!conf.contains(setting) && !OtherExtensions.areIn(spark)) conf.setConfString(setting, classOf[ChecksummedCache].getName)
+  private val Serializer: String = "spark.sql.cache.serializer"
+
+  /** Spark keeps the first serializer that it is asked for. No session gets the setting, since settings identify a statement. */
+  private def askSpark(): Unit = {
+    val conf = new SQLConf
+    conf.setConfString(Serializer, classOf[ChecksummedCache].getName)
+    val choose = InMemoryRelation.getClass.getDeclaredMethod("getSerializer", classOf[SQLConf])
+    choose.setAccessible(true)
+    choose.invoke(InMemoryRelation, conf): Unit
   }
+
+  /** Another engine may know the format by its class. */
+  def install(spark: SparkSession): Unit =
+    if (!spark.sessionState.conf.contains(Serializer) && !OtherExtensions.areIn(spark)) askSpark()
 
   private def withChecksums(cached: CachedBatch): CachedBatch = {
     val batch = cached.asInstanceOf[DefaultCachedBatch]

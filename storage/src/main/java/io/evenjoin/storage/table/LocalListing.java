@@ -49,9 +49,7 @@ public final class LocalListing {
             for (File entry : Objects.requireNonNullElse(folders.pop().listFiles(), new File[0])) {
                 if (TableFiles.isVisible(entry.getName())
                         && !known.contains(entry)
-                        && (entry.getName().contains("=")
-                                || entry.isDirectory()
-                                || isRead.accept(new Path(entry.toURI())))) {
+                        && (entry.isDirectory() || isRead.accept(new Path(entry.toURI())))) {
                     Optional<BasicFileAttributes> found = lookAt(entry);
                     found.filter(BasicFileAttributes::isDirectory).ifPresent(folder -> folders.add(entry));
                     lacks |= found.filter(file -> file.isRegularFile() && file.size() > 0)
