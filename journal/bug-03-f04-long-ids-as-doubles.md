@@ -16,3 +16,4 @@ So `ImplicitCasts` also refuses any comparison that rounds both a long decimal a
 **Later.** An independent test of this fix found that `UNION` and `EXCEPT` of such ids with text still went through doubles: 1 row for 100. The check now covers set operations, `coalesce` and `CASE` too.
 It also covers the elements of `array` and `map`, and casts inside nested types. Spark itself rejects `=`, `array_contains` and map lookups between such types.
 Another test found 5,000 pairs for 50 under `coalesce(id, '')`. A short constant was exempt everywhere, and is now exempt only in a comparison.
+`id IN ('0', 12345678901234567890)` rounded two long numbers, so the exemption also needs all operands but one to be short.

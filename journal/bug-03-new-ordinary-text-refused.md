@@ -11,3 +11,5 @@
 **Test.** `InferredTextTest`, whose `namesAreOrdered` has `7-Eleven` again.
 
 **Cost.** Periods that look like codes, such as `Q4-2026`, are ordered as text, as they were in 0.3.0. The survey matches a pattern on each value that has a digit; its time was not measured.
+
+**Later.** An independent test found that `concat(substr(ts, 1, 10), ' 12:00:00')` kept the spelling of `ts`. Functions that rewrite text now drop it. `ts > '2027-01-05'` still keeps midnight, as text does; refusing that would also refuse `BETWEEN` on `substr(ts, 1, 10)`.

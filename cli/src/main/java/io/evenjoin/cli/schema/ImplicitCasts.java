@@ -63,11 +63,13 @@ final class ImplicitCasts {
                 || expression instanceof ComplexTypeMergingExpression
                 || expression instanceof CreateArray
                 || expression instanceof CreateMap) {
-            requireNoRounding(
-                    expression::sql,
-                    asJava(expression.children()).stream()
-                            .flatMap(ImplicitCasts::valuesOf)
-                            .filter(value -> !(expression instanceof Predicate && isShortConstant(value))));
+            List<Expression> values = asJava(expression.children()).stream()
+                    .flatMap(ImplicitCasts::valuesOf)
+                    .toList();
+            if (!(expression instanceof Predicate)
+                    || values.stream().filter(value -> !isShortConstant(value)).count() > 1) {
+                requireNoRounding(expression::sql, values.stream());
+            }
         }
     }
 

@@ -85,6 +85,10 @@ public final class NumbersAsText {
     /** A constant of these forms is before all times of that year, month or day. */
     private static final Set<String> DATES = Set.of("0000", "0000-00", "0000-00-00");
 
+    /** The functions that can give a time another form. */
+    private static final Set<String> RESPELLING = Set.of(
+            "concat", "concat_ws", "format_string", "printf", "overlay", "regexp_replace", "replace", "translate");
+
     private static final String DECLARABLE = "evenjoin.declarable";
 
     /** An input's column, with its mark. */
@@ -230,6 +234,9 @@ public final class NumbersAsText {
         }
         if (value instanceof GetArrayStructFields fields) {
             return operand.field(fields.field().name());
+        }
+        if (RESPELLING.contains(value.prettyName())) {
+            return Optional.of(new Source(operand.column(), operand.isDeclarable(), TextMark.UNKNOWN));
         }
         boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
         return isSettled ? Optional.empty() : Optional.of(operand);

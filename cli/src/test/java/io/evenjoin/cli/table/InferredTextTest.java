@@ -101,6 +101,7 @@ class InferredTextTest extends InputFixture {
                 .isEqualTo("[true,true,true,true,true]");
         for (String wrong : List.of(
                 "shown < paid",
+                "shown < concat(substr(shown, 1, 10), ' 12:00:00')",
                 "shown < '2027-01-05 10:00:00'",
                 "shown > DATE '2027-01-05'",
                 "day > '2027-1-4'",
@@ -184,6 +185,7 @@ class InferredTextTest extends InputFixture {
                 "WHERE (id, 1) IN (SELECT id, 1 FROM texts)",
                 "WHERE coalesce(id, '') IS NOT NULL",
                 "WHERE if(id > 0, id, 'unknown') IS NOT NULL",
+                "WHERE id IN ('0', 89014103211118510701)",
                 "WHERE id = '89014103211118510701'",
                 "WHERE id BETWEEN '89014103211118510701' AND '89014103211118510701'",
                 "WHERE id IN ('89014103211118510701', '1')",
