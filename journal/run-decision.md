@@ -26,6 +26,7 @@ A try claims entries by their jobs, in order, one for each statement. `RunDecisi
 ## Wrong guesses
 
 - Letting a retry leave statements out looked free. But if each day comes through one scratch table, the missing day's append is the same statement as a finished day's, and would be skipped. A statement now asks if its try has departed from the earlier one in its input.
+- Another run's overwrite in the place of an entry's files seemed to prove that it had come later. But if the folder is deleted and both runs are tried again, the earlier one fills it first, and the later one was skipped. An entry now says whether it is such a refill (`anEarlierRunThatFillsItsTableAgainHasNotReplacedALaterOne`).
 - The manifest's run id was a second decision, which would have skipped a repeated overwrite after the record had let it run. For Spark's writes it no longer decides.
 
 ## What still asks on a first try

@@ -4,6 +4,7 @@ import io.evenjoin.core.error.EvenJoinException
 import io.evenjoin.spark.plan.LateJoins
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.statement.RunningStatement
+import java.util.{Collections, WeakHashMap}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.{Alias, If, IsNull, LessThan, Literal, Or, RaiseError, SparkPartitionID}
@@ -74,11 +75,11 @@ final class ReadWholeCommits(spark: SparkSession) extends Rule[LogicalPlan] {
 
   /** The plan may be only a subquery of the statement. */
   private def outputsOf(plan: LogicalPlan): Seq[Path] = {
-    val writes = (plan +: (planned.get ++ RunningStatement.analyzed(spark))).flatMap(_.collect { case write: InsertIntoHadoopFsRelationCommand => write })
+    val writes = (plan +: RunningStatement.analyzed(spark).toSeq).flatMap(_.collect { case write: InsertIntoHadoopFsRelationCommand => write })
     // Our commit finds out whether a write is the rerun. Spark's would make the part last.
     def mayBeOurs(write: InsertIntoHadoopFsRelationCommand) =
-      LateJoins.mayJoin(write.query) || planned.get.nonEmpty || Setting.RUN_ID.text(spark.sessionState.conf).nonEmpty
-    writes.filter(mayBeOurs).map(_.outputPath)
+      LateJoins.mayJoin(write.query) || Setting.RUN_ID.text(spark.sessionState.conf).nonEmpty
+    writes.filter(mayBeOurs).map(_.outputPath) ++ Option(outputOfSession.get(spark))
   }
 }
 
@@ -88,17 +89,22 @@ private[spark] object ReadWholeCommits {
   /** Marks a changed relation. Two indexes of one table compare equal, so Spark would otherwise drop the change. */
   private val Checked = "evenjoin.checked" -> "true"
 
-  private val planned = ThreadLocal.withInitial[Seq[LogicalPlan]](() => Nil)
+  private val outputOfSession: java.util.Map[SparkSession, Path] = Collections.synchronizedMap(new WeakHashMap[SparkSession, Path])
 
-  private[guard] def isPlanningAhead: Boolean = planned.get.nonEmpty
+  private val isAhead: ThreadLocal[Boolean] = ThreadLocal.withInitial[Boolean](() => false)
 
-  /** Plans a write that Spark is not executing. Its subqueries are optimized alone, and would not know what it writes. */
-  def planning[T](write: Option[LogicalPlan])(step: => T): T = {
-    val before = planned.get
-    planned.set(write.toSeq)
+  private[guard] def isPlanningAhead: Boolean = isAhead.get
+
+  /** Plans a write whose turn may not have come yet. */
+  def planningAhead[T](step: => T): T = {
+    val before = isAhead.get
+    isAhead.set(true)
     try step
-    finally planned.set(before)
+    finally isAhead.set(before)
   }
+
+  /** For the session of one write that Spark does not execute. Its subqueries and sides are planned alone, and would not know what it writes. */
+  def noteOutput(spark: SparkSession, output: Path): Unit = outputOfSession.put(spark, output): Unit
 
   /**
    * A write plans the cached queries of its folder again, and must not fail for them. So a filter fails in the scan's place, on

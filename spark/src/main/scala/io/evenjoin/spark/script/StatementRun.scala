@@ -35,6 +35,8 @@ final class StatementRun private[script] (statement: Statement) {
   private val analysed = inSession(() => if (kind.hasQuery) Some(new AnalysedWrite(spark, statement)) else None)
   private val once = FolderTarget.Once(() => record.identity, () => markDone(), statement.script.hasLine)
 
+  analysed.foreach(found => inSession(() => ReadWholeCommits.noteOutput(spark, found.folder)))
+
   /** The write, unless the statement has no query, or finds that it has nothing to write. */
   private lazy val write = analysed.map(_.write).filterNot(found => (kind == CreateAs && tableExists) || keepsPartition(found))
   private lazy val execution = write.map(spark.sessionState.executePlan(_, CommandExecutionMode.SKIP))
@@ -43,14 +45,14 @@ final class StatementRun private[script] (statement: Statement) {
   val footprint: Footprint = inSession(() => analysed.fold(statement.footprint)(found => statement.footprint.and(found.footprint)))
 
   /** The join that the caller must run between [[begin]] and [[finish]], or why it must call [[runInSpark]]. */
-  lazy val join: Either[String, JoinStatement] = inSession(() => ReadWholeCommits.planning(write) {
+  lazy val join: Either[String, JoinStatement] = inSession(() => ReadWholeCommits.planningAhead {
     if (write.isEmpty) Left(if (kind.hasQuery) "its table or its partition exists" else "it only changes the catalog")
     else if (statement.table.isEmpty) JoinStatement.toDirectory(spark, write.get, statement.script.settingsOf(spark))
     else JoinStatement.of(execution.get, Some(once))
   })
 
   private lazy val inSpark: Option[SparkWrite] = write.filter(_ => join.isLeft).map { found =>
-    val optimized = ReadWholeCommits.planning(write)(execution.get.optimizedPlan).asInstanceOf[InsertIntoHadoopFsRelationCommand]
+    val optimized = ReadWholeCommits.planningAhead(execution.get.optimizedPlan).asInstanceOf[InsertIntoHadoopFsRelationCommand]
     new SparkWrite(spark, found, FolderTarget.ofAnyFormat(optimized, Some(once)), record.identity, Script.unsafe)
   }
 

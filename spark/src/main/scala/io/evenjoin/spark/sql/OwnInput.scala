@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.shim.CachedPlans
+import io.evenjoin.spark.statement.MicroBatch
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTablePartition, HiveTableRelation}
@@ -22,6 +23,7 @@ private final class OwnInput(spark: SparkSession, root: Path, real: RealPaths) {
 
   private def mayRead(query: LogicalPlan): Boolean =
     ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
+      case MicroBatch(batch) => mayRead(batch.query)
       // A checkpoint has forgotten where its rows came from.
       case _: LogicalRDD | _: ExternalRDD[_] => true
       case cached: InMemoryRelation => mayRead(CachedPlans.of(cached))

@@ -76,6 +76,7 @@ private[spark] object StatementIdentity {
         val storage = table.tableMeta.storage
         (table.output, table.schema, table.tableMeta.qualifiedName, storage.locationUri.mkString, storage.serde, storage.properties.toSeq.sorted)
       case table: DataSourceV2Relation => (table.output, table.schema, table.options.asScala.toSeq.sorted, sourceOf(table.table))
+      case rows @ MicroBatch(batch) => (rows.output, rows.schema, batch.name)
       case options: JDBCOptions => (options.parameters - "password").toSeq.sorted
       case udf: ScalaUDF => (Try(codeOf(udf.function)).getOrElse(new Unknown(s"the function ${udf.name}")), udf.dataType, udf.children)
       case udf: PythonUDF if PythonFunctions.hasBroadcast(udf) => new Unknown(s"the broadcast variable of the function ${udf.name}")

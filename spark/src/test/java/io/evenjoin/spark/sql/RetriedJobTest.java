@@ -19,11 +19,17 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.spark.api.java.function.VoidFunction2;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -329,6 +335,76 @@ class RetriedJobTest {
 
         assertThatThrownBy(() -> run("monday", CREATE, append.formatted(1), append.formatted(2)))
                 .hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "monday"})
+    void aStreamRestartsAfterAnInterruptedOverwriteOfItsMicroBatch(String id) throws Exception {
+        run("", BY_DAY, "INSERT OVERWRITE DIRECTORY '$f/in' USING parquet" + ROWS);
+        String name = table;
+        VoidFunction2<Dataset<Row>, Long> sink =
+                (rows, batch) -> rows.join(rows.sparkSession().range(100).toDF("k"), "k")
+                        .selectExpr("k", "v", "int(k % 3)")
+                        .write()
+                        .mode("overwrite")
+                        .insertInto(name);
+        ThrowingCallable stream = () -> {
+            SparkSession spark = session(id);
+            run(spark, DYNAMIC);
+            spark.readStream()
+                    .schema("k LONG, v LONG")
+                    .parquet(folder + "/in")
+                    .writeStream()
+                    .option("checkpointLocation", folder + "/checkpoint")
+                    .trigger(Trigger.AvailableNow())
+                    .foreachBatch(sink)
+                    .start()
+                    .awaitTermination();
+        };
+        try (CatalogFaults faults = new CatalogFaults(session(""))) {
+            faults.beforeFirst("createPartitions", () -> {
+                throw new LinkageError("the driver dies");
+            });
+            assertThatThrownBy(stream).hasStackTraceContaining("the driver dies");
+        }
+
+        assertThat(catchThrowable(stream)).isNull();
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
+    void anEarlierRunThatFillsItsTableAgainHasNotReplacedALaterOne() {
+        String first = "INSERT OVERWRITE $t" + ROWS;
+        String second = first + " WHERE b < 7";
+        run("sunday", CREATE + " LOCATION '$f/t'", first);
+        run("monday", second);
+        FileUtil.fullyDelete(folder.resolve("t").toFile());
+        run("sunday", first);
+
+        assertAsks(second);
+    }
+
+    @Test
+    @KnownBug("query-sees-later-appends")
+    void aQueryOfARetryDoesNotCountALaterAppend() {
+        run("monday", CREATE, "INSERT INTO $t" + ROWS, "INSERT INTO $t VALUES (1, 7)");
+        SparkSession retry = session("monday");
+
+        run(retry, "INSERT INTO $t" + ROWS);
+
+        assertThat(retry.table(table).count()).isEqualTo(100);
+    }
+
+    @Test
+    @KnownBug("changed-retry-in-one-session")
+    void aRetryWithinItsSessionIsKnownAfterAViewWasRedefined() {
+        String view = "CREATE OR REPLACE TEMPORARY VIEW source AS" + ROWS;
+        String append = "INSERT INTO $t SELECT * FROM source";
+
+        Throwable unused = catchThrowable(() -> run("monday", CREATE, view, append, view + " WHERE b >= 0", append));
+
+        assertThat(total()).isEqualTo(100);
     }
 
     @Test

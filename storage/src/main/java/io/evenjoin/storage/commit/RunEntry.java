@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  * @param replaced the partition folders that it replaces, of which the whole target is ""
  * @param witness describes one file that the target had before the commit, or is empty if it had none. While that file
  *     is there, nothing has replaced the whole folder.
+ * @param isRefill whether it has written again what was dropped. It then need not be later than what its folders held before.
  * @param isDone whether its commit is known to have taken effect
  * @param isCleared whether a statement of its own run was about to delete all its files, as a TRUNCATE does
  */
@@ -21,10 +22,11 @@ record RunEntry(
         List<String> files,
         List<String> replaced,
         String witness,
+        boolean isRefill,
         boolean isDone,
         boolean isCleared) {
     RunEntry done() {
-        return new RunEntry(job, sequence, statement, files, replaced, witness, true, isCleared);
+        return new RunEntry(job, sequence, statement, files, replaced, witness, isRefill, true, isCleared);
     }
 
     boolean hasJobOf(RunEntry other) {
@@ -36,7 +38,7 @@ record RunEntry(
     }
 
     RunEntry cleared() {
-        return new RunEntry(job, sequence, statement, files, replaced, witness, isDone, true);
+        return new RunEntry(job, sequence, statement, files, replaced, witness, isRefill, isDone, true);
     }
 
     /** Whether it has removed all that was where its files went. */

@@ -181,7 +181,8 @@ public final class RunRecord {
     boolean hasAnotherRunReplaced(RunEntry entry, List<String> files) throws IOException {
         List<String> left = new ArrayList<>(files);
         for (RunEntry other : entry.isDone() && entry.isOverwrite() ? receipts.ofOtherRuns() : List.<RunEntry>of()) {
-            if (left.stream().anyMatch(other::replaces)
+            if (!other.isRefill()
+                    && left.stream().anyMatch(other::replaces)
                     && other.files().stream().anyMatch(entry::replaces)
                     && target.missingFiles(other).isEmpty()) {
                 left.removeIf(other::replaces);

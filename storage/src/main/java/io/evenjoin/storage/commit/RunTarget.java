@@ -171,7 +171,8 @@ record RunTarget(Configuration hadoop, Path root) {
 
     /** In place of a job, it has the name of the file that records it. */
     private static RunEntry old(String file, String id, String shape, List<String> files, List<String> replaced) {
-        return new RunEntry(file, 0, new StatementKey(id, id, shape, shape, ""), files, replaced, "", true, false);
+        return new RunEntry(
+                file, 0, new StatementKey(id, id, shape, shape, ""), files, replaced, "", false, true, false);
     }
 
     private String describe(String file) throws IOException {

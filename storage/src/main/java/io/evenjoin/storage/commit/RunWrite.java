@@ -399,7 +399,15 @@ public final class RunWrite {
         int sequence = seen.stream().mapToInt(RunEntry::sequence).max().orElse(0) + 1;
         List<String> names = files.stream().map(DataFile::name).toList();
         return new RunEntry(
-                job, sequence, key.withId(id()), names, effect.replaced().apply(files), witness, false, false);
+                job,
+                sequence,
+                key.withId(id()),
+                names,
+                effect.replaced().apply(files),
+                witness,
+                droppedRun().isPresent(),
+                false,
+                false);
     }
 
     private void withdraw() throws IOException {

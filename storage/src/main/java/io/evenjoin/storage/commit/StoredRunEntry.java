@@ -25,7 +25,8 @@ record StoredRunEntry(
         String inputs,
         List<String> files,
         List<String> replaced,
-        String witness) {
+        String witness,
+        boolean refill) {
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
@@ -41,7 +42,8 @@ record StoredRunEntry(
                 key.inputs(),
                 entry.files(),
                 entry.replaced(),
-                entry.witness()));
+                entry.witness(),
+                entry.isRefill()));
     }
 
     /** Empty if it is incomplete or damaged. */
@@ -56,7 +58,7 @@ record StoredRunEntry(
 
     RunEntry live(String job, boolean isDone, boolean isCleared) {
         StatementKey key = new StatementKey(id, identity, shape, outline, inputs);
-        return new RunEntry(job, sequence, key, files, replaced, witness, isDone, isCleared);
+        return new RunEntry(job, sequence, key, files, replaced, witness, refill, isDone, isCleared);
     }
 
     private boolean isWhole() {

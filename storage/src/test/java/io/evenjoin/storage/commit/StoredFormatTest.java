@@ -103,10 +103,10 @@ class StoredFormatTest {
     @Test
     void anEntryOfARun() throws IOException {
         StatementKey key = new StatementKey("n", "d", "s", "o", "i");
-        RunEntry entry = new RunEntry("job", 7, key, List.of("day=1/f"), List.of("day=1"), "8 old", true, false);
+        RunEntry entry = new RunEntry("job", 7, key, List.of("day=1/f"), List.of("day=1"), "8 old", true, true, false);
         String json = """
                 {"revision": %d, "sequence": 7, "id": "n", "identity": "d", "shape": "s", "outline": "o", "inputs": "i",
-                 "files": ["day=1/f"], "replaced": ["day=1"], "witness": "8 old"}
+                 "files": ["day=1/f"], "replaced": ["day=1"], "witness": "8 old", "refill": true}
                 """.formatted(Manifest.REVISION);
 
         assertThat(new String(StoredRunEntry.toJson(entry), UTF_8)).isEqualToIgnoringWhitespace(json);
