@@ -8,6 +8,6 @@
 
 **Fix.** The same statement completes the interrupted run if it gives exactly the rows that are still staged, and asks if it gives fewer.
 
-**Test.** `InterruptedAppendTest.anAppendOfWhatItsFolderLacksIsCompletedByItsRerun`.
+**Test.** `InterruptedAppendTest.anAppendOfWhatItsFolderLacksIsCompletedByItsRerun` and `InterruptedLineTest.anOlderRevisionsAppendOfWhatItsTableLacksIsCompleted`.
 
 **Cost.** None.

@@ -112,6 +112,22 @@ class InterruptedLineTest {
     }
 
     @Test
+    void anOlderRevisionsAppendOfWhatItsTableLacksIsCompleted() throws Exception {
+        String lines = TABLES + APPEND.replace(";", " ANTI JOIN t USING (v);");
+        String checkpoint = "--checkpoint=file:DIR/next";
+        PathUtils.cleanDirectory(night.work().path("t"));
+        Path obstacle = Files.createFile(night.work().path("t/day=2"));
+        assertThat(all(night.runWithoutCheckpoint(lines, checkpoint), "error")).isEqualTo("COMMIT_UNKNOWN");
+        Files.delete(obstacle);
+        Path manifest = staged("_manifest.json");
+        Files.writeString(manifest, Files.readString(manifest).replaceFirst("(\"revision\" : )\\d+", "$12"));
+
+        night.runWithoutCheckpoint(lines, checkpoint).succeeded();
+
+        assertThat(night.rows(SUMS)).isEqualTo("100 4950");
+    }
+
+    @Test
     void aRunIdIsNotIgnored() throws Exception {
         night.run(TABLES + APPEND, "--conf=spark.evenjoin.runId=monday").failed(2, "BAD_OPTION", "--checkpoint");
     }

@@ -407,6 +407,40 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, true"})
+    void aMissingDayIsNotSkippedIfItsScratchTableIsDroppedOrAlreadyHasIt(boolean isDropped, boolean wasStaged) {
+        String create = CREATE.replace("$t", "$t_scratch");
+        String clear = isDropped ? "DROP TABLE IF EXISTS $t_scratch" : create;
+        String stage = "INSERT OVERWRITE $t_scratch SELECT id, %d FROM range(100)";
+        String load = "INSERT INTO $t SELECT * FROM $t_scratch";
+        run("monday", CREATE, create, stage.formatted(1), load, clear, create, wasStaged ? stage.formatted(2) : create);
+
+        assertThatThrownBy(() -> run("monday", clear, create, stage.formatted(2), load))
+                .hasMessageContaining("filled its input");
+    }
+
+    @Test
+    void aStreamIsNoRetryOfTheSessionThatHasStartedIt() throws Exception {
+        String refresh = "INSERT OVERWRITE $t SELECT 0, sum(v) FROM parquet.`$f/in`";
+        SparkSession spark = session("monday");
+        session("").sql(ROWS).write().parquet(folder + "/in");
+        run(spark, CREATE, refresh);
+        session("").sql(ROWS).write().mode("append").parquet(folder + "/in");
+
+        spark.readStream()
+                .schema("k LONG, v LONG")
+                .parquet(folder + "/in")
+                .writeStream()
+                .option("checkpointLocation", folder + "/checkpoint")
+                .trigger(Trigger.AvailableNow())
+                .foreachBatch((VoidFunction2<Dataset<Row>, Long>) (rows, batch) -> run(rows.sparkSession(), refresh))
+                .start()
+                .awaitTermination();
+
+        assertThat(total()).isEqualTo(200);
+    }
+
     @Test
     void aRenamedTableKeepsItsRuns() {
         run("monday", CREATE.replace("$t", "$t_old"), "INSERT INTO $t_old" + ROWS);
