@@ -12,9 +12,11 @@ import org.apache.spark.sql.execution.{LogicalRDD, SQLExecution}
 private[spark] final class MicroBatch(val name: String, val query: LogicalPlan)
 
 private[spark] object MicroBatch {
+  def runningStream(spark: SparkSession): Option[String] = Option(spark.sparkContext.getLocalProperty("sql.streaming.queryId"))
+
   def unapply(rows: LogicalRDD): Option[MicroBatch] = for {
     context <- SparkSession.getActiveSession.map(_.sparkContext)
-    stream <- Option(context.getLocalProperty("sql.streaming.queryId"))
+    stream <- SparkSession.getActiveSession.flatMap(runningStream)
     batch <- Option(context.getLocalProperty("streaming.sql.batchId"))
     root <- Option(context.getLocalProperty(SQLExecution.EXECUTION_ROOT_ID_KEY))
     execution <- Option(SQLExecution.getQueryExecution(root.toLong))

@@ -3,6 +3,7 @@ package io.evenjoin.spark.statement
 import java.util.{UUID, WeakHashMap}
 
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
 import org.apache.commons.codec.digest.DigestUtils
 import org.apache.hadoop.fs.Path
@@ -80,17 +81,21 @@ private[spark] object RunStatement {
 
   /** Each session is one try. An application would not do, since a server runs a job and its retry in the same one. */
   def attemptOf(spark: SparkSession, runId: String, target: Path, record: RunRecord): RunAttempt = synchronized {
-    val session = Sessions.computeIfAbsent(spark, _ => new OfSession)
+    val session = Sessions.computeIfAbsent(ownerOf(spark), _ => new OfSession)
     session.attempts.getOrElseUpdate(record.toString, Attempt(runId, target, session.first.onAnotherTarget)).state
   }
 
   /** The folders that the session has written under this id, and of which the test holds. */
   def targets(spark: SparkSession, runId: String)(test: RunAttempt => Boolean): Seq[Path] = synchronized {
-    Option(Sessions.get(spark)).toList.flatMap(_.attempts.values).filter(known => known.runId == runId && test(known.state)).map(_.target)
+    Option(Sessions.get(ownerOf(spark))).toList.flatMap(_.attempts.values).filter(known => known.runId == runId && test(known.state)).map(_.target)
   }
 
   /** None until the session has used a run id. */
-  def lineageOf(spark: SparkSession): Option[RunLineage] = synchronized(Option(Sessions.get(spark)).map(_.lineage))
+  def lineageOf(spark: SparkSession): Option[RunLineage] = synchronized(Option(Sessions.get(ownerOf(spark))).map(_.lineage))
+
+  /** A stream runs in a copy of the session that has started it, and belongs to that one's try. */
+  private def ownerOf(spark: SparkSession): SparkSession =
+    MicroBatch.runningStream(spark).flatMap(id => Sessions.keySet.asScala.find(_.streams.get(id) != null)).getOrElse(spark)
 
   def note(spark: SparkSession, step: RunLineage.Step): Unit = lineageOf(spark).foreach(_.add(step))
 }

@@ -110,6 +110,8 @@ record RunDecision(
                             + record.placesOf(entry) + ".");
         }
         claim(entry);
+        attempt.noteWrite(
+                entry.isOverwrite() && unclaimedIn(entry.folders()).stream().anyMatch(other -> other.liesUnder(entry)));
         attempt.noteSkip(later, gone.size() < missing.size(), entry.isOverwrite() && !gone.isEmpty());
     }
 

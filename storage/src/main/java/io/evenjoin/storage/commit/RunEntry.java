@@ -52,6 +52,11 @@ record RunEntry(
         return isOverwrite() ? replaced : written.distinct().toList();
     }
 
+    /** Whether it came before the other, in one of the same folders. */
+    boolean liesUnder(RunEntry other) {
+        return sequence < other.sequence && touches(other.folders());
+    }
+
     boolean touches(List<String> others) {
         return folders().stream().anyMatch(own -> overlaps(own, others));
     }

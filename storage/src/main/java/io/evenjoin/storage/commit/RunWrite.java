@@ -173,7 +173,8 @@ public final class RunWrite {
                 .orElse(own);
         markDone(written);
         boolean isNew = resumed.isEmpty() && droppedRun().isEmpty();
-        attempt.noteWrite(isNew && !seen.stream().allMatch(attempt::hasClaimed));
+        attempt.noteWrite(known().filter(other -> !attempt.hasClaimed(other))
+                .anyMatch(other -> isNew || (!superseded.contains(other) && other.liesUnder(written))));
         decision().claim(written);
         begun = begun.filter(entry -> !entry.equals(written));
         superseded.remove(written);
@@ -370,6 +371,10 @@ public final class RunWrite {
         }
     }
 
+    private Stream<RunEntry> known() {
+        return Stream.concat(seen.stream(), dropped.stream());
+    }
+
     /** The entries that have come or changed since the last decision. */
     private List<RunEntry> unseen() throws IOException {
         return record.entries().stream()
@@ -396,7 +401,11 @@ public final class RunWrite {
     }
 
     private RunEntry entryFor(String job, List<DataFile> files, String witness) {
-        int sequence = seen.stream().mapToInt(RunEntry::sequence).max().orElse(0) + 1;
+        // A refill keeps its place among the writes that this try has yet to reach.
+        Stream<RunEntry> before = refills() ? known().filter(attempt::hasClaimed) : known();
+        int sequence = Math.max(
+                before.mapToInt(RunEntry::sequence).max().orElse(0) + 1,
+                droppedRun().map(RunEntry::sequence).orElse(0));
         List<String> names = files.stream().map(DataFile::name).toList();
         return new RunEntry(
                 job,
