@@ -15,6 +15,12 @@ Digits with signs of their own would save carries, but would depend on the order
 
 **Test.** In `ComparedSumsTest`: `noGroupIsLostBesideAFunctionThatPicksRows` and the two after it.
 
-**Cost.** Spark generates no code for such an aggregate, and its wider state spills sooner.
+**Cost.** Spark generates no code for such an aggregate, and its wider state spills sooner. These are CPU seconds of one year's value against another's, over 3 million rows. The two modes took turns in one JVM, on three cores of a busy machine.
+
+| | evenjoin off | exact |
+| --- | --- | --- |
+| `sum`, 2,000 keys | 3.8, 2.5, 2.5 | 4.9, 3.0, 3.1 |
+| `stddev`, 2,000 keys | 5.4, 2.0, 2.2 | 3.8, 3.3, 3.3 |
+| `sum`, 200,000 keys | 6.4, 4.8, 4.3 | 7.5, 8.0, 6.9 |
 
 **Found by** an independent test of the narrowed exact sums.
