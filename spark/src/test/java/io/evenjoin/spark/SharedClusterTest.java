@@ -17,6 +17,8 @@ import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
@@ -94,6 +96,11 @@ class SharedClusterTest {
     @BeforeEach
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
+        // The tasks of a cancelled job would hold executors, and those count in the load.
+        while (!ExecutorState.runningTasks(spark.sparkContext(), LiveWorkers.find(spark.sparkContext()))
+                .isEmpty()) {
+            Thread.sleep(50);
+        }
         List.of(
                         Setting.PLACEMENT_WAIT_SECONDS,
                         Setting.ACCEPT_UNEVEN_LOAD,

@@ -53,6 +53,7 @@ public record LocalNodes(ClusterFolder folder) {
     private void launchThoseThatAreDown(Map<LocalNode, Process> started, WorkerSize size) throws IOException {
         for (LocalNode node : folder.localNodes()) {
             if (!started.containsKey(node) && !node.folder().isClaimed()) {
+                orphans().forEach(ProcessHandle::destroyForcibly);
                 started.put(node, launch(node, size));
             }
         }

@@ -21,7 +21,7 @@ class UnclosedFilesTest {
             FSDataOutputStream unclosed = cluster.getFileSystem().create(new Path("/job/record"));
             unclosed.write(7);
             unclosed.hsync();
-            cluster.restartDataNode(0, /* keepPort= */ true);
+            cluster.restartDataNode(0);
             cluster.waitActive();
             cluster.triggerBlockReports();
 
