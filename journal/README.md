@@ -484,6 +484,10 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Which sums become exact](narrow-exact-sums.md)
 - [When text may be numbers or times](inferred-text.md)
 - [Tasks that hang](hung-tasks.md)
+- [One result for all uses of an operator](computed-once.md)
+- [One watch over all stages of a query](query-watch.md)
+- [Two reruns that have no fix](reruns-without-a-fix.md)
+- [Deciding whether a statement has happened](run-decision.md)
 - [Tests that failed now and then](unsteady-tests.md)
 - [What the first fixes of 0.4 cost](runs/cost-of-0.4.md)
 
@@ -497,6 +501,9 @@ One entry for each bug:
 - [A6: a compared regression gave NaN where Spark gives null](bug-03-a06-covariance-not-finite.md)
 - [A7: a stream could not go on once the jar was added or taken away](bug-03-a07-stream-cannot-resume.md)
 - [A8: a restated filter lost its test for null](bug-03-a08-null-guard.md)
+- [Spark 3.5 could not read a result with pages that were copied from DuckDB](bug-03-a09-padded-runs.md)
+- [After a rename, a snapshot's partition gave another partition's rows](bug-03-a10-renamed-partition-column.md)
+- [A folder that had been added to an Iceberg table was read with its deleted rows](bug-03-a11-added-folder.md)
 - [A12: a copy-on-write statement brought back a deleted row](bug-03-a12-update-restores-deleted-rows.md)
 - [A13: a filter on Iceberg's table `files` failed](bug-03-a13-iceberg-metadata-query.md)
 - [A14: the check of cached blocks failed under strict Kryo](bug-03-a14-strict-kryo.md)
@@ -507,6 +514,7 @@ One entry for each bug:
 - [A job that went through a scratch folder was applied twice](bug-03-c05-scratch-folder-applies-twice.md)
 - [C6: `saveAsTable` ran again in a retry](bug-03-c06-save-as-table-ignores-the-run-id.md)
 - [C7 (K1 and K2): an overwrite that Spark wrote ran again in a retry](bug-03-c07-overwrites-without-a-record.md)
+- [A retry was skipped although its imported Python function had changed](bug-03-c08-imported-python-function.md)
 - [The rerun of an interrupted write was not recognised after a new column](bug-03-c09-rerun-after-new-column.md)
 - [A rerun doubled rows after a crash and a compaction](bug-03-c10-compaction-after-crash.md)
 - [A resumed job mixed old and new partition values](bug-03-c11-resume-mixes-partition-values.md)
@@ -522,6 +530,8 @@ One entry for each bug:
 - [D3: `saveAsTable` showed some of its partitions](bug-03-d03-save-as-table-some-partitions.md)
 - [D4: `saveAsTable` left the old columns over the new rows](bug-03-d04-old-columns-over-new-rows.md)
 - [D5: a small join, or one written as CSV, lost the old result](bug-03-d05-fallback-loses-the-old-result.md)
+- [D6, C6, K3 and K13: before Spark 4.1, `saveAsTable` dropped the old table first](bug-03-d06-save-as-table-before-spark-41.md)
+- [Under a run id, an append created its folder in steps](bug-03-d07-append-creates-its-folder-in-steps.md)
 - [D9: in `foreachBatch`, a refusal followed the drop of the table](bug-03-d09-refusal-after-the-drop.md)
 - [`schema` swapped the default names of a CSV without a header](bug-03-f-default-names-swapped.md)
 - [A CSV with only its header could not be joined on a number](bug-03-f-key-without-values.md)
@@ -543,23 +553,49 @@ One entry for each bug:
 - [A folder's name replaced the values of its files' column](bug-03-f15-folder-replaced-column.md)
 - [A line of only `""` added a row, or lost one](bug-03-f16-quoted-empty-lines.md)
 - [One hung disk stopped a join without end](bug-03-h01-one-hung-disk.md)
+- [H1, the rest: a hung disk stopped a stage that Spark runs by itself](bug-03-h01-sparks-own-stages.md)
 - [A join waited for a task and its copy that both hung](bug-03-h02-task-and-copy-hang.md)
 - [One paused worker of five broke the load bound](bug-03-h03-paused-worker-breaks-the-bound.md)
 - [A streamed join declined its tasks until two frozen workers woke](bug-03-h04-silent-workers-stall-a-streamed-join.md)
+- [H6: the event log seemed to show a load that the report hid](bug-03-h06-filter-and-the-event-log.md)
+- [K1, C5 and C7: a retry repeats what Spark or a table format has committed](bug-03-k01-retry-repeats-commands.md)
 - [A retry doubled an append after another application had compacted the folder](bug-03-k04-retry-after-compaction.md)
 - [K5: a changed byte in a cached block is committed (open)](bug-03-k05-changed-cache-block.md)
 - [An overwrite with a hidden read of its folder was applied twice](bug-03-k06-hidden-own-input.md)
+- [With a site's own `io-impl`, Iceberg's metadata was forced only after the commit](bug-03-k07b-own-file-io.md)
+- [K10 and K19a: two uses of one `first` disagreed](bug-03-k10-two-uses-disagree.md)
 - [K16: beside another extension, a truncated cached block went unnoticed](bug-03-k16-caches-of-other-extensions.md)
 - [K17: a site's setting brought back Spark's wrong text](bug-03-k17-vectored-reads.md)
+- [`verify` shares some of the job's reading](bug-03-k19b-verify-shares-the-reading.md)
+- [K32: the values of hot keys reached the event log and the manifest](bug-03-k32-hot-keys-values.md)
+- [K51 and K48: fetches from a silent executor waited for Spark's time-outs](bug-03-k51-silent-executor-in-other-stages.md)
+- [Two overwrites on an object store fenced each other](bug-03-k54-two-overwrites-both-fail.md)
+- [K56: the error came minutes late without workers or a name node](bug-03-k56-late-errors.md)
+- [K75 and H7: the report left out executors that other jobs held](bug-03-k75-report-left-out-held-executors.md)
+- [K91 to K98: checks that were weaker than they seemed](bug-03-k94-weak-checks-of-the-harness.md)
+- [A batch's statements read malformed records as nulls, and lost rows of ORC](bug-03-new-batch-reads-nulls.md)
+- [Data nodes that take no blocks stalled a commit](bug-03-new-data-nodes-take-no-blocks.md)
 - [One failed listing after an append doubled its rows](bug-03-new-failure-after-commit.md)
 - [A lease outlived its job if the name node was away](bug-03-new-lease-that-was-never-closed.md)
 - [HDFS stopped when a lost coordinator's host name went with it](bug-03-new-lost-host-name.md)
 - [A briefly full disk lifted the guard of an old coordinator](bug-03-new-old-disk-leaves-safe-mode.md)
+- [An ORC time in the last second before 1970 comes back a second late](bug-03-new-orc-last-second.md)
+- [The command line refused to order UUIDs, names with digits and JSON's ISO dates](bug-03-new-ordinary-text-refused.md)
+- [The retry of `join --out-table` ignored delete files, and refilled an emptied table](bug-03-new-retry-after-iceberg-delete.md)
 - [A file that could not be looked at was left out of an input](bug-03-new-skipped-files.md)
 - [On an object store, readers and reruns missed an unfinished overwrite](bug-03-new-store-overwrite-record.md)
+- [Disks that can be written but not read stalled a join](bug-03-new-unreadable-disks.md)
+- [`cluster up` did not start a node that it had just stopped](bug-03-new-up-skips-a-dying-node.md)
+- [A zone's abbreviation shifted declared timestamps](bug-03-new-zone-abbreviations.md)
 - [O1: the status counted the copies on a disk that was gone](bug-03-o01-copies-on-a-replaced-disk.md)
+- [O2: the only coordinator's old disk undid a commit unnoticed](bug-03-o02-old-disk-lacks-a-rename.md)
 - [O3: a lease took another process for its holder](bug-03-o03-lease-of-another-process.md)
+- [O4: a cipher's key in the manifest, and a storage secret in the event log](bug-03-o04-secrets-in-manifests-and-logs.md)
+- [O5: `get` and `put` copied staging folders, and could mix two versions](bug-03-o05-copies-of-one-state.md)
+- [False statistics dropped rows in a query that is not written](bug-03-statistics-in-sparks-scan.md)
+- [A sum beside `max_by` no longer equalled itself](bug-03-sum-beside-max-by.md)
 - [The group with the greatest total was lost over a hot key](bug-03-sum-split-in-subquery.md)
+- [Two reads of one folder got the rows of one](bug-03-two-listings-share-a-shuffle.md)
 - [U1: two splits of a packed result overlapped](bug-03-u01-packed-splits.md)
 - [U2: an overwrite from its own result deleted it](bug-03-u02-overwrite-from-own-result.md)
 - [U3: an insert into a table `USING evenjoin` hid all its rows](bug-03-u03-insert-into-result.md)
@@ -567,6 +603,41 @@ One entry for each bug:
 - [U5: a filtered count expanded a packed result](bug-03-u05-filtered-count.md)
 - [U6: `evenjoin.explain` described a rewritten join](bug-03-u06-explain-of-rewritten-join.md)
 - [V1: `verify` approved changed text](bug-03-v01-hash-of-text.md)
+- [`verify` took values from folders above the table](bug-03-v02-folders-above-the-table.md)
+- [`verify` converted all files by the first one's schema](bug-03-v03-first-file-decides.md)
+- [`verify` failed on a column of the null type, and on other rare inputs](bug-03-v04-null-type.md)
+- [`verify` ignored Spark's legacy calendar](bug-03-v05-legacy-calendar.md)
+- [`join` filled in a column's default from another file's footer](bug-03-v06-column-default.md)
+- [An append buried the table that an overwrite had set aside, or denied its own part](bug-04-append-beside-an-overwrite.md)
+- [An append without a join read half of an interrupted commit](bug-04-append-copies-half-a-commit.md)
+- [The rerun of an append of what its table lacks did not finish it](bug-04-append-of-what-is-lacking.md)
+- [A restored backup got the newer result deleted](bug-04-backup-passes-for-a-newer-result.md)
+- [A batch's statements ignored the run id](bug-04-batch-ignores-the-run-id.md)
+- [A checkpoint that had lost its empty folders ran its appends again](bug-04-checkpoint-without-empty-folders.md)
+- [The choice `complete` took another partition's write](bug-04-complete-takes-the-wrong-write.md)
+- [On an object store, two writes created one folder, and a part passed for a result](bug-04-create-on-an-object-store.md)
+- [The copies on a dead disk went on counting](bug-04-dead-disk-counts.md)
+- [A dead overwrite hid a later append from the catalog](bug-04-dropped-partition-hides-an-append.md)
+- [A first try was refused for repeating an overwrite](bug-04-first-try-refused.md)
+- [On an object store, an overwrite with a hidden read of its folder was applied twice](bug-04-hidden-own-input-on-a-store.md)
+- [A failed look passed for an empty folder](bug-04-io-errors-taken-for-absence.md)
+- [An append that differed only in a long seed was skipped](bug-04-long-seed-is-skipped.md)
+- [A crash left the manifest among files of JSON or CSV](bug-04-manifest-among-text-files.md)
+- [A missing day's write was skipped as a finished day's](bug-04-missing-day-through-a-dropped-table.md)
+- [A retry wrote again after its table was moved](bug-04-moved-table.md)
+- [A write through a partition's path committed half of an interrupted append](bug-04-part-read-through-another-path.md)
+- [The retry of a refused job skipped the refused statement](bug-04-refused-repeat-is-skipped.md)
+- [The retry of a write in Spark's default mode failed](bug-04-retry-in-default-mode.md)
+- [A retry's query got the rows of a later step](bug-04-retry-reads-later-scratch-rows.md)
+- [Sound retries were refused](bug-04-sound-retries-refused.md)
+- [A stream that overwrites its own partitions could not restart](bug-04-stream-cannot-restart.md)
+- [A stream's write was skipped as a retry](bug-04-stream-counts-as-a-retry.md)
+- [A power cut in the write of a record blocked every retry](bug-04-unclosed-record.md)
+- [An overwrite of partitions deleted what was committed to a partition's path](bug-04-write-to-a-partitions-path-is-lost.md)
+- [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
+- [A late drop of an emptied partition hid a committed append](bug-new-late-drop-of-a-partition.md)
+- [A small write lost its commit, or its second attempt, once it was planned again](bug-new-replanned-insert.md)
+- [The retry of a `saveAsTable` that died after its commit did not define the table](bug-new-retry-of-save-as-table-after-its-commit.md)
 
 ## The runs
 
