@@ -17,8 +17,6 @@ import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.Expressions;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.shim.ExecutorState;
-import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
@@ -36,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.SparkEnv;
@@ -97,8 +96,8 @@ class SharedClusterTest {
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
         // The tasks of a cancelled job would hold executors, and those count in the load.
-        while (!ExecutorState.runningTasks(spark.sparkContext(), LiveWorkers.find(spark.sparkContext()))
-                .isEmpty()) {
+        while (Stream.of(spark.sparkContext().statusTracker().getExecutorInfos())
+                .anyMatch(executor -> executor.numRunningTasks() > 0)) {
             Thread.sleep(50);
         }
         List.of(
