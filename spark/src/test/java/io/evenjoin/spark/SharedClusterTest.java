@@ -93,6 +93,7 @@ class SharedClusterTest {
     }
 
     @BeforeEach
+    @Timeout(240)
     void reset() throws InterruptedException {
         cluster.awaitExecutors(WORKERS);
         // The tasks of a cancelled job would hold executors, and those count in the load.

@@ -458,7 +458,7 @@ class StagePlacementTest {
 
     private int runAllItMay(String executor) {
         int tasks = 0;
-        while (run(executor)) {
+        while (admitted.size() < tasksInAll && run(executor)) {
             tasks++;
         }
         return tasks;

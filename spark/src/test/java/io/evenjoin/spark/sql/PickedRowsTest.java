@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,7 +105,7 @@ class PickedRowsTest {
     void theUsesAgreeWhereSparksOwnDiffer() {
         spark.sql("SELECT k g, first(a) d, max(text) e FROM (SELECT /*+ REPARTITION(3) */ * FROM l) GROUP BY k")
                 .createOrReplaceTempView("picked");
-        assertOnlySparksOwnDisagree();
+        assertOnlySparksOwnDisagree("k");
     }
 
     /** Only the use with a set spills, since its aggregate sorts its rows once it has 128 groups. */
@@ -111,7 +113,7 @@ class PickedRowsTest {
     void alsoIfSparkSpillsOnlyOne() {
         spark.sql("SELECT a % 300 g, first(a) d, size(collect_set(text)) e FROM l GROUP BY 1")
                 .createOrReplaceTempView("picked");
-        assertOnlySparksOwnDisagree();
+        assertOnlySparksOwnDisagree("a % 300");
     }
 
     private long disagreements() {
@@ -120,11 +122,21 @@ class PickedRowsTest {
                 .count();
     }
 
-    private void assertOnlySparksOwnDisagree() {
+    private void assertOnlySparksOwnDisagree(String group) {
         assertThat(explain(spark, BOTH_USES)).contains("EvenJoin FULL");
         assertThat(disagreements()).isZero();
+        String rows = BOTH_USES.replace("x.e", "x.e, x.g");
+        List<Row> ours = spark.sql(rows).collectAsList();
         spark.conf().set(Setting.MODE.key(), "never");
 
         assertThat(disagreements()).as("between Spark's own uses").isPositive();
+        assertThat(columns(ours, 3, 2))
+                .containsExactlyInAnyOrderElementsOf(columns(spark.sql(rows).collectAsList(), 3, 2));
+        assertThat(columns(ours, 3, 0))
+                .isSubsetOf(columns(spark.sql("SELECT " + group + ", a FROM l").collectAsList(), 0, 1));
+    }
+
+    private static List<String> columns(List<Row> rows, int first, int second) {
+        return rows.stream().map(row -> row.get(first) + " " + row.get(second)).toList();
     }
 }

@@ -59,6 +59,12 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Test
+    @KnownBug("run-decision")
+    void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
+        RandomRuns.check(-3, 2, this::newFixture, false);
+    }
+
+    @Test
     void refusesAFileSystemWithNoAtomicRename() {
         assertFails(ErrorCode.NO_ATOMIC_RENAME, "s3a://bucket/out", () -> FolderOutput.of(HADOOP, "s3a://bucket/out"));
     }

@@ -10,6 +10,7 @@ import static io.evenjoin.storage.commit.PartitionContract.visible;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.storage.table.AtomicCopy;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -153,6 +154,21 @@ class NestedWritersTest {
         assertThat(catchThrowable(
                         () -> MissingFiles.restoreIfAny(HADOOP, fixture.files().makeQualified(fixture.out()))))
                 .hasMessageContaining("lacks the files in");
+    }
+
+    @Test
+    @KnownBug("bug-04-write-to-a-partitions-path-is-lost")
+    void anOverwriteThatMeetsALateFileLeavesNoPartOfItself() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+
+        Throwable failure =
+                catchThrowable(() -> commit(inPlace(fixture, FaultInjector.none(), REPLACING), OVERWRITE, NEW, step -> {
+                    if (step == CommitStep.CHECKED) {
+                        Failable.run(() -> fixture.put("out/day=2/late", "late"));
+                    }
+                }));
+
+        assertThat(visible(fixture, "out")).containsAll(failure == null ? NEW : OLD);
     }
 
     private static void dieAfterSettingAside(CommitFixture fixture) {

@@ -49,9 +49,11 @@ final class RandomRuns {
 
     private final CommitFixture fixture;
     private final boolean isBucket;
+    private final boolean firstWriteMayAsk;
     private FaultInjector injector = FaultInjector.none();
 
-    private RandomRuns(CommitFixture fixture) {
+    private RandomRuns(CommitFixture fixture, boolean firstWriteMayAsk) {
+        this.firstWriteMayAsk = firstWriteMayAsk;
         this.fixture = fixture;
         this.isBucket = "bucket".equals(fixture.root().toUri().getScheme());
     }
@@ -61,6 +63,12 @@ final class RandomRuns {
      * @param stride how many calls lie between two kills, on average
      */
     static void check(long seed, int stride, Supplier<CommitFixture> fixtures) throws IOException {
+        check(seed, stride, fixtures, true);
+    }
+
+    /** @param firstWriteMayAsk whether it tolerates a known bug: the retry of a folder's first write asks after another load */
+    static void check(long seed, int stride, Supplier<CommitFixture> fixtures, boolean firstWriteMayAsk)
+            throws IOException {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<Write> program = IntStream.range(0, 3)
                 .mapToObj(number -> {
@@ -78,7 +86,8 @@ final class RandomRuns {
         for (int call = 0; wasKilled; call += 1 + random.nextInt(2 * stride - 1)) {
             Meanwhile meanwhile = Meanwhile.values()[random.nextInt(Meanwhile.values().length)];
             String trial = "seed %d: %s, killed at call %d, then %s".formatted(seed, program, call, meanwhile);
-            wasKilled = new RandomRuns(fixtures.get()).killAndRetry(seed >= 0, program, call, meanwhile, trial);
+            wasKilled = new RandomRuns(fixtures.get(), firstWriteMayAsk)
+                    .killAndRetry(seed >= 0, program, call, meanwhile, trial);
         }
     }
 
@@ -99,7 +108,7 @@ final class RandomRuns {
         // In a bucket, one into a partition that an append has yet to reach looks like a compaction.
         // So does one after a first write, since no older file shows that the folder was not rewritten.
         boolean mayAsk = meanwhile == Meanwhile.COMPACTION
-                || (meanwhile == Meanwhile.ANOTHER_LOAD && !exists && finished == 0)
+                || (firstWriteMayAsk && meanwhile == Meanwhile.ANOTHER_LOAD && !exists && finished == 0)
                 || meanwhile == Meanwhile.NEW_PLANS
                 || (meanwhile == Meanwhile.ANOTHER_LOAD
                         && finished < program.size()
