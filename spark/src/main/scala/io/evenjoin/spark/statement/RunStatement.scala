@@ -95,7 +95,9 @@ private[spark] object RunStatement {
 
   /** A stream runs in a copy of the session that has started it, and belongs to that one's try. */
   private def ownerOf(spark: SparkSession): SparkSession =
-    MicroBatch.runningStream(spark).flatMap(id => Sessions.keySet.asScala.find(_.streams.get(id) != null)).getOrElse(spark)
+    MicroBatch.runningStream(spark)
+      .flatMap(id => Sessions.keySet.asScala.find(other => (other.sparkContext eq spark.sparkContext) && other.streams.get(id) != null))
+      .getOrElse(spark)
 
   def note(spark: SparkSession, step: RunLineage.Step): Unit = lineageOf(spark).foreach(_.add(step))
 }
