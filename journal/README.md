@@ -490,6 +490,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Deciding whether a statement has happened](run-decision.md)
 - [Tests that failed now and then](unsteady-tests.md)
 - [What the first fixes of 0.4 cost](runs/cost-of-0.4.md)
+- [What the second fixes of 0.4 cost](runs/cost-of-0.4-second.md)
 
 One entry for each bug:
 
@@ -632,6 +633,7 @@ One entry for each bug:
 - [Sound retries were refused](bug-04-sound-retries-refused.md)
 - [A stream that overwrites its own partitions could not restart](bug-04-stream-cannot-restart.md)
 - [A stream's write was skipped as a retry](bug-04-stream-counts-as-a-retry.md)
+- [A stream failed after Spark had been stopped and started again](bug-04-stream-after-a-stopped-spark.md)
 - [A power cut in the write of a record blocked every retry](bug-04-unclosed-record.md)
 - [An overwrite of partitions deleted what was committed to a partition's path](bug-04-write-to-a-partitions-path-is-lost.md)
 - [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
