@@ -38,7 +38,7 @@ with warnings.catch_warnings():
 value = heaviest["value"].strip("'")
 assert value not in evenjoin.report("from-spark").html
 spark.conf.set("spark.evenjoin.shownKeys", 5)
-joined.write.parquet("with-keys")
+joined.write.mode("overwrite").parquet("with-keys")
 assert value in evenjoin.report("with-keys")._repr_html_()
 assert value not in evenjoin.report("with-keys", redact=True).html
 print(f"The wheel works on Spark {spark.version}:\n{explanation}")
