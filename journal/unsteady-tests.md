@@ -20,3 +20,8 @@ We tried it with three tests, of which one failed, one halted its JVM and one sl
 | Surefire's time limit for a fork | Not used. A fork runs many classes, so the limit would be most of the run, and it would miss the checks that are not Maven's. |
 | JUnit's default time limit for each test | Not used. It only interrupts, and misses a hang between tests. A limit that is safe for the longest test on a starved machine would come hardly sooner than the deadline. |
 | **One deadline for all commands** | Chosen. It fails no run that could have passed in time. Tests that have a limit of their own now print all threads when they reach it. |
+
+## A result that just fits, where tasks claim their units
+
+`ClaimedBoundedJoinTest` wrote a result, and then the same into a disk of exactly that size. It failed in CI on two lines of Spark, because the second result was larger: the size depends on which units share a file.
+The test was wrong, since that disk really was full. It now checks only the refusal. The exact fit is still tested with `claimUnits=false`.

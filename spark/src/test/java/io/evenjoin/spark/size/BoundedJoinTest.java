@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundedJoinTest {
-    private static final String JOIN = """
+    static final String JOIN = """
             SELECT l.k, l.v, r.v w FROM (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) l
             JOIN (SELECT if(id %% 2 = 0, -1, id) k, %1$s v FROM range(0, %2$d, 1, 5)) r ON l.k = r.k""";
 
@@ -121,7 +121,7 @@ class BoundedJoinTest {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
         long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE));
         write(sql, ResultLimit.ofFreeSpace(bytes), bytes, bytes);
-        long free = tooLittleFor(bytes);
+        long free = bytes / 2;
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(free), free, free))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
     }
@@ -144,15 +144,11 @@ class BoundedJoinTest {
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.DISK_FULL));
     }
 
-    long tooLittleFor(long bytes) {
-        return bytes / 2;
-    }
-
     private long write(String sql, ResultLimit limit) {
         return write(sql, limit, limit.maxBytes(), Long.MAX_VALUE);
     }
 
-    private long write(String sql, ResultLimit limit, long freeBytes, long fullAfterBytes) {
+    long write(String sql, ResultLimit limit, long freeBytes, long fullAfterBytes) {
         return write(sql, limit, wanted -> freeBytes, fullAfterBytes);
     }
 

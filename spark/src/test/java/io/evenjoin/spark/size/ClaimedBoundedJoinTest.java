@@ -1,9 +1,13 @@
 package io.evenjoin.spark.size;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenjoin.core.size.ResultLimit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
-/** The same cases where tasks claim their units, as by default. On one core, the same units share a file each time. */
+/** The same cases where tasks claim their units, as by default. */
 @Tag("exhaustive")
 class ClaimedBoundedJoinTest extends BoundedJoinTest {
     @BeforeAll
@@ -11,9 +15,13 @@ class ClaimedBoundedJoinTest extends BoundedJoinTest {
         start("local[1]", /* claims= */ true);
     }
 
-    /** One core writes a smaller result, and half of that would be refused in advance. */
+    /** Timing decides which units share a file, so no run gives the next one's size. It is several times this disk's. */
+    @Test
     @Override
-    long tooLittleFor(long bytes) {
-        return bytes * 9 / 10;
+    void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+
+        assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), 10_000, 10_000))
+                .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
     }
 }
