@@ -41,7 +41,8 @@ class RestartedSparkTest {
                     .awaitTermination();
 
             assertThat(spark.read().parquet(folder + "/out").count()).isEqualTo(5);
+        } finally {
+            Reference.reachabilityFence(stopped);
         }
-        Reference.reachabilityFence(stopped);
     }
 }
