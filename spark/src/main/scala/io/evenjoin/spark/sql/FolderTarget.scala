@@ -48,6 +48,7 @@ final class FolderTarget private (
     command: ParquetCommand,
     override val fileOptions: FileOptions,
     ofBatch: Option[FolderTarget.Once],
+    hasOurWriter: Boolean = true,
     showsManifest: Boolean = true)
     extends WriteTarget {
   import FolderEffect._
@@ -72,7 +73,7 @@ final class FolderTarget private (
     val record = new RunRecord(hadoop, root, id)
     val does = new RunWrite.Effect(
       write.mode == SaveMode.Append, replaced(_).asJava, () => mayReadItsFolder, own.rows, own.unknownPart.toJava, spark.withActive(choiceOnRerun),
-      command.staticFolder, inputsUnder(id))
+      command.staticFolder, hasOurWriter, inputsUnder(id))
     new RunWrite(record, RunStatement.attemptOf(spark, id, root, record), own.key, does)
   }
 
@@ -371,7 +372,7 @@ object FolderTarget extends SQLConfHelper {
 
   /** The target of a write whose files Spark's writer makes, so that only the commit is ours. Only a batch's Parquet shows its manifest. */
   def ofAnyFormat(write: InsertIntoHadoopFsRelationCommand, once: Option[Once]): FolderTarget =
-    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once,
+    new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, once, hasOurWriter = false,
       showsManifest = once.nonEmpty && FileSettings.timestampsIn(write.fileFormat).nonEmpty)
 
   /** Whether the write's folder has the record of an interrupted run of it. A folder that we may not write has none. */

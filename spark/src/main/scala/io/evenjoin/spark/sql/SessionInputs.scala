@@ -22,6 +22,8 @@ private final class SessionInputs(spark: SparkSession, runId: String, target: Pa
 
   override def restOnEarlierWrite: Boolean = RunStatement.lineageOf(spark).forall(_.restsOn(target, sources, FolderTarget.overlaps))
 
+  override def includeTarget: Boolean = FolderTarget.overlaps(target, sources.folders)
+
   override def areNewInThisTry: Boolean =
     RunStatement.targets(spark, runId)(_.hasDeparted).exists(FolderTarget.overlaps(_, sources.folders))
 }

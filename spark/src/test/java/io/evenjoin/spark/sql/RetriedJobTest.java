@@ -41,7 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Jobs of several statements that a scheduler tries again under the same run id, each time in a new session. */
 class RetriedJobTest {
     /** 100 rows, in each of which v is 1. */
-    private static final String ROWS = " SELECT id AS k, 1L AS v FROM range(100) JOIN r ON id = b";
+    private static final String WITHOUT_JOIN = " SELECT id AS k, 1L AS v FROM range(100)";
+
+    private static final String ROWS = WITHOUT_JOIN + " JOIN r ON id = b";
 
     private static final String CREATE = "CREATE TABLE IF NOT EXISTS $t (k LONG, v LONG) USING parquet";
     private static final String BY_DAY = CREATE + " PARTITIONED BY (day INT)";
@@ -268,7 +270,7 @@ class RetriedJobTest {
             strings = {
                 "INSERT OVERWRITE $t PARTITION (day = %d)" + ROWS,
                 "INSERT INTO $t PARTITION (day = %d)" + ROWS,
-                "INSERT OVERWRITE $t SELECT *, %d FROM (" + ROWS + ")"
+                "INSERT OVERWRITE $t SELECT *, %d FROM (" + WITHOUT_JOIN + ")"
             })
     void aRetryMayFillOnlyTheMissingDays(String insert) {
         run("monday", BY_DAY, DYNAMIC, insert.formatted(0));
@@ -316,7 +318,7 @@ class RetriedJobTest {
 
     @Test
     void completeDoesNotTakeAnotherPartitionsWriteForThisOne() {
-        String insert = "INSERT OVERWRITE $t SELECT *, %d FROM (" + ROWS + ")";
+        String insert = "INSERT OVERWRITE $t SELECT *, %d FROM (" + WITHOUT_JOIN + ")";
         run("monday", BY_DAY, DYNAMIC, insert.formatted(0), insert.formatted(1));
 
         run(

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -70,14 +69,41 @@ class RunIdTest {
 
         assertThat(files()).isEqualTo(committed);
         assertThat(count()).isEqualTo(rows);
-        if (how.equals("overwrite") || how.equals("dynamic")) {
-            write("monday", other -> first.sql(JOIN), how);
-            assertThat(count()).isEqualTo(2 * rows);
-        } else {
-            assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
-                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
-            assertThat(files()).isEqualTo(committed);
+        assertThatThrownBy(() -> write("monday", other -> first.sql(JOIN), how))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "this session");
+        assertThat(files()).isEqualTo(committed);
+    }
+
+    @Test
+    void aPartitionOverwriteWithOtherConstantsWritesNothingEvenToOtherPartitions() throws IOException {
+        SparkSession first = session("monday");
+        write("", other -> first.sql(JOIN + " WHERE day = 0"), "dynamic");
+        List<Path> committed = files();
+
+        for (SparkSession spark : List.of(first, session("monday"))) {
+            assertThatThrownBy(() -> write("", other -> spark.sql(JOIN + " WHERE day = 1"), "dynamic"))
+                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "only in details");
         }
+
+        assertThat(files()).isEqualTo(committed);
+    }
+
+    @Test
+    void aSessionDoesNotApplyAnOverwriteTwiceWhoseRowsItHasReadElsewhere() {
+        write("sunday", "SELECT 5L AS a, 1L AS b, 1 AS day", "overwrite");
+        SparkSession spark = session("monday");
+        Function<SparkSession, Dataset<Row>> raised = reader -> {
+            Dataset<Row> old = reader.read().parquet(out.toString());
+            return spark.createDataFrame(old.collectAsList(), old.schema())
+                    .join(spark.table("r"), "b")
+                    .selectExpr("a + 1 AS a", "b", "day");
+        };
+        write("", raised, "overwrite");
+
+        assertThatThrownBy(() -> write("", raised, "overwrite")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(session("").read().parquet(out.toString()).first().getLong(0))
+                .isEqualTo(6);
     }
 
     @ParameterizedTest
@@ -296,14 +322,13 @@ class RunIdTest {
         write("sunday", JOIN, "overwrite");
         Function<SparkSession, Dataset<Row>> own =
                 spark -> spark.read().parquet(out.toString()).join(spark.table("r"), "b");
-        Consumer<SparkSession> job = spark -> {
-            write("", other -> own.apply(spark).selectExpr("a + 1 AS a", "b", "at", "day"), earlier);
-            write("", other -> own.apply(spark).selectExpr("a * 2 AS a", "b", "at", "day"), "overwrite");
-        };
-        job.accept(session("monday"));
+        SparkSession spark = session("monday");
+        write("", other -> own.apply(spark).selectExpr("a + 1 AS a", "b", "at", "day"), earlier);
         List<Path> committed = files();
 
-        job.accept(session("monday"));
+        assertThatThrownBy(() ->
+                        write("", other -> own.apply(spark).selectExpr("a * 2 AS a", "b", "at", "day"), "overwrite"))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has written nothing");
 
         assertThat(files()).isEqualTo(committed);
     }
@@ -320,7 +345,8 @@ class RunIdTest {
         write("tuesday", JOIN, later);
         List<Path> committed = files();
 
-        write("monday", raised, "overwrite");
+        assertThatThrownBy(() -> write("monday", raised, "overwrite"))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "has changed since");
 
         assertThat(files()).isEqualTo(committed);
     }

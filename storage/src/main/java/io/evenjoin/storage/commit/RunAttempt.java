@@ -22,6 +22,7 @@ public final class RunAttempt {
     private volatile boolean isBeforeADeletion;
     private volatile boolean findsOtherRows;
     private volatile boolean hasDeparted;
+    private volatile boolean hasBuiltOnTarget;
 
     public RunAttempt() {
         this(new ConcurrentHashMap<>());
@@ -58,6 +59,15 @@ public final class RunAttempt {
         ahead = later;
         isBeforeADeletion |= wasTrimmed;
         findsOtherRows = wasReplaced;
+    }
+
+    /** @param builds whether its latest write has kept rows of the target, or may have read them */
+    void noteBuildsOnTarget(boolean builds) {
+        hasBuiltOnTarget = builds;
+    }
+
+    boolean hasBuiltOnTarget() {
+        return hasBuiltOnTarget;
     }
 
     void noteWrite(boolean departs) {

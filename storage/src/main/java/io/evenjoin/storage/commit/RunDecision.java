@@ -22,7 +22,8 @@ import java.util.stream.Collectors;
  *                                     own files, and makes no rows from them
  * </pre>
  *
- * <p>A try's own entries count because a program may retry within one session.
+ * <p>A try's own entries count because a program may retry within one session. An overwrite by evenjoin's writer
+ * stops at a repeat on other inputs whether or not that seems to matter, since no plan shows all that a program has read.
  *
  * @param written the folders of the statement's files, once it has staged them
  * @param entries oldest first. Each has taken effect, in whole or in part, or may have.
@@ -57,10 +58,14 @@ record RunDecision(
      */
     List<RunEntry> requireNew(List<String> replaced) throws IOException {
         requireNoRepeat(replaced);
+        if (effect.choice() == Choice.KEEP || (effect.choice() == Choice.COMPLETE && written.isEmpty())) {
+            return List.of();
+        }
+        if (overwritesByOurWriter()) {
+            requireFirstOfItsKind();
+        }
         List<RunEntry> unclaimed = unclaimedIn(List.of(effect.partition()));
-        if (unclaimed.isEmpty()
-                || effect.choice() == Choice.KEEP
-                || (effect.choice() == Choice.COMPLETE && written.isEmpty())) {
+        if (unclaimed.isEmpty()) {
             return List.of();
         }
         if (!effect.appends()
@@ -109,6 +114,15 @@ record RunDecision(
                             + "complete, to skip it. If they must all be written again, delete "
                             + record.placesOf(entry) + ".");
         }
+        if (overwritesByOurWriter()
+                && replacesAll()
+                && effect.choice() != Choice.COMPLETE
+                && effect.inputs().includeTarget()
+                && !record.target().holdsOnly(entry)) {
+            throw record.ambiguous(
+                    "by this overwrite, which reads that folder, and the folder has changed since",
+                    "If it is a retry, " + WITH + "complete, to skip it. " + NEW_LOAD + ".");
+        }
         claim(entry);
         attempt.noteWrite(
                 entry.isOverwrite() && unclaimedIn(entry.folders()).stream().anyMatch(other -> other.liesUnder(entry)));
@@ -118,6 +132,11 @@ record RunDecision(
     /** Notes that the statement stands for this entry. An append whose rows it has discarded may then come again. */
     void claim(RunEntry entry) {
         attempt.claim(entry, effect.rows());
+        if (effect.appends() || effect.hasOurWriter()) {
+            attempt.noteBuildsOnTarget(effect.appends()
+                    || (entry.isOverwrite() && !replacesAll())
+                    || (!entry.witness().isEmpty() && effect.mayReadTarget().getAsBoolean()));
+        }
         List<RunEntry> replaced = all(earlier -> earlier.sequence() < entry.sequence()
                 && isOfThisTry(earlier)
                 && earlier.files().stream().allMatch(entry::replaces));
@@ -171,13 +190,44 @@ record RunDecision(
             if (!isSame(entry) && (isNew || !resembles(entry) || !(effect.appends() || entry.touches(replaced)))) {
                 continue;
             }
-            Optional<String> harm = effect.appends() || !entry.isOverwrite()
+            Optional<String> harm = effect.appends() || !entry.isOverwrite() || mayGiveOtherRowsThan(entry)
                     ? Optional.of(likenessOf(List.of(entry)))
                     : harmOfOverwriting(entry, replaced);
             if (harm.isPresent()) {
                 throw record.ambiguous(harm.get(), "If it is a retry, leave it out. " + NEW_LOAD + ".");
             }
         }
+    }
+
+    private boolean mayGiveOtherRowsThan(RunEntry entry) {
+        return overwritesByOurWriter()
+                && (isSame(entry)
+                        ? !attempt.hasClaimedFor(entry, effect.rows()) || own.hasOtherInputsThan(entry.statement())
+                        : effect.mayReadTarget().getAsBoolean());
+    }
+
+    /** Other constants may send a retry's rows to other partitions, and an overwrite may carry an earlier write's rows over. */
+    private void requireFirstOfItsKind() throws IOException {
+        List<RunEntry> similar = all(entry -> resembles(entry) && !isSame(entry) && !attempt.hasUndone(entry));
+        if (!replacesAll() && !similar.isEmpty() && !record.target().isOnObjectStore()) {
+            throw record.ambiguous(
+                    likenessOf(similar),
+                    "If it is that statement's retry, " + WITH + "complete, or leave it out. " + NEW_LOAD + ".");
+        }
+        if (replacesAll()
+                && attempt.hasBuiltOnTarget()
+                && effect.mayReadTarget().getAsBoolean()) {
+            throw record.ambiguous(
+                    "in this session, and this overwrite may read that folder", "Give it a run id of its own.");
+        }
+    }
+
+    private boolean overwritesByOurWriter() {
+        return !effect.appends() && effect.hasOurWriter();
+    }
+
+    private boolean replacesAll() {
+        return effect.replaced().apply(List.of()).contains("");
     }
 
     private Optional<String> harmOfOverwriting(RunEntry entry, List<String> replaced) throws IOException {

@@ -13,7 +13,15 @@ public interface RunInputs {
         public boolean areNewInThisTry() {
             return false;
         }
+
+        @Override
+        public boolean includeTarget() {
+            return false;
+        }
     };
+
+    /** Whether the statement's plan shows that it reads its target. */
+    boolean includeTarget();
 
     /** Whether, since it first wrote the statement's target, the try may have filled one from that target, or has emptied one. */
     boolean restOnEarlierWrite();

@@ -39,6 +39,7 @@ public final class RunWrite {
      * @param rows equal for two runs of the statement only if they would give the same rows
      * @param unknownPart what keeps the statement from being compared with others
      * @param partition the folder that the statement names for all its rows, or "" if it names none
+     * @param hasOurWriter whether it is a statement of Spark's whose files evenjoin's writer makes
      */
     public record Effect(
             boolean appends,
@@ -48,6 +49,7 @@ public final class RunWrite {
             Optional<String> unknownPart,
             Choice choice,
             String partition,
+            boolean hasOurWriter,
             RunInputs inputs) {
         public Effect(
                 boolean appends,
@@ -56,7 +58,7 @@ public final class RunWrite {
                 String rows,
                 Optional<String> unknownPart,
                 Choice choice) {
-            this(appends, replaced, mayReadTarget, rows, unknownPart, choice, "", RunInputs.UNTOUCHED);
+            this(appends, replaced, mayReadTarget, rows, unknownPart, choice, "", false, RunInputs.UNTOUCHED);
         }
     }
 
