@@ -56,21 +56,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void addWorker() {
+        addWorkerOn("127.0.0." + (daemons.size() + 1));
+    }
+
+    public void addWorkerOn(String host) {
         int worker = daemons.size();
         String[] master = {daemons.get(worker - 1).address().toSparkURL()};
         daemons.add(
                 0,
                 Worker$.MODULE$.startRpcEnvAndEndpoint(
-                        "127.0.0." + (worker + 1),
-                        0,
-                        0,
-                        1,
-                        1024,
-                        master,
-                        work,
-                        Option.apply(worker),
-                        conf,
-                        Option.empty()));
+                        host, 0, 0, 1, 1024, master, work, Option.apply(worker), conf, Option.empty()));
     }
 
     /** Ignores the block managers of dead executors. Spark may keep one for good if its executor is killed just after it started. */

@@ -5,6 +5,7 @@ import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import io.evenjoin.core.report.JoinReport;
 import io.evenjoin.core.shuffle.Mapper;
@@ -13,13 +14,20 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.storage.commit.Manifest;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.MapOutputTrackerWorker;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
+import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -107,6 +115,38 @@ class LostExecutorsTest {
 
         assertThat(folder.resolve("died")).exists();
         assertThat(digest(spark.read().orc(path("out")))).isEqualTo(digestBySpark("SELECT l.id a, r.id b" + from));
+    }
+
+    /** Four attempts of the last stage miss blocks, which is Spark's limit. The executor is lost in the second. */
+    @Test
+    void aLossGivesAStageAfterTheJoinItsAttemptsBack() {
+        File marks = folder.toFile();
+        UDF1<Object, Boolean> missing = any -> missBlocksFourTimes(marks);
+        Dataset<Row> joined = spark.sql("SELECT l.id a, r.id b FROM l FULL JOIN r ON l.id = r.id");
+        SparkListener listener = new SparkListener() {
+            @Override
+            public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+                Failable.get(new File(marks, "removed")::createNewFile);
+            }
+        };
+        spark.sparkContext().addSparkListener(listener);
+        try {
+            joined.repartition(1)
+                    .withColumn(
+                            "alive",
+                            udf(missing, BooleanType).asNondeterministic().apply(joined.col("a")))
+                    .write()
+                    .parquet(path("out"));
+        } finally {
+            spark.sparkContext().removeSparkListener(listener);
+        }
+
+        assertThat(folder.resolve("died")).exists();
+        assertThat(marks.list((parent, name) -> name.startsWith("stage")))
+                .as("the write did not start over")
+                .hasSize(1);
+        assertThat(digest(spark.read().parquet(path("out"))))
+                .isEqualTo(digestBySpark("SELECT id a, if(id < 1000, id, NULL) b FROM l"));
     }
 
     /** The dead executor has some of Spark's shuffle too. The left side's map tasks get their rows in another order after the loss. */
@@ -385,6 +425,26 @@ class LostExecutorsTest {
 
         assertThat(folder.resolve("out/_manifest.json")).exists();
         assertThat(digest(spark.read().parquet(path("out")))).isEqualTo(digestBySpark(query));
+    }
+
+    private static boolean missBlocksFourTimes(File marks) throws Exception {
+        int attempt = TaskContext.get().stageAttemptNumber();
+        Files.write(marks.toPath().resolve("stage" + TaskContext.get().stageId()), new byte[0]);
+        if (attempt == 1 && new File(marks, "died").createNewFile()) {
+            Runtime.getRuntime().halt(1);
+        }
+        while (attempt > 0 && !new File(marks, "removed").exists()) {
+            Thread.sleep(10);
+        }
+        if (attempt < 4) {
+            var known = ((MapOutputTrackerWorker) SparkEnv.get().mapOutputTracker()).mapStatuses();
+            int shuffle = asJava(known).keySet().stream()
+                    .mapToInt(id -> (Integer) id)
+                    .max()
+                    .orElseThrow();
+            throw new FetchFailedException(null, shuffle, -1, -1, 0, "A block is missing", null);
+        }
+        return true;
     }
 
     /** A third of the rows have the key 0. */

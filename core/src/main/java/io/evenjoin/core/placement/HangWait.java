@@ -14,6 +14,7 @@ import java.time.Duration;
  */
 public record HangWait(Duration least) {
     private static final int DOUBT_FACTOR = 15;
+    private static final int HUNG_MACHINE_DIVISOR = 10;
     private static final int DEADLINE_FACTOR = 180;
     private static final int MOST_DOUBLINGS = 20;
 
@@ -38,6 +39,11 @@ public record HangWait(Duration least) {
     /** The wait where a long attempt is more likely to be slow, or a needless copy does more harm. */
     public HangWait inDoubt() {
         return new HangWait(least.multipliedBy(DOUBT_FACTOR));
+    }
+
+    /** The wait for a machine on which an earlier attempt still hangs. */
+    public HangWait onHungMachine() {
+        return new HangWait(least.dividedBy(HUNG_MACHINE_DIVISOR));
     }
 
     /** How long most executors may run a stage without reading or writing a row, before the join fails. */

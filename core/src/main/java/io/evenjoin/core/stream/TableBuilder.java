@@ -43,11 +43,16 @@ public final class TableBuilder {
         parts = new SharedWork<>(plan.parts());
     }
 
-    /** Reads a split for the first time. Returns nothing, and stops early, once the table is known not to fit. */
-    public Optional<LoadedSplit> tryToLoad(int split, Helper helper) {
+    /**
+     * Reads a split for the first time. Returns nothing, and stops early, once the table is known not to fit.
+     *
+     * @param maxBytes the most memory for all the splits that are read in this way
+     */
+    public Optional<LoadedSplit> tryToLoad(int split, long maxBytes, Helper helper) {
         List<TableChunk> chunks = new ArrayList<>();
         if (isRefused
-                || !TableChunk.cut(spec, plan, helper.scan(split), chunk -> fits(chunk, helper) && chunks.add(chunk))) {
+                || !TableChunk.cut(
+                        spec, plan, helper.scan(split), chunk -> fits(chunk, maxBytes, helper) && chunks.add(chunk))) {
             isRefused = true;
             return Optional.empty();
         }
@@ -74,10 +79,8 @@ public final class TableBuilder {
                 .batches(RoaringBitmap.addOffset(ids, -firstId));
     }
 
-    private boolean fits(TableChunk chunk, Helper helper) {
-        return !isRefused
-                && triedBytes.addAndGet(chunk.heldBytes()) <= plan.maxTableBytes()
-                && helper.charge(chunk.heldBytes());
+    private boolean fits(TableChunk chunk, long maxBytes, Helper helper) {
+        return !isRefused && triedBytes.addAndGet(chunk.heldBytes()) <= maxBytes && helper.charge(chunk.heldBytes());
     }
 
     private Stream<TableChunk> load(List<LoadedSplit> found, int from, int to, Helper helper) {

@@ -197,20 +197,25 @@ class ChangingClusterTest {
      */
     @Test
     void theBoundByTimeHoldsIfMostComeLateOrLeaveEarly() {
-        assertBoundByTime(random -> 2);
+        assertBound(random -> 2, SimulatedCluster::loadRatioByTime);
     }
 
     @Test
     @KnownBug("R11")
     void andIfTheOneThatStaysBehindHasAnySpeed() {
-        assertBoundByTime(ChangingClusterTest::anySpeed);
+        assertBound(ChangingClusterTest::anySpeed, SimulatedCluster::loadRatioByTime);
+    }
+
+    @Test
+    void aWorkerThatMissesItThenIsWithinThePlainBound() {
+        assertBound(ChangingClusterTest::anySpeed, SimulatedCluster::lesserLoadRatio);
     }
 
     private static double anySpeed(Random random) {
         return Math.pow(10, random.nextDouble()) / 5;
     }
 
-    private static void assertBoundByTime(ToDoubleFunction<Random> survivorsSpeed) {
+    private static void assertBound(ToDoubleFunction<Random> survivorsSpeed, ToDoubleFunction<SimulatedCluster> ratio) {
         for (int seed = 0; seed < CASES; seed++) {
             Random random = new Random(seed);
             int workers = 3 + random.nextInt(9);
@@ -221,7 +226,7 @@ class ChangingClusterTest {
                         .up(second -> number == 0 || second >= change == late);
             });
 
-            assertThat(job.loadRatioByTime()).as("seed %d", seed).isLessThanOrEqualTo(2);
+            assertThat(ratio.applyAsDouble(job)).as("seed %d", seed).isLessThanOrEqualTo(2);
             assertThat(job.longestStandstill()).as("seed %d", seed).isZero();
         }
     }

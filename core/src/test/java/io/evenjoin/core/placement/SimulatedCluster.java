@@ -134,11 +134,21 @@ class SimulatedCluster implements StallPolicy.Cluster {
 
     /** The most that an executor had of its share by the time that it was available. */
     double loadRatioByTime() {
+        return loadRatioByTime(0);
+    }
+
+    /** The same, but no share is less than the plain average. */
+    double lesserLoadRatio() {
+        return loadRatioByTime(1.0 / executors.size());
+    }
+
+    private double loadRatioByTime(double leastShare) {
         double allSeconds =
                 executors.stream().mapToDouble(each -> each.availableSeconds).sum();
         return executors.stream()
                 .filter(each -> each.load > 0)
-                .mapToDouble(each -> each.load / (totalLoad() * each.availableSeconds / allSeconds))
+                .mapToDouble(
+                        each -> each.load / (totalLoad() * Math.max(leastShare, each.availableSeconds / allSeconds)))
                 .max()
                 .orElseThrow();
     }

@@ -67,7 +67,8 @@ final class StreamingCluster implements TableBuilder.Helper {
                 .toList();
         builder = new TableBuilder(spec, plan, builtFiles.size());
         found = IntStream.range(0, builtFiles.size())
-                .mapToObj(split -> builder.tryToLoad(split, this).orElseThrow())
+                .mapToObj(split ->
+                        builder.tryToLoad(split, plan.maxTableBytes(), this).orElseThrow())
                 .toList();
     }
 

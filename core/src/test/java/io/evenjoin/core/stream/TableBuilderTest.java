@@ -65,7 +65,7 @@ class TableBuilderTest {
     @Test
     void tasksShareTheWorkAndTakeOverThatOfOneThatFails() {
         List<LoadedSplit> found = found();
-        TableBuilder builder = builder(Long.MAX_VALUE);
+        TableBuilder builder = builder();
         AtomicInteger scans = new AtomicInteger();
         Task task = new Task(split -> {
             if (scans.incrementAndGet() == 7) {
@@ -95,38 +95,39 @@ class TableBuilderTest {
     void aSplitThatHasAnotherValueWhenItIsReadAgainFailsTheJoin() {
         Task task = new Task(split -> rows(split, split == 3 ? 1 : 0));
 
-        assertThatThrownBy(() -> builder(Long.MAX_VALUE).whole(found(), task)).hasMessageContaining("NOT_REPEATABLE");
+        assertThatThrownBy(() -> builder().whole(found(), task)).hasMessageContaining("NOT_REPEATABLE");
     }
 
     @Test
     void loadingStopsAtTheLimit() {
-        TableBuilder builder = builder(found().get(0).heldBytes() * 3 / 2);
+        TableBuilder builder = builder();
+        long limit = found().get(0).heldBytes() * 3 / 2;
         AtomicInteger scans = new AtomicInteger();
         Task task = new Task(split -> rows(scans.getAndIncrement(), 0));
 
         assertThat(IntStream.range(0, 4)
-                        .mapToObj(split -> builder.tryToLoad(split, task).isPresent()))
+                        .mapToObj(split -> builder.tryToLoad(split, limit, task).isPresent()))
                 .containsExactly(true, false, false, false);
         assertThat(scans).hasValue(2);
     }
 
     @Test
     void loadingStopsIfTheMemoryIsRefused() {
-        assertThat(builder(Long.MAX_VALUE).tryToLoad(0, new Task(split -> rows(split, 0), bytes -> false)))
+        assertThat(builder().tryToLoad(0, Long.MAX_VALUE, new Task(split -> rows(split, 0), bytes -> false)))
                 .isEmpty();
     }
 
     private static List<LoadedSplit> found() {
-        TableBuilder builder = builder(Long.MAX_VALUE);
+        TableBuilder builder = builder();
         return IntStream.range(0, SPLITS)
-                .mapToObj(each -> builder.tryToLoad(each, new Task(split -> rows(split, 0)))
+                .mapToObj(each -> builder.tryToLoad(each, Long.MAX_VALUE, new Task(split -> rows(split, 0)))
                         .orElseThrow())
                 .toList();
     }
 
-    private static TableBuilder builder(long maxBytes) {
+    private static TableBuilder builder() {
         return new TableBuilder(
-                SPEC, new StreamPlan(Side.RIGHT, 8, maxBytes, new Volume(16, 1e6), new long[0], 1), SPLITS);
+                SPEC, new StreamPlan(Side.RIGHT, 8, Long.MAX_VALUE, new Volume(16, 1e6), new long[0], 1), SPLITS);
     }
 
     private static Batch rows(int split, long change) {

@@ -58,12 +58,13 @@ record ExecutorTables(
                 StorageCharges.create(builtSide.context()));
     }
 
-    /** Returns an RDD whose tasks each load one split. A task has no value if the table does not fit. */
-    RDD<LoadedSplit> loading() {
+    /** Returns an RDD whose tasks each load one split. A task has no value if the table outgrows so many bytes. */
+    RDD<LoadedSplit> loading(long maxBytes) {
         return new MappedRdd<>(builtSide, (rows, context) -> {
             TableBuilder builder = builder();
             TaskHelper helper = new TaskHelper(builder, charges, any -> rows.next(), context);
-            return builder.tryToLoad(context.partitionId(), helper).stream().iterator();
+            return builder.tryToLoad(context.partitionId(), maxBytes, helper).stream()
+                    .iterator();
         });
     }
 

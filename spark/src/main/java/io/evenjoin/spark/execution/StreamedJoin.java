@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -153,11 +154,13 @@ final class StreamedJoin implements AutoCloseable {
 
     /** Runs the stages before the routing. Returns false, and frees the table, if both sides must be shuffled after all. */
     boolean build() {
-        if (!reserve(
-                LoadedSplit.estimateHeldBytes(TaskCost.sum(builtSide.costs()).volume()))) {
+        long estimate =
+                LoadedSplit.estimateHeldBytes(TaskCost.sum(builtSide.costs()).volume());
+        OptionalLong room = TableBudget.OF_THIS_DRIVER.reserveWithMargin(this, estimate, plan().maxTableBytes());
+        if (room.isEmpty()) {
             return giveUp("may not fit beside those of other joins");
         }
-        List<LoadedSplit> found = runner.collect("build", tables.loading(), builtSide.costs());
+        List<LoadedSplit> found = runner.collect("build", tables.loading(room.getAsLong()), builtSide.costs());
         if (found.stream().anyMatch(Objects::isNull) || !LoadedSplit.fit(found, choice.plan())) {
             return giveUp("does not fit in an executor's memory");
         }

@@ -1,6 +1,7 @@
 package io.evenjoin.spark.execution;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.WeakHashMap;
 
 /**
@@ -19,15 +20,31 @@ final class TableBudget {
     synchronized boolean reserve(Object join, long bytes, long maxBytes) {
         release(join);
         long own = Math.min(bytes, maxBytes);
-        long others = bytesByJoin.values().stream().mapToLong(Long::longValue).sum();
-        boolean fits = own + others <= Math.max(maxBytes, HARMLESS_BYTES);
+        boolean fits = own <= freeBytes(maxBytes);
         if (fits) {
             bytesByJoin.put(join, own);
         }
         return fits;
     }
 
+    /**
+     * Reserves for a table whose size is only estimated, and returns the bytes that it must not outgrow. The margin is half
+     * of what the estimate leaves, so that other joins can begin too.
+     */
+    synchronized OptionalLong reserveWithMargin(Object join, long estimatedBytes, long maxBytes) {
+        if (!reserve(join, estimatedBytes, maxBytes)) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(
+                bytesByJoin.merge(join, freeBytes(maxBytes) / 2, (own, margin) -> Math.min(own + margin, maxBytes)));
+    }
+
     synchronized void release(Object join) {
         bytesByJoin.remove(join);
+    }
+
+    private long freeBytes(long maxBytes) {
+        return Math.max(maxBytes, HARMLESS_BYTES)
+                - bytesByJoin.values().stream().mapToLong(Long::longValue).sum();
     }
 }

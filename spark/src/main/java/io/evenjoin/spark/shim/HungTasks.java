@@ -78,8 +78,15 @@ public final class HungTasks {
                 .toList();
     }
 
-    private Stream<Late> late(TaskSetManager stage, HangWait least) {
-        if (RunningAttempts.runningIn(stage).noneMatch(attempt -> least.isOver(waited.apply(attempt)))) {
+    private Stream<Late> late(TaskSetManager stage, HangWait usual) {
+        if (RunningAttempts.runningIn(stage)
+                .noneMatch(attempt -> usual.onHungMachine().isOver(waited.apply(attempt)))) {
+            return Stream.empty();
+        }
+        Set<String> hung = hostsOfBeatenAttempts(usual);
+        Function<TaskInfo, HangWait> least = attempt -> hung.contains(attempt.host()) ? usual.onHungMachine() : usual;
+        if (RunningAttempts.runningIn(stage)
+                .noneMatch(attempt -> least.apply(attempt).isOver(waited.apply(attempt)))) {
             return Stream.empty();
         }
         long longestMillis = asJava(stage.taskInfos()).values().stream()
@@ -87,24 +94,37 @@ public final class HungTasks {
                 .mapToLong(TaskInfo::duration)
                 .max()
                 .orElse(0);
-        HangWait wait = least.atLeast(Duration.ofMillis(TOLERATED_FACTOR * longestMillis));
+        Function<TaskInfo, HangWait> waits =
+                least.andThen(wait -> wait.atLeast(Duration.ofMillis(TOLERATED_FACTOR * longestMillis)));
         return RunningAttempts.runningIn(stage)
                 .filter(attempt -> !stage.successful()[attempt.index()])
                 .collect(groupingBy(TaskInfo::index))
                 .entrySet()
                 .stream()
-                .map(task -> late(new Task(stage, task.getKey()), task.getValue(), wait));
+                .map(task -> late(new Task(stage, task.getKey()), task.getValue(), waits));
     }
 
-    private Late late(Task task, List<TaskInfo> attempts, HangWait wait) {
-        HangWait forNewest = wait.afterCopies(attempts.size() - 1);
+    private Late late(Task task, List<TaskInfo> attempts, Function<TaskInfo, HangWait> waits) {
         return new Late(
                 task,
                 attempts.stream()
-                        .filter(attempt -> wait.isOver(waited.apply(attempt)))
+                        .filter(attempt -> waits.apply(attempt).isOver(waited.apply(attempt)))
                         .map(TaskInfo::host)
                         .toList(),
-                attempts.stream().allMatch(attempt -> forNewest.isOver(waited.apply(attempt))));
+                attempts.stream()
+                        .allMatch(attempt -> waits.apply(attempt)
+                                .afterCopies(attempts.size() - 1)
+                                .isOver(waited.apply(attempt))));
+    }
+
+    /** Spark kills an attempt whose task another has finished. If it is still there, it cannot even be killed. */
+    private Set<String> hostsOfBeatenAttempts(HangWait wait) {
+        return RunningAttempts.stagesIn(spark.taskScheduler().rootPool())
+                .flatMap(stage ->
+                        RunningAttempts.runningIn(stage).filter(attempt -> stage.successful()[attempt.index()]))
+                .filter(attempt -> wait.isOver(waited.apply(attempt)))
+                .map(TaskInfo::host)
+                .collect(toSet());
     }
 
     /** A remote shuffle service may have room for only as many attempts of a map task as Spark lets fail. */

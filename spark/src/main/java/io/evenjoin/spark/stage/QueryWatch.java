@@ -2,6 +2,8 @@ package io.evenjoin.spark.stage;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.shim.LostAttempts;
 import io.evenjoin.spark.shim.RunningStage;
 import java.time.Duration;
 import java.util.Collections;
@@ -40,6 +42,7 @@ public final class QueryWatch {
         if (!spark.isStopped() && WATCHED.add(spark)) {
             QueryWatch watch = new QueryWatch(spark);
             spark.addSparkListener(watch.progress);
+            LostAttempts.forgive(spark, JobMonitor.STAGED_PROPERTY);
             Thread thread = new Thread(null, watch::run, "evenjoin-query-watch", 0, /* inheritThreadLocals= */ false);
             thread.setDaemon(true);
             thread.start();

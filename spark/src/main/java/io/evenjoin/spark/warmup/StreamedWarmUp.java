@@ -85,7 +85,8 @@ final class StreamedWarmUp implements TableBuilder.Helper {
                 new StreamPlan(Side.RIGHT, PARTS, Long.MAX_VALUE, new Volume(copies ? 1 : 16, 1 << 20), new long[0], 1);
         TableBuilder builder = new TableBuilder(spec, plan, batches.right().size());
         List<LoadedSplit> splits = IntStream.range(0, batches.right().size())
-                .mapToObj(split -> builder.tryToLoad(split, this).orElseThrow())
+                .mapToObj(split ->
+                        builder.tryToLoad(split, plan.maxTableBytes(), this).orElseThrow())
                 .toList();
         SharedTable table = builder.whole(splits, this);
         for (int split = 0; split < splits.size(); split++) {

@@ -2,6 +2,8 @@ package io.evenjoin.spark.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TableBudgetTest {
@@ -18,6 +20,17 @@ class TableBudgetTest {
         budget.release("first");
 
         assertThat(budget.reserve("third", MAX / 2, MAX)).isTrue();
+    }
+
+    @Test
+    void tablesThatAreAllUnderestimatedMayNotOutgrowThatMemoryEither() {
+        long[] limits = Stream.of("first", "second", "third", "fourth")
+                .mapToLong(
+                        join -> budget.reserveWithMargin(join, MAX / 100, MAX).orElseThrow())
+                .toArray();
+
+        assertThat(limits[0]).isGreaterThan(MAX / 2);
+        assertThat(LongStream.of(limits).sum()).isLessThanOrEqualTo(MAX);
     }
 
     @Test

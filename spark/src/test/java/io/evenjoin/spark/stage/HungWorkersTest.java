@@ -18,6 +18,8 @@ import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.shim.BroadcastCopies;
 import io.evenjoin.spark.shim.ExecutorState;
+import io.evenjoin.spark.shim.HungTasks;
+import io.evenjoin.spark.shim.MapOutputs;
 import io.evenjoin.spark.shim.RunningQuery;
 import io.evenjoin.spark.shim.RunningStage;
 import io.evenjoin.storage.commit.Manifest;
@@ -32,6 +34,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -43,6 +46,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
@@ -63,8 +67,11 @@ import org.apache.spark.storage.BroadcastBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +81,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real executors that answer the driver, while their tasks hang as on a stuck disk and cannot be killed. */
 @Tag("slow")
 @Timeout(240)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class HungWorkersTest {
     private static final int WORKERS = 5;
     private static final int MINORITY = 2;
@@ -270,6 +278,35 @@ class HungWorkersTest {
         BroadcastCopies.forgetOn(spark.sparkContext(), Set.of(holder));
 
         assertThat(asJava(master.getLocations(piece))).singleElement().matches(BlockManagerId::isDriver);
+    }
+
+    /** It runs last, because it gives that machine a second executor. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aLaterStageDoesNotWaitAsLongForAMachineThatStillHangs() throws InterruptedException {
+        File marks = folder;
+        SparkContext context = spark.sparkContext();
+        PlainStage.collect(
+                "first",
+                tasks(1).map(any -> hangAmongFirst(1, marks)).rdd(),
+                spark.sessionState().conf());
+        while (ExecutorState.runningTasks(context, executors()).size() > 1) {
+            Thread.sleep(50);
+        }
+        String hung = ExecutorState.runningTasks(context, executors()).get(0).host();
+        cluster.addWorkerOn(hung);
+        cluster.awaitExecutors(WORKERS + 1);
+        long firstOfLaterStage = MapOutputs.nextAttempt(context);
+        var unused = tasks(WORKERS).foreachAsync(any -> hangAmongFirst(WORKERS + 1, marks));
+        while (!mark(marks, WORKERS + 1).exists()) {
+            Thread.sleep(50);
+        }
+
+        HungTasks watch =
+                new HungTasks(context, attempt -> Duration.ofSeconds(attempt.taskId() < firstOfLaterStage ? 25 : 3));
+
+        assertThat(watch.repeat(stage -> Optional.of(new HangWait(Duration.ofSeconds(20))), hosts -> true))
+                .containsExactly(hung);
     }
 
     /** The first tasks that open a file hang. */
