@@ -6,6 +6,7 @@ import io.evenjoin.cli.session.ResultSettings;
 import io.evenjoin.cli.session.Session;
 import io.evenjoin.cli.session.SparkSettings;
 import io.evenjoin.cli.table.InputTable;
+import io.evenjoin.cli.text.StatementText;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.ErrorKind;
 import io.evenjoin.core.error.EvenJoinException;
@@ -98,7 +99,7 @@ final class BatchValidator {
         if (lines.stream().allMatch(line -> line.statement().isEmpty())) {
             return Optional.empty();
         }
-        Script script = new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf);
+        Script script = new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf, new StatementText());
         for (Line line : lines) {
             if (line.statement().isPresent()) {
                 noteMistakes(line.number(), () -> addStatement(line, script));

@@ -28,6 +28,7 @@ import org.apache.spark.sql.catalyst.expressions.Greatest;
 import org.apache.spark.sql.catalyst.expressions.HigherOrderFunction;
 import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
+import org.apache.spark.sql.catalyst.expressions.Left;
 import org.apache.spark.sql.catalyst.expressions.LessThan;
 import org.apache.spark.sql.catalyst.expressions.LessThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Literal;
@@ -37,6 +38,7 @@ import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.SortArray;
 import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.catalyst.expressions.Substring;
 import org.apache.spark.sql.catalyst.expressions.WindowExpression;
 import org.apache.spark.sql.catalyst.expressions.aggregate.Max;
 import org.apache.spark.sql.catalyst.expressions.aggregate.MaxMinBy;
@@ -50,6 +52,7 @@ import org.apache.spark.sql.catalyst.plans.logical.Intersect;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Union;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -140,12 +143,17 @@ public final class NumbersAsText {
     }
 
     public static StructField ofFolders(String name) {
+        return needingCast(name, DataTypes.StringType, TextMark.UNKNOWN);
+    }
+
+    /** A column whose type no option can give. */
+    public static StructField needingCast(String name, DataType type, TextMark mark) {
         return new StructField(
                 name,
-                DataTypes.StringType,
+                type,
                 true,
                 new MetadataBuilder()
-                        .putMetadata(MARK, TextMark.UNKNOWN.toMetadata())
+                        .putMetadata(MARK, mark.toMetadata())
                         .build());
     }
 
@@ -179,6 +187,8 @@ public final class NumbersAsText {
             all.stream()
                     .filter(other -> other instanceof CTERelationDef definition && definition.id() == use.cteId())
                     .forEach(definition -> followByPosition(asJava(definition.output()), use));
+        } else if (operator instanceof LogicalRelation) {
+            followByPosition(asJava(operator.output()), operator);
         } else if (operator instanceof Expand expand) {
             asJava(expand.projections()).forEach(row -> followByPosition(asJava(row), expand));
         } else if (operator instanceof Generate generate) {
@@ -238,8 +248,18 @@ public final class NumbersAsText {
         if (RESPELLING.contains(value.prettyName())) {
             return Optional.of(new Source(operand.column(), operand.isDeclarable(), TextMark.UNKNOWN));
         }
+        if (keepsAtMostADate(value)) {
+            return Optional.of(new Source(operand.column(), operand.isDeclarable(), operand.mark().withoutTime()));
+        }
         boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
         return isSettled ? Optional.empty() : Optional.of(operand);
+    }
+
+    private static boolean keepsAtMostADate(Expression value) {
+        return (value instanceof Substring || value instanceof Left)
+                && value.children().last() instanceof Literal length
+                && length.value() instanceof Integer characters
+                && characters <= "0000-00-00".length();
     }
 
     private static boolean mayHoldText(DataType type) {
@@ -271,7 +291,7 @@ public final class NumbersAsText {
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
                 && sourceOf(cast.child())
-                        .filter(source -> !source.mark().isTimeThatFits(cast.dataType()))
+                        .filter(source -> !source.mark().exactTypes().contains(cast.dataType().sql()))
                         .isPresent()
                 && ImplicitCasts.isOne(cast)) {
             requireUnmarked(cast.child(), "as " + cast.dataType().sql() + " different ones may become equal");
@@ -279,6 +299,11 @@ public final class NumbersAsText {
             requireOrderable(operands.subList(1, 2));
         } else if (ORDERING.contains(expression.getClass())) {
             requireOrderable(operands);
+        }
+        if (expression instanceof GreaterThan || expression instanceof LessThanOrEqual) {
+            requireNoMidnightAfter(operands.get(0), operands.get(1));
+        } else if (expression instanceof LessThan || expression instanceof GreaterThanOrEqual) {
+            requireNoMidnightAfter(operands.get(1), operands.get(0));
         }
         ImplicitCasts.requireNoRoundingIn(expression);
     }
@@ -295,6 +320,13 @@ public final class NumbersAsText {
                 .isPresent();
         if (!haveOneSpelling) {
             operands.forEach(operand -> requireUnmarked(operand, WRONG_ORDER));
+        }
+    }
+
+    /** As text a date is less than its midnight. That changes whether a time is after it, but not whether it is before. */
+    private void requireNoMidnightAfter(Expression time, Expression bound) {
+        if (sourceOf(time).filter(source -> source.mark().hasMidnight()).isPresent() && isConstantIn("", bound)) {
+            requireUnmarked(time, "as text a day's midnight comes after its date");
         }
     }
 

@@ -3,9 +3,9 @@ package io.evenjoin.cli.schema;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.Metadata;
 import org.apache.spark.sql.types.MetadataBuilder;
 
@@ -13,19 +13,23 @@ import org.apache.spark.sql.types.MetadataBuilder;
  * What the survey of a table has learnt about a value that holds {@link NumbersAsText}.
  *
  * @param likelyType in SQL. It keeps every value, and is STRING if no other does.
+ * @param exactTypes in SQL, those to which Spark may convert it unasked
  * @param spelling if all values are ISO times of one form and offset: that, with 0 for the other digits. Such text has the order of its times.
+ * @param hasMidnight whether one of those times is the start of its day
  * @param fields those of a struct, or of an array's structs. One without such text has no mark.
  */
-public record TextMark(String likelyType, Optional<String> spelling, Map<String, Optional<TextMark>> fields) {
-    public static final TextMark UNKNOWN = new TextMark("STRING", Optional.empty(), Map.of());
+public record TextMark(String likelyType, Set<String> exactTypes, Optional<String> spelling, boolean hasMidnight, Map<String, Optional<TextMark>> fields) {
+    public static final TextMark UNKNOWN = new TextMark("STRING", Set.of(), Optional.empty(), false, Map.of());
 
     private static final String TYPE = "type";
+    private static final String EXACT_TYPES = "exactTypes";
+    private static final String MIDNIGHT = "midnight";
     private static final String SPELLING = "spelling";
     private static final String FIELDS = "fields";
     private static final String FIELD = "field.";
 
     public static TextMark ofFields(Map<String, Optional<TextMark>> fields) {
-        return new TextMark(UNKNOWN.likelyType, Optional.empty(), fields);
+        return new TextMark(UNKNOWN.likelyType, Set.of(), Optional.empty(), false, fields);
     }
 
     /** What holds for a value that may come from either. */
@@ -37,7 +41,9 @@ public record TextMark(String likelyType, Optional<String> spelling, Map<String,
                 .reduce(TextMark::or));
         return new TextMark(
                 likelyType.equals(other.likelyType) ? likelyType : UNKNOWN.likelyType,
+                exactTypes.stream().filter(other.exactTypes::contains).collect(Collectors.toSet()),
                 spelling.equals(other.spelling) ? spelling : Optional.empty(),
+                hasMidnight || other.hasMidnight,
                 both);
     }
 
@@ -45,15 +51,16 @@ public record TextMark(String likelyType, Optional<String> spelling, Map<String,
         return fields.getOrDefault(name, Optional.of(this));
     }
 
-    /** Whether it is a time, of which the type keeps all. */
-    boolean isTimeThatFits(DataType type) {
-        return (likelyType.equals("DATE") && type.sql().matches("DATE|TIMESTAMP(_NTZ)?"))
-                || (likelyType.startsWith("TIMESTAMP") && type.sql().matches("TIMESTAMP|" + likelyType));
+    /** The mark of its values' first characters, up to the day. */
+    TextMark withoutTime() {
+        return new TextMark(likelyType, exactTypes, spelling, false, fields);
     }
 
     Metadata toMetadata() {
         MetadataBuilder stored = new MetadataBuilder()
                 .putString(TYPE, likelyType)
+                .putStringArray(EXACT_TYPES, exactTypes.stream().sorted().toArray(String[]::new))
+                .putBoolean(MIDNIGHT, hasMidnight)
                 .putStringArray(FIELDS, fields.keySet().stream().sorted().toArray(String[]::new));
         spelling.ifPresent(form -> stored.putString(SPELLING, form));
         fields.forEach((name, mark) -> mark.ifPresent(inner -> stored.putMetadata(FIELD + name, inner.toMetadata())));
@@ -63,7 +70,9 @@ public record TextMark(String likelyType, Optional<String> spelling, Map<String,
     static TextMark of(Metadata stored) {
         return new TextMark(
                 stored.getString(TYPE),
+                Set.of(stored.getStringArray(EXACT_TYPES)),
                 Optional.of(SPELLING).filter(stored::contains).map(stored::getString),
+                stored.getBoolean(MIDNIGHT),
                 Stream.of(stored.getStringArray(FIELDS))
                         .collect(Collectors.toMap(
                                 name -> name,

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
+import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 
@@ -28,6 +29,12 @@ final class CsvColumn {
             "(?<day>(?!0000)\\d{4}-\\d\\d-\\d\\d)"
                     + "(?<time>[T ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d{1,6}0{0,3})?(?<zone>Z|[-+](0\\d|1[0-4])(:[0-5]\\d)?)?)?");
 
+    private static final Pattern MIDNIGHT = Pattern.compile(".{11}00:00:00(\\.0+)?([-+Z].*)?");
+    private static final Map<DataType, Set<String>> TYPES_THAT_KEEP = Map.of(
+            DataTypes.DateType, Set.of("DATE", "TIMESTAMP_NTZ", "TIMESTAMP"),
+            DataTypes.TimestampNTZType, Set.of("TIMESTAMP_NTZ", "TIMESTAMP"),
+            DataTypes.TimestampType, Set.of("TIMESTAMP"));
+
     private final Matcher number = NUMBER.matcher("");
     private final NumberRange numbers = new NumberRange();
     private final TextValues texts = new TextValues();
@@ -36,6 +43,7 @@ final class CsvColumn {
     private DataType kind = DataTypes.NullType;
 
     private boolean hasEmptyText;
+    private boolean hasMidnight;
 
     /** Up to two forms of its ISO times. */
     private final Set<String> spellings = new HashSet<>();
@@ -63,6 +71,7 @@ final class CsvColumn {
             include(DataTypes.DoubleType);
         } else {
             include(timeType(value));
+            hasMidnight = hasMidnight || (value.startsWith("00:00:00", 11) && MIDNIGHT.matcher(value).matches());
             if (spellings.size() < 2) {
                 spellings.add(TextMark.spellingOf(value));
             }
@@ -74,6 +83,7 @@ final class CsvColumn {
         include(other.kind);
         texts.add(other.texts);
         other.spellings.stream().filter(any -> spellings.size() < 2).forEach(spellings::add);
+        hasMidnight |= other.hasMidnight;
         hasEmptyText |= other.hasEmptyText;
     }
 
@@ -86,9 +96,18 @@ final class CsvColumn {
 
     /** Its mark if it is read as text, whatever type would keep its values. */
     Optional<TextMark> markAsText() {
+        return mark(TYPES_THAT_KEEP.getOrDefault(kind, Set.of()));
+    }
+
+    /** The same in a table all of whose columns are text. Its numbers are plain ones, so Spark may convert those too. */
+    Optional<TextMark> markWithoutInference() {
+        return type() instanceof NumericType ? mark(numbers.exactTypes()) : markAsText();
+    }
+
+    private Optional<TextMark> mark(Set<String> exactTypes) {
         Optional<String> spelling =
                 spellings.stream().findAny().filter(any -> spellings.size() == 1 && !(kind instanceof StringType));
-        return texts.mayBeNumbers() ? Optional.of(new TextMark(type().sql(), spelling, Map.of())) : Optional.empty();
+        return texts.mayBeNumbers() ? Optional.of(new TextMark(type().sql(), exactTypes, spelling, hasMidnight, Map.of())) : Optional.empty();
     }
 
     private DataType type() {

@@ -60,17 +60,20 @@ final class CsvFormat extends CSVFileFormat {
         return options.encoding().equals(UTF_8)
                 && options.skippedLines() == 0
                 && !options.flag("trim", false)
-                && options.find("sep").orElseThrow().matches("[^ ]")
-                && options.find("escape").equals(options.find("quote"));
+                && options.find("sep").orElseThrow().matches("[^ ]");
     }
 
-    /** Spark also drops a line of blanks, though tabs may be separators. In a field that it skips, it misreads doubled quotes. */
-    static boolean isPlain(String[] record, String quote) {
+    /**
+     * Spark also drops a line of blanks, though tabs may be separators. In a field that it skips, it misreads doubled quotes.
+     *
+     * @param quoting the quote and the escape
+     */
+    static boolean isPlain(String[] record, String quoting) {
         boolean isBlank = true;
         for (String field : record) {
             if (field != null
                     && (field.isEmpty()
-                            || (!quote.isEmpty() && field.contains(quote))
+                            || (!quoting.isEmpty() && (field.indexOf(quoting.charAt(0)) >= 0 || field.indexOf(quoting.charAt(1)) >= 0))
                             || StringUtils.containsAny(field, LOST_BY_SPARK))) {
                 return false;
             }

@@ -17,6 +17,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,20 +46,28 @@ public final class CsvSurvey {
     private final ReadOptions options;
     private final StrayQuotes quotes;
     private final DeclaredTypes declared;
+    private final List<String> namesByPosition;
     private final List<String> names = new ArrayList<>();
     private final List<CsvColumn> columns = new ArrayList<>();
     private final List<Optional<Predicate<String>>> checks = new ArrayList<>();
     private final String nullValue;
-    private final String quote;
+    private final String quoting;
     private boolean isPlain;
 
-    private CsvSurvey(Path file, ReadOptions options, ReadOptions given, DeclaredTypes declared) {
+    /**
+     * @param options the given ones, completed by {@link CsvDialect}
+     * @param names those of the columns by their positions, or none if the files name them
+     */
+    private record Reading(ReadOptions options, ReadOptions given, DeclaredTypes declared, List<String> names) {}
+
+    private CsvSurvey(Path file, Reading reading) {
         this.file = file;
-        this.options = options;
-        quotes = new StrayQuotes(given, options);
-        this.declared = declared;
+        options = reading.options();
+        quotes = new StrayQuotes(reading.given(), options);
+        declared = reading.declared();
+        namesByPosition = reading.names();
         nullValue = options.find("nullValue").orElse(null);
-        quote = options.find("quote").orElseThrow();
+        quoting = options.find("quote").orElseThrow() + options.find("escape").orElseThrow();
         isPlain = CsvFormat.isPlain(options);
     }
 
@@ -66,29 +75,50 @@ public final class CsvSurvey {
             throws IOException {
         ReadOptions options = CsvDialect.complete(given, table, hadoop);
         DeclaredTypes declared = new DeclaredTypes(options, zone);
+        List<CsvSurvey> files = ofEach(table, new Reading(options, given, declared, List.of()), hadoop);
+        CsvSurvey all = sum(files).orElseThrow(() -> new EvenJoinException(
+                        ErrorCode.MALFORMED_INPUT,
+                        table.root() + " has no header.",
+                        "Even an empty table needs one, for its columns."));
+        Set<String> declaredNames =
+                all.names.stream().filter(name -> declared.of(name).isPresent()).collect(Collectors.toSet());
+        return layout(files, all.schema(), declaredNames, options);
+    }
+
+    /** For a statement's table, whose columns are the files' by position. */
+    static TextLayout of(
+            TableFiles table, ReadOptions given, String escape, TableColumns columns, ZoneId zone, Configuration hadoop)
+            throws IOException {
+        ReadOptions options = CsvDialect.complete(escape.isEmpty() ? given : given.with(Map.of("escape", escape)), table, hadoop);
+        List<String> names = List.of(columns.schema().names());
+        List<CsvSurvey> files = ofEach(table, new Reading(options, given, new DeclaredTypes(options, zone, columns), names), hadoop);
+        Optional<CsvSurvey> all = sum(files);
+        StructType marked = columns.marked(name -> all.flatMap(found -> found.columns.get(names.indexOf(name)).markWithoutInference()));
+        return layout(files, marked, Set.copyOf(names), options);
+    }
+
+    private static List<CsvSurvey> ofEach(TableFiles table, Reading reading, Configuration hadoop) throws IOException {
+        ReadOptions options = reading.options();
         Map<Path, CsvSurvey> large = new HashMap<>();
         long shareOfACore = table.files().stream().mapToLong(FileStatus::getLen).sum() / CORES;
         for (FileStatus file : table.files()) {
             if (file.getLen() > Math.max(RANGE_BYTES, shareOfACore) && isCutAtLines(file.getPath(), options, hadoop)) {
-                inRanges(file, options, given, declared, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
+                inRanges(file, reading, hadoop).ifPresent(survey -> large.put(file.getPath(), survey));
             }
         }
-        List<CsvSurvey> files = TextErrors.readAll(
+        return TextErrors.readAll(
                 table,
                 options.encoding(),
                 file -> large.containsKey(file)
                         ? large.get(file)
-                        : new CsvSurvey(file, options, given, declared).read(hadoop));
-        CsvSurvey all = files.stream()
-                .filter(each -> !each.names.isEmpty())
-                .reduce(CsvSurvey::add)
-                .orElseThrow(() -> new EvenJoinException(
-                        ErrorCode.MALFORMED_INPUT,
-                        table.root() + " has no header.",
-                        "Even an empty table needs one, for its columns."));
-        StructType schema = all.schema();
-        Set<String> declaredNames =
-                all.names.stream().filter(name -> declared.of(name).isPresent()).collect(Collectors.toSet());
+                        : new CsvSurvey(file, reading).read(hadoop));
+    }
+
+    private static Optional<CsvSurvey> sum(List<CsvSurvey> files) {
+        return files.stream().filter(each -> !each.names.isEmpty()).reduce(CsvSurvey::add);
+    }
+
+    private static TextLayout layout(List<CsvSurvey> files, StructType schema, Set<String> declaredNames, ReadOptions options) {
         // Spark's reader applies a pattern to every column of its type.
         boolean needsTwoPatterns = Stream.of(schema.fields())
                 .anyMatch(column -> !declaredNames.contains(column.name())
@@ -119,9 +149,9 @@ public final class CsvSurvey {
      *     or else on which line the error is.
      */
     private static Optional<CsvSurvey> inRanges(
-            FileStatus file, ReadOptions options, ReadOptions given, DeclaredTypes declared, Configuration hadoop)
+FileStatus file, Reading reading, Configuration hadoop)
             throws InterruptedIOException {
-        try (CsvRecords start = new CsvRecords(file.getPath(), options, hadoop)) {
+        try (CsvRecords start = new CsvRecords(file.getPath(), reading.options(), hadoop)) {
             String[] first = start.next();
             if (first == null) {
                 return Optional.empty();
@@ -129,7 +159,7 @@ public final class CsvSurvey {
             return Concurrently.map(
                             LineRange.of(file, RANGE_BYTES, hadoop),
                             CORES,
-                            range -> new CsvSurvey(range.file(), options, given, declared).read(range, first, hadoop))
+                            range -> new CsvSurvey(range.file(), reading).read(range, first, hadoop))
                     .stream()
                     .reduce((earlier, later) -> {
                         earlier.isPlain &= later.isPlain;
@@ -163,7 +193,7 @@ public final class CsvSurvey {
         boolean hasHeader = options.flag("header", true);
         String[] first = records.next();
         long firstLine = records.line();
-        isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first, quote);
+        isPlain &= first != null && firstLine == 1 && CsvFormat.isPlain(first, quoting);
         if (first == null) {
             return this;
         }
@@ -196,6 +226,10 @@ public final class CsvSurvey {
             throw TextErrors.atLine(
                     file, line, "should name the columns, but has no name after its first field.", IF_TITLED);
         }
+        if (!namesByPosition.isEmpty()) {
+            takeColumnsByPosition(first, isHeader, line);
+            return;
+        }
         boolean isNamedBySchema = !isHeader
                 && declared.names().size() == first.length
                 && !declared.names().stream().allMatch(name -> name.matches("_c\\d+"));
@@ -215,8 +249,24 @@ public final class CsvSurvey {
         }
     }
 
+    /** The header need not have the table's names, but must be that of the other files. */
+    private void takeColumnsByPosition(String[] first, boolean isHeader, long line) {
+        if (first.length != namesByPosition.size()) {
+            throw TextErrors.atLine(
+                    file,
+                    line,
+                    "has %d fields, but its table has the columns %s.".formatted(first.length, namesByPosition),
+                    "Give the table one column for each field, and check its separator.");
+        }
+        for (int i = 0; i < first.length; i++) {
+            names.add(isHeader ? TextFile.strip(Objects.toString(first[i], "")).toLowerCase(Locale.ROOT) : "");
+            columns.add(new CsvColumn());
+            checks.add(declared.of(namesByPosition.get(i)).map(declared::fits));
+        }
+    }
+
     private void addRecord(String[] fields, long line) {
-        isPlain = isPlain && CsvFormat.isPlain(fields, quote);
+        isPlain = isPlain && CsvFormat.isPlain(fields, quoting);
         for (int i = 0; i < fields.length; i++) {
             String value = fields[i];
             if (value == null || value.equals(nullValue)) {
@@ -225,7 +275,7 @@ public final class CsvSurvey {
             if (checks.get(i).isEmpty()) {
                 columns.get(i).add(value);
             } else if (!value.isEmpty() && !checks.get(i).get().test(value)) {
-                throw declared.misfit(file, line, names.get(i), value);
+                throw declared.misfit(file, line, (namesByPosition.isEmpty() ? names : namesByPosition).get(i), value);
             }
         }
     }

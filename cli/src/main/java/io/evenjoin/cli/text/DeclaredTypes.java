@@ -63,6 +63,16 @@ final class DeclaredTypes {
         }
     }
 
+    DeclaredTypes(ReadOptions options, ZoneId zone, TableColumns columns) {
+        this.options = options;
+        this.zone = zone;
+        schema = columns.converted();
+    }
+
+    static boolean isAllowed(StructField column) {
+        return ALLOWED.matcher(column.dataType().catalogString()).matches();
+    }
+
     Optional<DataType> of(String column) {
         return ColumnNames.find(column, List.of(schema.names()))
                 .map(name -> schema.apply(name).dataType());
@@ -141,8 +151,7 @@ final class DeclaredTypes {
         try {
             return Optional.of(StructType.fromDDL(ddl))
                     .filter(columns -> Stream.of(columns.fields())
-                            .allMatch(field -> ALLOWED.matcher(field.dataType().catalogString())
-                                    .matches()));
+                            .allMatch(DeclaredTypes::isAllowed));
         } catch (Exception malformed) {
             return Optional.empty();
         }

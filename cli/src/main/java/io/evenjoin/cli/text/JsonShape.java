@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 
 /** What one place in JSON records holds, over all of them. */
@@ -119,6 +120,11 @@ final class JsonShape {
             return EmptyColumns.field(name);
         }
         return NumbersAsText.field(name, type(), mark());
+    }
+
+    /** Its mark under a type that Spark has inferred, which makes text of numbers beside strings. */
+    Optional<TextMark> markAs(DataType type) {
+        return type instanceof StringType && firstSeen.containsKey(Kind.NUMBER) ? Optional.of(TextMark.UNKNOWN) : mark();
     }
 
     private Optional<TextMark> mark() {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.core.KnownBug;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A batch's statements read CSV, JSON and ORC through Spark. */
+/** A batch's statements read CSV and JSON with the checks of {@code join}. */
 class StatementInputsTest {
     @TempDir
     private Path folder;
@@ -32,7 +33,7 @@ class StatementInputsTest {
                 INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT count(k) n FROM c;
                 """);
 
-        assertThat(all(run, "error")).startsWith("CORRUPT_INPUT CORRUPT_INPUT CORRUPT_INPUT");
+        assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT MALFORMED_INPUT");
         assertThat(run.err()).contains("value.csv", "ragged.csv", "cut.json");
         assertThat(night.rows("FROM 'DIR/4/*.parquet'")).isEqualTo("1");
     }
@@ -50,15 +51,91 @@ class StatementInputsTest {
     }
 
     @Test
-    @KnownBug("batch-orders-inferred-text")
-    void figuresOfAnUndeclaredCsvAreNotOrderedAsText() throws Exception {
+    void whatJoinRefusesFailsOnlyItsOwnStatement() throws Exception {
         Night night = Night.in(folder);
-        Files.writeString(folder.resolve("t.csv"), "9\n10\n");
+        save("figures.csv", "9\n10\n");
+        save("figures.json", "{\"v\": \"9\"}\n{\"v\": 10}\n");
+        save("price.csv", "10.555\n");
+        save("quotes.tsv", "1\t\"a\n2\tb\n3\tc\"\n");
+        save("two.json", "{\"k\": 1} {\"k\": 2}\n");
+        save("swapped/a.csv", "x,y\n1,2\n");
+        save("swapped/b.csv", "y,x\n2,1\n");
+        Files.createSymbolicLink(folder.resolve("left/more.parquet"), folder.resolve("gone"));
+        Run run = night.run("""
+                CREATE TABLE figures USING csv LOCATION 'DIR/figures.csv';
+                CREATE TABLE price (p DECIMAL(9, 2)) USING csv LOCATION 'DIR/price.csv';
+                CREATE TABLE swapped (x INT, y INT) USING csv OPTIONS (header true) LOCATION 'DIR/swapped';
+                CREATE TEMPORARY VIEW quotes USING csv OPTIONS (path 'DIR/quotes.tsv', sep '\\t');
+                CREATE TEMPORARY VIEW mixed USING json OPTIONS (path 'DIR/figures.json');
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT max(_c0) v FROM csv.`DIR/figures.csv`;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT (SELECT max(_c0) FROM figures) v;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT max(v) v FROM mixed;
+                INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT * FROM price;
+                INSERT OVERWRITE DIRECTORY 'DIR/5' USING parquet SELECT * FROM quotes;
+                INSERT OVERWRITE DIRECTORY 'DIR/6' USING parquet SELECT * FROM json.`DIR/two.json`;
+                INSERT OVERWRITE DIRECTORY 'DIR/7' USING parquet SELECT * FROM swapped;
+                INSERT OVERWRITE DIRECTORY 'DIR/8' USING parquet SELECT * FROM parquet.`DIR/left`;
+                """);
+        assertThat(all(run, "error"))
+                .isEqualTo("UNREADABLE_COLUMN ".repeat(3) + "MALFORMED_INPUT ".repeat(4) + "MISSING_INPUT");
+        assertThat(run.err()).contains("'10.555' in the column 'p'").doesNotContain("--option");
+    }
 
-        Run run =
-                night.run("INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT max(_c0) v FROM csv.`DIR/t.csv`;");
+    @Test
+    void ordinaryTablesAreRead() throws Exception {
+        Night night = Night.in(folder);
+        save("t.csv", "k,price,name\n9,1.5,\"a \"\"b\"\", c\"\n10,2.25,\"\"\n");
+        save("days/day=1/t.csv", "x,ragged\n");
+        save("days/day=2/t.csv", "7\n");
+        save("own.json", "{\"k\": 1, \"_corrupt_record\": \"kept\"}\n");
+        save("bad.json", "{\"k\": 1}\nbad\n");
+        night.run(Night.TABLES + """
+                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', header true);
+                CREATE TEMPORARY VIEW codes (code STRING, p STRING, n STRING) USING csv OPTIONS (path 'DIR/t.csv', header true);
+                CREATE TABLE days (v INT, day INT) USING csv PARTITIONED BY (day) LOCATION 'DIR/days';
+                CREATE TABLE bad (k INT, _corrupt_record STRING) USING json LOCATION 'DIR/bad.json';
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT sum(price) p, count(name) n, max(int(k)) k FROM t WHERE k > 1;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT name, w FROM t JOIN r ON t.k = r.k;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT (SELECT max(code) FROM codes) c, v FROM days WHERE DAY = 2;
+                INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet
+                SELECT k, _corrupt_record FROM json.`DIR/own.json` UNION ALL SELECT 2, _corrupt_record FROM bad WHERE k IS NULL;
+                """).succeeded();
+        assertThat(night.rows("FROM 'DIR/1/*.parquet'")).isEqualTo("3.75 1 10");
+        assertThat(night.rows("FROM 'DIR/2/*.parquet'")).isEqualTo("a \"b\", c 18");
+        assertThat(night.rows("FROM 'DIR/3/*.parquet'")).isEqualTo("9 7");
+        assertThat(night.rows("FROM 'DIR/4/*.parquet'")).isEqualTo("1 kept, 2 bad");
+    }
 
+    @Test
+    void whatAStatementHasWrittenIsReadBack() throws Exception {
+        Night night = Night.in(folder);
+        night.run("""
+                CREATE TEMPORARY VIEW v AS SELECT s, 0.1f f, double('NaN') n, 1 / 3 d, 1.50 p, true b, DATE '2027-01-05' day,
+                  TIMESTAMP '2027-01-05 09:05:00.5' t, TIMESTAMP_NTZ '2027-01-05 09:05:00' z
+                FROM (SELECT explode(array('a', 'b"c', '"', 'C:\\\\', 'd,\\\\', 'e\\\\"f', 'g,\\\\\\\\h', NULL)) s);
+                CREATE TABLE c USING csv OPTIONS (header true, compression 'snappy') AS SELECT * FROM v;
+                CREATE TABLE j USING json AS SELECT * FROM v;
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet
+                SELECT count(*) n FROM (SELECT * FROM v INTERSECT SELECT * FROM c INTERSECT SELECT * FROM j);
+                """).succeeded();
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("8");
+    }
+
+    @Test
+    @KnownBug("batch-reads-through-spark")
+    void aTableWithAnOptionOfSparksOwnIsCheckedToo() throws Exception {
+        Night night = Night.in(folder);
+        save("t.csv", "9\n10\n");
+        Run run = night.run("""
+                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', comment '%');
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT max(_c0) v FROM t;
+                """);
         assertThat(run.exitCode() == 0 ? night.rows("FROM 'DIR/out/*.parquet'") : "refused")
                 .isNotEqualTo("9");
+    }
+
+    private void save(String name, String text) throws IOException {
+        Files.createDirectories(folder.resolve(name).getParent());
+        Files.writeString(folder.resolve(name), text);
     }
 }

@@ -122,6 +122,20 @@ class InferredTextTest extends InputFixture {
     }
 
     @Test
+    void aMidnightIsNotTakenForLaterThanItsDate() throws IOException {
+        Dataset<Row> table = read(save("t.json", "{\"ts\": \"2027-01-05T00:00:00\", \"noon\": \"2027-01-05T12:00:00\"}"));
+        for (String wrong : List.of("ts > '2027-01-05'", "'2027-01-05' >= ts", "ts BETWEEN '2027' AND '2027-01-05'")) {
+            assertRefused(() -> rows(table.selectExpr(wrong)), UNREADABLE_COLUMN, "midnight.*schema=ts TIMESTAMP");
+        }
+        assertThat(rows(table.selectExpr(
+                        "ts >= '2027-01-05' AND ts < '2027-01-06'",
+                        "substr(ts, 1, 10) BETWEEN '2027-01-04' AND '2027-01-05'",
+                        "left(ts, 10) <= '2027-01-05'",
+                        "noon > '2027-01-05'")))
+                .isEqualTo("[true,true,true,true]");
+    }
+
+    @Test
     void theErrorShowsTheTypeOfIsoTimes() throws IOException {
         Path file = save("t.json", "{\"shown at\": \"2027-01-05T09:05:00Z\"}");
         String early = "`shown at` < '2027-01-05 10:00:00'";

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.script
 
+import io.evenjoin.spark.guard.ReadWholeCommits
 import io.evenjoin.spark.script.Statement.CreateAs
 import io.evenjoin.spark.shim.SinceSpark40.ClassicSession
 import io.evenjoin.spark.write.FixedTime
@@ -34,7 +35,7 @@ private final class AnalysedWrite(spark: ClassicSession, statement: Statement) {
         DataSource(spark, folder.provider, options = options).planForWriting(SaveMode.Overwrite, folder.query)
       case _ => newTable.fold(command)(_.write)
     }
-    analysed(StrictReads(FixedTime(analysed(files)))) match {
+    analysed(FixedTime(analysed(files))) match {
       case found: InsertIntoHadoopFsRelationCommand => found
       case other => throw Script.unsafe(s"${other.nodeName} has its own commit")
     }
@@ -45,6 +46,13 @@ private final class AnalysedWrite(spark: ClassicSession, statement: Statement) {
   }
 
   val folder: Path = qualified(write.outputPath)
+
+  /** The same write, once the CSV and JSON files that it reads have passed their checks. That reads them all. */
+  def surveyed(): InsertIntoHadoopFsRelationCommand = if (!StrictReads.concerns(write)) write else {
+    def optimized() = ReadWholeCommits.planningAhead(spark.sessionState.executePlan(write, CommandExecutionMode.SKIP).optimizedPlan)
+    val strict = new StrictReads(statement.script.textReader, statement.columns, () => optimized())
+    analysed(strict(write)).asInstanceOf[InsertIntoHadoopFsRelationCommand]
+  }
 
   /** What it reads and writes. A source that is not known may read anything. */
   def footprint: Footprint = {

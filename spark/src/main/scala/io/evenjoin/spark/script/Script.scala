@@ -28,7 +28,11 @@ import scala.jdk.OptionConverters._
  *
  * @param resultSettings gives those of a session's settings that may change rows
  */
-final class Script(base: SparkSession, private[script] val checkpoint: Checkpoint, resultSettings: Function[SparkSession, String]) {
+final class Script(
+    base: SparkSession,
+    private[script] val checkpoint: Checkpoint,
+    resultSettings: Function[SparkSession, String],
+    private[script] val textReader: TextReader) {
   private[script] val hasInMemoryCatalog = base.conf.get("spark.sql.catalogImplementation") == "in-memory"
 
   private val spark = newSession(Nil)
@@ -43,6 +47,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   private val otherJobs = mutable.Buffer.empty[Footprint]
   private val declarations = new Declarations(spark, checkpoint)
 
+  private val tablesWithoutColumns = mutable.Set.empty[String]
+  private val viewsWithColumns = mutable.Set.empty[(Option[String], Set[String])]
+
   /** Notes that the batch's next line is a job that is no statement. */
   def addOtherJob(footprint: Footprint): Unit = otherJobs += footprint
 
@@ -53,7 +60,10 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
   def add(text: String): Optional[Statement] = Script.explainingMistakes(spark.withActive {
     val found = spark.sessionState.sqlParser.parsePlan(text) match {
       case view: CreateViewCommand if view.viewType == LocalTempView => addView(text, view.name.table, Some(view.plan), None)
-      case view: CreateTempViewUsing if !view.global => addView(text, view.tableIdent.table, None, Script.pathIn(view.options.toSeq))
+      case view: CreateTempViewUsing if !view.global =>
+        val path = Script.pathIn(view.options.toSeq)
+        viewsWithColumns ++= view.userSpecifiedSchema.map(columns => path -> columns.fieldNames.toSet)
+        addView(text, view.tableIdent.table, None, path)
       case setting if setting.nodeName.matches("(Set|Reset|SetNamespace)Command|SetCatalogAndNamespace") => addSetting(text)
       case query: UnresolvedWith => Some(statement(text, query.child, query))
       case other => Some(statement(text, other, other))
@@ -205,7 +215,9 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
       val views = used.views.toSeq.sorted.map(viewTexts)
       val meaning = Seq(database, settingsOf(spark)) ++ views ++ paths
       val target = folder.orElse(table.flatMap(names.folders(_).headOption))
-      new Statement(this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, database +: views, preamble, kind, table, target, footprint, deletions)
+      val columns = DeclaredColumns(tablesWithoutColumns.toSet, viewsWithColumns.toSet)
+      new Statement(
+        this, withTime(text), s"$hash-${1 + copiesOf(hash)}", meaning, database +: views, preamble, columns, kind, table, target, footprint, deletions)
     }
     val nothing = Names.Used(Nil, Set.empty)
     command match {
@@ -217,10 +229,12 @@ final class Script(base: SparkSession, private[script] val checkpoint: Checkpoin
         }
         make(Insert, Some(write.table), None, names.usedBy(whole), partition, appends = !write.overwrite)
       case create: CreateTableAsSelect =>
+        tablesWithoutColumns -= Names.placeOf(tableOf(create.name))
         val folder = names.addTable(tableOf(create.name), Script.locationOf(create.tableSpec), None)
         make(CreateAs, Some(create.name), Some(folder), names.usedBy(create.query))
       case create: CreateTable =>
         val location = Script.locationOf(create.tableSpec)
+        tablesWithoutColumns(Names.placeOf(tableOf(create.name))) = create.tableSchema.isEmpty
         val folder = names.addTable(tableOf(create.name), location, Some(withVariables(text)))
         make(Create, Some(create.name), Some(folder), nothing.copy(places = location.map(_ => Names.withoutPattern(folder)).toSeq))
       case drop: DropTable => make(Drop, Some(drop.child), None, nothing)

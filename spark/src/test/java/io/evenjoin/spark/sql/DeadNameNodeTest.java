@@ -48,7 +48,7 @@ class DeadNameNodeTest {
             URI gone = URI.create("hdfs://localhost:" + silent.getLocalPort() + "/t");
             FieldUtils.writeField(stored.storage(), "locationUri", Option.apply(gone), true);
             checkpoint.lock(message -> {});
-            StatementRun run = new Script(spark, checkpoint, session -> "")
+            StatementRun run = new Script(spark, checkpoint, session -> "", null)
                     .add(command + " " + table)
                     .orElseThrow()
                     .plan();

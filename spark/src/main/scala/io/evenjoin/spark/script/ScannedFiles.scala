@@ -1,0 +1,46 @@
+package io.evenjoin.spark.script
+
+import io.evenjoin.storage.table.LocalListing
+import org.apache.hadoop.fs.{FileStatus, GlobFilter}
+import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression, PredicateHelper, SubqueryExpression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import scala.jdk.CollectionConverters._
+
+/** The files that an optimized plan reads. */
+private object ScannedFiles extends PredicateHelper {
+  private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression]) {
+    /** The optimizer changes a table's columns and its index, but not this. */
+    def source: Any = (table.catalogTable.map(_.identifier), CaseInsensitiveMap(relation.options).get("path"))
+
+    def files: Seq[FileStatus] = {
+      val columns = table.output.filter(column => relation.partitionSchema.fieldNames.contains(column.name))
+      val filters = conditions.filter(each => each.deterministic && each.references.nonEmpty && !SubqueryExpression.hasSubquery(each))
+        .flatMap(extractPredicatesWithinOutputSet(_, AttributeSet(columns)))
+        // An index finds a column by its name, which the query may spell in another case.
+        .map(_.transformUp { case part => columns.find(_.semanticEquals(part)).getOrElse(part) })
+      relation.location.listFiles(filters, Nil).flatMap(_.files).map(_.fileStatus)
+    }
+  }
+
+  def of(table: LogicalRelation, plan: LogicalPlan): Seq[FileStatus] = {
+    val source = scans(table).head.source
+    scans(plan).filter(_.source == source).flatMap(_.files).filter(_.getLen > 0).distinct
+  }
+
+  /** Throws if a local table has a link that leads nowhere. Until a statement's turn, an earlier line may still write its target. */
+  def requireNoDanglingLink(plan: LogicalPlan): Unit =
+    for (scan <- scans(plan); roots = scan.relation.location.rootPaths if roots.exists(_.toUri.getScheme == "file")) {
+      val names = new GlobFilter(CaseInsensitiveMap(scan.relation.options).getOrElse("pathGlobFilter", "*"))
+      val listed = scan.copy(conditions = Nil).files.map(_.getPath)
+      LocalListing.lacksFiles(roots.toSet.asJava, listed.toSet.asJava, path => path.getName.contains("=") || names.accept(path))
+    }
+
+  private def scans(plan: LogicalPlan): Seq[Scan] = plan.subqueries.flatMap(scans) ++ (plan match {
+    case filter: Filter if filter.child.isInstanceOf[LogicalRelation] =>
+      scans(filter.child).map(_.copy(conditions = splitConjunctivePredicates(filter.condition)))
+    case table: LogicalRelation => Seq(table.relation).collect { case files: HadoopFsRelation => Scan(table, files, Nil) }
+    case _ => plan.children.flatMap(scans)
+  })
+}
