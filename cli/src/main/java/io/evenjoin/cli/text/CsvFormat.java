@@ -109,12 +109,17 @@ final class CsvFormat extends CSVFileFormat {
             Seq<Filter> filters,
             Map<String, String> sparkOptions,
             Configuration hadoop) {
+        String timeZone = spark.sessionState().conf().sessionLocalTimeZone();
+        ZoneAbbreviations zones = new ZoneAbbreviations(options, declared, timeZone);
+        if (zones.mayOccurIn(columns)) {
+            return zones.reader(columns, required, (all, some) -> buildReader(spark, all, partitions, some, filters.toList().take(0), sparkOptions, hadoop));
+        }
         return new FileReader(
                 super.buildReader(spark, columns, partitions, required, filters, sparkOptions, hadoop),
                 notPlain,
                 options,
                 declared,
-                spark.sessionState().conf().sessionLocalTimeZone(),
+timeZone,
                 columns,
                 required,
                 JavaSparkContext.fromSparkContext(spark.sparkContext())

@@ -119,7 +119,10 @@ final class DeclaredTypes {
                                 type.sql() + (type.equals(DataTypes.TimestampType) ? " in " + zone : "")),
                 "Correct it, or change the option schema. The options nullValue, dateFormat and timestampFormat allow other spellings."
                         + (type.equals(DataTypes.TimestampType)
-                                ? " A zone's abbreviation must be that of spark.sql.session.timeZone. If it is, Java takes it for another zone: read the column as text, and replace it by an offset."
+                                ? " A zone's abbreviation must be that of spark.sql.session.timeZone."
+                                : "")
+                        + (TimePattern.of(type, options).filter(TimePattern::lacksCentury).isPresent()
+                                ? " A year from 50 to 99 needs its century: read the column as text, and add that."
                                 : ""));
     }
 

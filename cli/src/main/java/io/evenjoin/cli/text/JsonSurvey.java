@@ -22,7 +22,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.sql.execution.datasources.json.JsonFileFormat;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
@@ -86,7 +85,7 @@ public final class JsonSurvey {
         return new TextLayout(
                 schema(all, declared, table.root()),
                 options,
-                new JsonFileFormat(),
+                new JsonFormat(options),
                 options.with(TextLayout.STRICT)
                         .with(Map.of("multiLine", String.valueOf(!isByLine)))
                         .values());
@@ -110,7 +109,7 @@ public final class JsonSurvey {
         return new TextLayout(
                 columns.marked(name -> all.child(name).markAs(columns.schema().apply(name).dataType())),
                 options,
-                new JsonFileFormat(),
+                new JsonFormat(options),
                 options.with(TextLayout.STRICT).values());
     }
 

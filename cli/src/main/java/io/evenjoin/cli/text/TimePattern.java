@@ -4,6 +4,7 @@ import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
 import io.evenjoin.spark.shim.CatalystRules;
 import io.evenjoin.storage.definition.ReadOptions;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -31,9 +32,14 @@ final class TimePattern {
 
     private static final DateTimeFormatter ZONE_NAME = DateTimeFormatter.ofPattern("z", Locale.US);
 
-    private final DateTimeFormatter parser;
+    /** Spark puts every year of two digits after 2000. From 50 on, many other programs mean the century before. */
+    private static final int FIRST_DOUBTFUL_YEAR = 2050;
 
-    private TimePattern(String pattern) {
+    private final DateTimeFormatter parser;
+    private final String letters;
+
+    private TimePattern(String pattern, String letters) {
+        this.letters = letters;
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
         // As in Spark, a fraction may have fewer digits than its pattern. An S between quotes is a letter.
         String[] parts = pattern.split("S+(?=[^']*('[^']*'[^']*)*$)", -1);
@@ -67,7 +73,7 @@ final class TimePattern {
                 throw options.invalid(option, "the minute as mm, since MM is the month");
             }
             try {
-                return new TimePattern(pattern);
+                return new TimePattern(pattern, letters);
             } catch (IllegalArgumentException malformed) {
                 throw options.invalid(option, "a pattern such as dd.MM.yyyy HH:mm");
             }
@@ -80,8 +86,11 @@ final class TimePattern {
         if (parts.isSupported(NANO_OF_SECOND) && parts.get(NANO_OF_SECOND) % NANOS_PER_MICRO != 0) {
             return DataTypes.StringType;
         }
+        if (lacksCentury() && parts.isSupported(ChronoField.YEAR) && parts.get(ChronoField.YEAR) >= FIRST_DOUBTFUL_YEAR) {
+            return DataTypes.StringType;
+        }
         if (parts.query(TemporalQueries.zone()) != null) {
-            return hasCertainZone(text, parts, session) ? DataTypes.TimestampType : DataTypes.StringType;
+            return withCertainZone(text, parts, session).isPresent() ? DataTypes.TimestampType : DataTypes.StringType;
         }
         boolean hasTime = Stream.of(
                         ChronoField.HOUR_OF_DAY,
@@ -106,16 +115,35 @@ final class TimePattern {
                 : DataTypes.TimestampNTZType;
     }
 
-    /** Java takes BST for Bougainville's time, and EST for New York's, even while that is EDT. */
-    private static boolean hasCertainZone(String text, TemporalAccessor parts, ZoneId session) {
+    boolean lacksCentury() {
+        return letters.contains("yy") && !letters.contains("yyy");
+    }
+
+    boolean namesZones() {
+        return letters.contains("z");
+    }
+
+    /** Java takes BST for Bougainville's time, and EST for New York's, even while that is EDT. An offset has one meaning. */
+    String withOffsetForAbbreviation(String text, ZoneId session) {
+        return withCertainZone(text, parser.parse(text), session).orElseThrow();
+    }
+
+    /** Empty if the text has an abbreviation that the session's zone does not have at that time. */
+    private static Optional<String> withCertainZone(String text, TemporalAccessor parts, ZoneId session) {
         ZoneId zone = parts.query(TemporalQueries.zone());
-        if (zone instanceof ZoneOffset
+        if (zone == null
+                || zone instanceof ZoneOffset
                 || (text.contains(zone.getId()) && zone.getId().matches(".*/.*|(UTC|GMT).*"))
                 || zone.normalized().equals(ZoneOffset.UTC)) {
-            return true;
+            return Optional.of(text);
         }
-        ZonedDateTime read = ZonedDateTime.from(parts);
-        ZonedDateTime local = read.withZoneSameInstant(session);
-        return local.getOffset().equals(read.getOffset()) && text.contains(ZONE_NAME.format(local));
+        LocalDateTime clock = LocalDateTime.from(parts);
+        return session.getRules().getValidOffsets(clock).stream()
+                .map(offset -> {
+                    String name = ZONE_NAME.format(ZonedDateTime.ofStrict(clock, offset, session));
+                    return text.replaceFirst("(?<!\\p{L})" + Pattern.quote(name) + "(?!\\p{L})", offset.getId());
+                })
+                .filter(changed -> !changed.equals(text))
+                .findFirst();
     }
 }

@@ -22,6 +22,7 @@ class DeclaredTypesTest extends InputFixture {
             2027-01-05 10:00:00.1234561 | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm:ss.SSSSSSS
             2027-01-05 10:00:00.1234561 | TIMESTAMP_NTZ | timestampNTZFormat=yyyy-MM-dd HH:mm:ss[.SSSSSSSSS]
             05.01.2027 09:05            | DATE          | dateFormat=dd.MM.yyyy HH:mm
+            1/5/99                      | DATE          | dateFormat=M/d/yy
             2026-07-01 12:00 BST        | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm z
             2026-07-01 12:00 MST        | TIMESTAMP     | timestampFormat=yyyy-MM-dd HH:mm z
             """)
@@ -77,13 +78,35 @@ class DeclaredTypesTest extends InputFixture {
 
     @Test
     void aZonesNameMustBeThatOfTheSessionAtThatTime() throws IOException {
-        Path file = save("t.csv", "v\n2026-01-05 09:00 EST\n2026-11-01 01:30 EDT\n2026-11-01 01:30 EST");
+        Path file = save("t.csv", "v\n2026-01-05 09:00 EST\n2026-11-01 01:30 EDT\n2026-07-01 01:30 EST");
         spark.conf().set("spark.sql.session.timeZone", "America/New_York");
         try {
             assertRefused(
                     () -> read(file, "schema=v TIMESTAMP", "timestampFormat=yyyy-MM-dd HH:mm z"),
                     MALFORMED_INPUT,
                     "Line 4 ");
+        } finally {
+            spark.conf().set("spark.sql.session.timeZone", "UTC");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Europe/London, 2026-07-01 12:00 BST, 2026-07-01T11:00:00Z",
+        "Europe/London, 2026-10-25 01:30 GMT, 2026-10-25T01:30:00Z",
+        "Europe/Lisbon, 2026-10-25 01:30 WET, 2026-10-25T01:30:00Z",
+        "Asia/Kolkata, 2026-07-01 12:00 IST, 2026-07-01T06:30:00Z",
+        "Asia/Shanghai, 2026-07-01 12:00 CST, 2026-07-01T04:00:00Z",
+        "America/New_York, 2026-11-01 01:30 EDT, 2026-11-01T05:30:00Z",
+        "America/New_York, 2026-11-01 01:30 EST, 2026-11-01T06:30:00Z"
+    })
+    void readsTheAbbreviationsOfTheSessionsZone(String zone, String value, String expected) throws IOException {
+        spark.conf().set("spark.sql.session.timeZone", zone);
+        try {
+            for (Path file : new Path[] {save("t.csv", "k,v\n2,\n1," + value), save("t.json", "{\"k\": 2}\n{\"k\": 1, \"v\": \"" + value + "\"}")}) {
+                assertThat(rows(read(file, "schema=v TIMESTAMP", "timestampFormat=yyyy-MM-dd HH:mm z").where("v = '" + expected + "' OR v IS NULL")))
+                        .isEqualTo("[1," + expected + "][2,null]");
+            }
         } finally {
             spark.conf().set("spark.sql.session.timeZone", "UTC");
         }

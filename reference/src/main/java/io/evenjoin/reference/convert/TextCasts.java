@@ -20,6 +20,7 @@ record TextCasts(ReadOptions options) {
 
     private static final Map<String, String> STRPTIME = Map.ofEntries(
             entry("yyyy", "%Y"),
+            entry("yy", "%y"),
             entry("MMMM", "%B"),
             entry("MMM", "%b"),
             entry("MM", "%m"),
