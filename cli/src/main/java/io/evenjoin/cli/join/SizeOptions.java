@@ -61,7 +61,7 @@ final class SizeOptions {
         List<String> words = command.commandLine().getParseResult().originalArgs();
         // A line of a batch does not start with a command's name.
         List<String> arguments = words.subList(command.commandLine().getParent() == null ? 0 : 1, words.size());
-        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments, aggregateArguments(join)));
+        return new SizeLimit(maxRows.map(SizeOptions::rows), new Refusal(arguments, aggregateArguments(join), true));
     }
 
     /**

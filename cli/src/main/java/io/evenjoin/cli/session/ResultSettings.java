@@ -20,7 +20,7 @@ public final class ResultSettings {
     private static final Pattern ONLY_SPEED = Pattern.compile(
             "spark\\.sql\\.(adaptive|shuffle|codegen|execution|optimizer"
                     + "|cbo|join|ui|autoBroadcast|broadcast|inMemory|statistics|extendedExplain|sources\\.parallel"
-                    + "|files\\.(max|min|open)|orc\\.filterPushdown|parquet\\.(enable|columnarReader|filterPushdown)).*");
+                    + "|files\\.(max|min|open)|parquet\\.(enable|columnarReader|filterPushdown)).*");
 
     /** These say how the site's files were written, or what must be kept secret. */
     private static final Pattern FACTS_OF_A_SITE = Pattern.compile(

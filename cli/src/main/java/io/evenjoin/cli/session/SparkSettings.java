@@ -44,6 +44,11 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     private static final String STANDALONE = "spark://";
     private static final String LOCAL_CLUSTER = "local-cluster";
     static final String HADOOP_PREFIX = "spark.hadoop.";
+    private static final String REDACTION = "spark.redaction.regex";
+
+    /** Spark's default misses Azure's keys and signatures, Google's private keys, S3's keys of encryption and a catalog's credential. */
+    private static final String SECRETS =
+            "(?i)secret|password|token|key(?!s)|credential|passphrase|\\bsas\\b|[?&]sig=|connection.?string|authorization";
 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),
@@ -260,6 +265,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
         cluster.ifPresent(client -> conf.set("spark.executor.memory", client.awaitExecutorHeapMebibytes() + "m"));
         cluster.ifPresent(client -> StaleExecutorCheck.ofNewApplication().forEach(conf::set));
         values.forEach(conf::set);
+        conf.set(REDACTION, conf.contains(REDACTION) ? conf.get(REDACTION) + "|" + SECRETS : SECRETS);
         // The application is ours, and nobody could know which of its classes to register.
         return conf.remove("spark.kryo.registrationRequired");
     }

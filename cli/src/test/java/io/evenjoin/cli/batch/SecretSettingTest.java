@@ -2,8 +2,8 @@ package io.evenjoin.cli.batch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
-import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -11,18 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SecretSettingTest {
     @Test
-    void aSecretThatABatchSetsIsRedactedInTheEventLog(@TempDir Path folder) throws Exception {
-        assertIsRedacted("fs.s3a.secret.key", folder);
-    }
-
-    @Test
-    @KnownBug("O4")
-    void soIsAzuresKey(@TempDir Path folder) throws Exception {
-        assertIsRedacted("fs.azure.account.key.ours", folder);
-    }
-
-    @Test
-    @KnownBug("O4")
     void theKeyOfACipherInAJoinsConditionIsNotStored(@TempDir Path folder) throws Exception {
         Workspace work = Night.in(folder).work();
 
@@ -32,17 +20,35 @@ class SecretSettingTest {
         assertThat(work.path("out/_manifest.json")).content().doesNotContain("0123456789abcdef");
     }
 
-    private static void assertIsRedacted(String setting, Path folder) throws Exception {
+    @Test
+    void aWithheldSaltStillTellsJobsApartAndVerifyAsksForIt(@TempDir Path folder) throws Exception {
+        Workspace work = Night.in(folder).work();
+        String select = "--select=md5(concat(v, '|', 'marked-value')) AS h";
+        work.join("--on=k", select).succeeded();
+
+        assertThat(work.path("out/_manifest.json")).content().doesNotContain("marked-value");
+        assertThat(work.join("--on=k", select).succeeded().get("already_committed").asBoolean()).isTrue();
+        work.join("--on=k", select.replace("marked", "other")).failed(2, "OUTPUT_EXISTS", "other options");
+        Run.of("verify", work.out()).failed(2, "BAD_CONDITION", "the key or the salt");
+        Run.of("verify", work.out(), select).succeeded();
+    }
+
+    @Test
+    void aSecretThatABatchSetsIsRedactedInTheEventLog(@TempDir Path folder) throws Exception {
         Path events = Files.createDirectory(folder.resolve("events"));
 
         Night.in(folder)
                 .run(
                         Night.TABLES + """
-                        SET %s=marked-value;
+                        SET fs.s3a.secret.key=marked-value;
+                        SET fs.azure.account.key.ours=marked-value;
+                        SET fs.azure.sas.ours=marked-value;
+                        SET spark.sql.catalog.ours.credential=marked-value;
                         CREATE TABLE t USING parquet AS SELECT * FROM l JOIN r USING (k);
                         CREATE TABLE u USING parquet AS SELECT * FROM l;
-                        """.formatted(setting),
+                        """,
                         "--conf=spark.eventLog.enabled=true",
+                        "--conf=spark.sql.catalog.ours.credential=other",
                         "--conf=spark.eventLog.compress=false",
                         "--conf=spark.eventLog.rolling.enabled=false",
                         "--conf=spark.eventLog.dir=" + events.toUri())
@@ -52,5 +58,14 @@ class SecretSettingTest {
                 .singleElement()
                 .satisfies(log ->
                         assertThat(log).content().contains("SQLExecutionStart").doesNotContain("marked-value"));
+    }
+
+    @Test
+    void aSecretThatSparkWouldNotRedactIsRefused(@TempDir Path folder) throws Exception {
+        Run run = Night.in(folder).run("SET spark.sql.catalog.ours.password=marked-value;\nCREATE TABLE t USING parquet AS SELECT 1 k;",
+                "--conf=spark.eventLog.enabled=true", "--conf=spark.eventLog.dir=" + folder.toUri());
+
+        run.failed(2, "BAD_OPTION", "spark.sql.catalog.ours.password", "--conf");
+        assertThat(run.out() + run.err()).doesNotContain("marked-value");
     }
 }

@@ -5,9 +5,11 @@ import static io.evenjoin.cli.stored.StoredFiles.VERSION_0_2;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,6 +101,15 @@ class StoredCheckpointsTest {
         }
         assertThat(skipped(run)).containsOnly("true");
         assertThat(stored.totals("mixed/log")).isEqualTo("100 4950");
+    }
+
+    @Test
+    @KnownBug("K19")
+    void aLineThatAnOlderRevisionHasDoneIsNotTakenOnTrust() throws Exception {
+        stored.unpack("4dc6c761");
+
+        assertThat(batch("finished", text -> text).json().findValuesAsText("already_committed"))
+                .isNotEqualTo(Collections.nCopies(6, "true"));
     }
 
     @Test

@@ -15,10 +15,11 @@ import java.util.stream.Collectors;
  *
  * @param arguments those of the refused {@code evenjoin join}
  * @param reportArguments those of an {@code evenjoin sql} that counts the same join's rows by group
+ * @param showsValues false if the error reaches Spark's event log, whose readers may not be allowed to read the tables
  */
-public record Refusal(List<String> arguments, List<String> reportArguments) {
+public record Refusal(List<String> arguments, List<String> reportArguments, boolean showsValues) {
     /** The refusal of a join that did not come from the command line. */
-    public static final Refusal UNQUOTED = new Refusal(List.of("..."), List.of("..."));
+    public static final Refusal UNQUOTED = new Refusal(List.of("..."), List.of("..."), false);
 
     private static final int MAX_KEYS = 5;
     private static final String AS_IT_IS =
@@ -44,7 +45,7 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
         return new EvenJoinException(
                 ErrorCode.RESULT_TOO_LARGE,
                 breach + " The heaviest keys:"
-                        + culprits.stream().map(Refusal::line).collect(Collectors.joining()),
+                        + culprits.stream().map(this::line).collect(Collectors.joining()) + (showsValues ? "" : "\nA GROUP BY of the key gives their values."),
                 "Nothing was committed. The ways forward:\n- "
                         + String.join("\n- ", waysForward(join, culprits.get(0))));
     }
@@ -76,8 +77,8 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
      * Returns the value to suggest. Only the user knows which part of a composite key is the placeholder, or how a
      * shortened value goes on.
      */
-    private static String placeholder(HotKey key) {
-        return key.value().contains(", ") || key.value().endsWith("...") ? "VALUE" : quoted(key.value());
+    private String placeholder(HotKey key) {
+        return !showsValues || key.value().contains(", ") || key.value().endsWith("...") ? "VALUE" : quoted(key.value());
     }
 
     private boolean has(String option) {
@@ -98,8 +99,8 @@ public record Refusal(List<String> arguments, List<String> reportArguments) {
         return word.matches("[\\w./:=,@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 
-    private static String line(HotKey key) {
-        return "\n  '%s': %s left rows x %s right rows = %s pairs"
-                .formatted(key.value(), count(key.leftRows()), count(key.rightRows()), count(key.pairs()));
+    private String line(HotKey key) {
+        return "\n  %s%s left rows x %s right rows = %s pairs"
+                .formatted(showsValues ? "'" + key.value() + "': " : "", count(key.leftRows()), count(key.rightRows()), count(key.pairs()));
     }
 }

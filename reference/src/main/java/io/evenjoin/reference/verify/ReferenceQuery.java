@@ -9,6 +9,7 @@ import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.reference.duckdb.DuckDb;
+import io.evenjoin.storage.commit.CipherKeys;
 import io.evenjoin.storage.definition.AsOfCondition;
 import io.evenjoin.storage.definition.ColumnNames;
 import io.evenjoin.storage.definition.JoinDefinition;
@@ -175,6 +176,12 @@ record ReferenceQuery(
     }
 
     private static void require(DuckDb duckDb, DuckDbExpression expression, String tables, String option) {
+        if (CipherKeys.areWithheldIn(expression.sql())) {
+            throw new EvenJoinException(
+                    ErrorCode.BAD_CONDITION,
+                    "The manifest does not have the key or the salt in " + expression.sql().strip() + ".",
+                    "Restate it in DuckDB's SQL with `verify " + option + "`, or leave a column out with --ignore.");
+        }
         problem(duckDb, expression, tables).ifPresent(rejection -> {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,

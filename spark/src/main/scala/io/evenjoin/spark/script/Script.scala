@@ -129,7 +129,10 @@ final class Script(
         MissedPartitions.add(fresh, table, statement.footprint)
       }
     }
-    newSession(statement.preamble, hasSpareViews = statement.footprint.reads.contains(Footprint.ANYTHING))
+    val session = newSession(statement.preamble, hasSpareViews = statement.footprint.reads.contains(Footprint.ANYTHING))
+    // ORC's bounds and Bloom filters can hide rows that pass a filter. This is no part of the statement's recorded meaning.
+    session.conf.set("spark.sql.orc.filterPushdown", "false")
+    session
   }
 
   /** @param hasSpareViews whether the statement may do without some of its views, as one with a computed name does */
@@ -254,16 +257,15 @@ object Script {
 
   /**
    * The Spark settings that a batch needs for its statements. The optimizer must leave a join's sides as they are
-   * written, without subqueries of its own. ORC's bounds and Bloom filters can hide rows that pass a filter.
+   * written, without subqueries of its own.
    */
   val Settings: java.util.Map[String, String] = Map(
-    "spark.sql.orc.filterPushdown" -> "false",
     "spark.sql.optimizer.dynamicPartitionPruning.enabled" -> "false",
     "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false").asJava
 
   private val HarmlessSettings =
     "spark\\.sql\\.(hive\\..*|shuffle\\.partitions|sources\\.partitionOverwriteMode|adaptive\\..*" +
-      "|parquet\\.(outputTimestampType|compression\\.codec))"
+      "|orc\\.filterPushdown|parquet\\.(outputTimestampType|compression\\.codec))"
 
   private[script] def mistake(problem: String) = new EvenJoinException(ErrorCode.BAD_QUERY, problem, "Correct the statement.")
 
@@ -282,8 +284,23 @@ object Script {
   /** As a query, a SET would put its value, which may be a secret, into the event log. Among a query's settings, Spark redacts it. */
   private def define(session: ClassicSession, text: String): Unit = session.withActive {
     session.sessionState.sqlParser.parsePlan(text) match {
-      case setting: SetCommand => setting.run(session): Unit
+      case setting: SetCommand =>
+        setting.kv.collect { case (name, Some(_)) => name }.foreach(requireKeptOutOfLog(session, _))
+        setting.run(session): Unit
       case _ => session.sql(text): Unit
+    }
+  }
+
+  /** Spark logs a session's settings that begin with "spark" with each job, and redacts only those that the application has too. */
+  private def requireKeptOutOfLog(session: ClassicSession, name: String): Unit = {
+    val application = session.sparkContext.getConf
+    val isLogged = application.getBoolean("spark.eventLog.enabled", false) && name.startsWith("spark") && !application.contains(name)
+    val isKnown = session.conf.isModifiable(name) || name.startsWith("spark.evenjoin.")
+    if (isLogged && !isKnown && application.getOption("spark.redaction.regex").exists(_.r.findFirstIn(name).nonEmpty)) {
+      throw new EvenJoinException(
+        ErrorCode.BAD_QUERY,
+        s"Spark would write the value of $name, which may be a secret, to its event log.",
+        "Give it in spark-defaults.conf or with --conf, and Spark redacts it.")
     }
   }
 

@@ -43,6 +43,7 @@ class BoundedJoinTest {
     private static SparkSession spark;
 
     private final List<String> stages = new ArrayList<>();
+    private Refusal refusal = new Refusal(List.of("..."), List.of("..."), true);
 
     @BeforeAll
     static void start() {
@@ -78,6 +79,15 @@ class BoundedJoinTest {
         assertThatThrownBy(() -> write(JOIN.formatted("xxhash64(id)", 2_000_000), ResultLimit.ofFreeSpace(100_000_000)))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "only 100.0 MB are free", "1,000,000,000,000 pairs");
         assertThat(stages).containsOnly("profile", "count", "sample", "weigh");
+    }
+
+    @Test
+    void aStatementsRefusalHasNoKeysValue() {
+        refusal = Refusal.UNQUOTED;
+
+        assertThatThrownBy(() -> write(JOIN.formatted("xxhash64(id)", 200_000), ResultLimit.ofRows(1000)))
+                .hasMessageContainingAll("RESULT_TOO_LARGE", "10,000,000,000 pairs", "--never-match VALUE")
+                .hasMessageNotContaining("'-1'");
     }
 
     @Test
@@ -161,7 +171,7 @@ class BoundedJoinTest {
         WRITTEN.put(disk, written);
         FreeSpaceCheck freeSpace =
                 new FreeSpaceCheck(wanted -> Math.max(0, freeBytes.applyAsLong(wanted) - written.get()), written::get);
-        new BoundedJoin(spark.sparkContext(), join, join.sizeEstimator(), limit, freeSpace, Refusal.UNQUOTED)
+        new BoundedJoin(spark.sparkContext(), join, join.sizeEstimator(), limit, freeSpace, refusal)
                 .run(
                         (attempt, memoryBytes) ->
                                 new ResultWriter(layout, () -> new NewFile(attempt, fileOn(disk, fullAfterBytes))),

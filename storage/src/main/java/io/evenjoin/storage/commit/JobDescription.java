@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +20,13 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
      * were read, which a late file may change.
      */
     public static final String GIVEN_READ_OPTIONS = "given-read-options";
+
+    /** An earlier version stored keys as they were given, and its job must still be recognised. */
+    public JobDescription {
+        Map<String, String> stored = new LinkedHashMap<>(options);
+        stored.replaceAll(CipherKeys::withhold);
+        options = Collections.unmodifiableMap(stored);
+    }
 
     public boolean hasRunId() {
         return options.containsKey(RUN_ID);
@@ -73,13 +82,13 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
         return List.of(left.table(), right.table(), asGiven(true)).toString();
     }
 
-    /** @param byGivenOptions false for a result of version 0.3, which lacks {@link #GIVEN_READ_OPTIONS} */
+    /** @param byGivenOptions false for a result of version 0.3, which lacks {@link #GIVEN_READ_OPTIONS}, and kept only the last schema */
     private Map<String, String> asGiven(boolean byGivenOptions) {
         Map<String, String> given = new TreeMap<>(options);
         given.keySet().removeIf(name -> name.endsWith(AS_RUN));
         if (hasRunId()) {
             String found =
-                    byGivenOptions ? "(left|right)-option\\..*" : "(left|right)-option\\.columns|" + GIVEN_READ_OPTIONS;
+                    byGivenOptions ? "(left|right)-option\\..*" : "(left|right)-option\\.(columns|schema)|" + GIVEN_READ_OPTIONS;
             given.keySet().removeIf(name -> name.matches(found));
         }
         return given;
