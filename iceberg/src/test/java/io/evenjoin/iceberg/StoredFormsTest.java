@@ -77,6 +77,7 @@ class StoredFormsTest {
             new Sample("decimal(9,2)", "'-1.50'", "-1.50"),
             new Sample("decimal(30,2)", "'-2.50'", "-2.50"),
             new Sample("date", "'1969-12-31'", "1969-12-31"),
+            new Sample("time", "'23:59:59.999999'", "23:59:59.999999"),
             new Sample("timestamp", "'1969-12-31T23:59:59.999999'", "1969-12-31 23:59:59.999999"),
             new Sample("timestamptz", "'1969-12-31T23:59:59.999999+00:00'", "-1"),
             new Sample("string", "'caf\u00e9'", "caf\u00e9"),
@@ -213,6 +214,25 @@ class StoredFormsTest {
 
         assertRows(Stream.of("id"), "3");
         assertRows(Stream.of("s.v"), "7");
+    }
+
+    @Test
+    void aDeleteHoldsAfterItsFieldsHaveBeenDroppedAndTheirNamesUsedAgain() throws IOException {
+        Type number = Types.IntegerType.get();
+        create(
+                optional(1, "id", number),
+                optional(2, "s", Types.StructType.of(optional(3, "v", number), optional(4, "w", number))));
+        Record inner = GenericRecord.create(table.schema().findType("s").asStructType());
+        List<Record> rows = List.of(row(1, inner.copy("v", 5, "w", 50)), row(1, inner.copy("v", 6, "w", 60)));
+        append(FileFormat.PARQUET, rows);
+        append(FileFormat.AVRO, rows);
+        deleteEqual(Stream.of("id", "s.v"), rows.subList(0, 1));
+
+        table.updateSchema().deleteColumn("s.v").deleteColumn("id").commit();
+        assertRows(Stream.of("s"), "[60]", "[60]");
+
+        table.updateSchema().addColumn("s", "v", number).addColumn("id", number).commit();
+        assertRows(Stream.of("id", "s"), "null [60,null]", "null [60,null]");
     }
 
     @Test

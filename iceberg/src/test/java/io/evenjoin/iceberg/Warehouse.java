@@ -33,6 +33,7 @@ record Warehouse(Tables tables) {
     static final SparkSession SPARK = SparkSession.builder()
             .master("local[2]")
             .config("spark.sql.shuffle.partitions", 2)
+            .config("spark.sql.timeType.enabled", true)
             .getOrCreate();
 
     static Warehouse in(Path folder, Map<String, String> overrides) {

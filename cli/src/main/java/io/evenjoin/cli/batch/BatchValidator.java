@@ -99,7 +99,8 @@ final class BatchValidator {
         if (lines.stream().allMatch(line -> line.statement().isEmpty())) {
             return Optional.empty();
         }
-        Script script = new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf, new StatementText());
+        Script script =
+                new Script(session.spark(), options.checkpoint(), BatchValidator::settingsOf, new StatementText());
         for (Line line : lines) {
             if (line.statement().isPresent()) {
                 noteMistakes(line.number(), () -> addStatement(line, script));

@@ -152,9 +152,7 @@ public final class NumbersAsText {
                 name,
                 type,
                 true,
-                new MetadataBuilder()
-                        .putMetadata(MARK, mark.toMetadata())
-                        .build());
+                new MetadataBuilder().putMetadata(MARK, mark.toMetadata()).build());
     }
 
     /** A result must not store this mark, since Parquet declares its types. */
@@ -249,7 +247,8 @@ public final class NumbersAsText {
             return Optional.of(new Source(operand.column(), operand.isDeclarable(), TextMark.UNKNOWN));
         }
         if (keepsAtMostADate(value)) {
-            return Optional.of(new Source(operand.column(), operand.isDeclarable(), operand.mark().withoutTime()));
+            return Optional.of(new Source(
+                    operand.column(), operand.isDeclarable(), operand.mark().withoutTime()));
         }
         boolean isSettled = value instanceof Cast cast && !operand.isDeclarable() && !ImplicitCasts.isOne(cast);
         return isSettled ? Optional.empty() : Optional.of(operand);
@@ -291,7 +290,9 @@ public final class NumbersAsText {
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
                 && sourceOf(cast.child())
-                        .filter(source -> !source.mark().exactTypes().contains(cast.dataType().sql()))
+                        .filter(source -> !source.mark()
+                                .exactTypes()
+                                .contains(cast.dataType().sql()))
                         .isPresent()
                 && ImplicitCasts.isOne(cast)) {
             requireUnmarked(cast.child(), "as " + cast.dataType().sql() + " different ones may become equal");

@@ -18,7 +18,12 @@ import org.apache.spark.sql.types.MetadataBuilder;
  * @param hasMidnight whether one of those times is the start of its day
  * @param fields those of a struct, or of an array's structs. One without such text has no mark.
  */
-public record TextMark(String likelyType, Set<String> exactTypes, Optional<String> spelling, boolean hasMidnight, Map<String, Optional<TextMark>> fields) {
+public record TextMark(
+        String likelyType,
+        Set<String> exactTypes,
+        Optional<String> spelling,
+        boolean hasMidnight,
+        Map<String, Optional<TextMark>> fields) {
     public static final TextMark UNKNOWN = new TextMark("STRING", Set.of(), Optional.empty(), false, Map.of());
 
     private static final String TYPE = "type";

@@ -28,12 +28,18 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampLTZNanosType;
+import org.apache.spark.sql.types.TimestampNTZNanosType;
 
 /** The widenings of Spark 4's Parquet reader, none of which changes a value. */
 final class Widening {
+    private static final int NANO_DIGITS = 9;
+
     /** In each, a type holds all values of those before it. */
-    private static final List<List<DataType>> CHAINS =
-            List.of(List.of(ByteType, ShortType, IntegerType, LongType), List.of(DateType, TimestampNTZType));
+    private static final List<List<DataType>> CHAINS = List.of(
+            List.of(ByteType, ShortType, IntegerType, LongType),
+            List.of(DateType, TimestampNTZType, new TimestampNTZNanosType(NANO_DIGITS)),
+            List.of(DataTypes.TimestampType, new TimestampLTZNanosType(NANO_DIGITS)));
 
     private static final Set<DataType> EXACT_AS_DOUBLE =
             Set.of(ByteType, ShortType, IntegerType, FloatType, DoubleType);

@@ -17,8 +17,8 @@ import org.apache.spark.sql.internal.SQLConf;
  * Spark has hundreds, so each counts unless it is known to affect only speed.
  */
 public final class ResultSettings {
-    private static final Pattern ONLY_SPEED = Pattern.compile(
-            "spark\\.sql\\.(adaptive|shuffle|codegen|execution|optimizer"
+    private static final Pattern ONLY_SPEED =
+            Pattern.compile("spark\\.sql\\.(adaptive|shuffle|codegen|execution|optimizer"
                     + "|cbo|join|ui|autoBroadcast|broadcast|inMemory|statistics|extendedExplain|sources\\.parallel"
                     + "|files\\.(max|min|open)|parquet\\.(enable|columnarReader|filterPushdown)).*");
 

@@ -71,7 +71,9 @@ final class CsvColumn {
             include(DataTypes.DoubleType);
         } else {
             include(timeType(value));
-            hasMidnight = hasMidnight || (value.startsWith("00:00:00", 11) && MIDNIGHT.matcher(value).matches());
+            hasMidnight = hasMidnight
+                    || (value.startsWith("00:00:00", 11)
+                            && MIDNIGHT.matcher(value).matches());
             if (spellings.size() < 2) {
                 spellings.add(TextMark.spellingOf(value));
             }
@@ -107,7 +109,9 @@ final class CsvColumn {
     private Optional<TextMark> mark(Set<String> exactTypes) {
         Optional<String> spelling =
                 spellings.stream().findAny().filter(any -> spellings.size() == 1 && !(kind instanceof StringType));
-        return texts.mayBeNumbers() ? Optional.of(new TextMark(type().sql(), exactTypes, spelling, hasMidnight, Map.of())) : Optional.empty();
+        return texts.mayBeNumbers()
+                ? Optional.of(new TextMark(type().sql(), exactTypes, spelling, hasMidnight, Map.of()))
+                : Optional.empty();
     }
 
     private DataType type() {

@@ -73,7 +73,8 @@ final class CsvFormat extends CSVFileFormat {
         for (String field : record) {
             if (field != null
                     && (field.isEmpty()
-                            || (!quoting.isEmpty() && (field.indexOf(quoting.charAt(0)) >= 0 || field.indexOf(quoting.charAt(1)) >= 0))
+                            || (!quoting.isEmpty()
+                                    && (field.indexOf(quoting.charAt(0)) >= 0 || field.indexOf(quoting.charAt(1)) >= 0))
                             || StringUtils.containsAny(field, LOST_BY_SPARK))) {
                 return false;
             }
@@ -112,14 +113,18 @@ final class CsvFormat extends CSVFileFormat {
         String timeZone = spark.sessionState().conf().sessionLocalTimeZone();
         ZoneAbbreviations zones = new ZoneAbbreviations(options, declared, timeZone);
         if (zones.mayOccurIn(columns)) {
-            return zones.reader(columns, required, (all, some) -> buildReader(spark, all, partitions, some, filters.toList().take(0), sparkOptions, hadoop));
+            return zones.reader(
+                    columns,
+                    required,
+                    (all, some) -> buildReader(
+                            spark, all, partitions, some, filters.toList().take(0), sparkOptions, hadoop));
         }
         return new FileReader(
                 super.buildReader(spark, columns, partitions, required, filters, sparkOptions, hadoop),
                 notPlain,
                 options,
                 declared,
-timeZone,
+                timeZone,
                 columns,
                 required,
                 JavaSparkContext.fromSparkContext(spark.sparkContext())

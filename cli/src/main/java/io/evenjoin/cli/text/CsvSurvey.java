@@ -76,7 +76,8 @@ public final class CsvSurvey {
         ReadOptions options = CsvDialect.complete(given, table, hadoop);
         DeclaredTypes declared = new DeclaredTypes(options, zone);
         List<CsvSurvey> files = ofEach(table, new Reading(options, given, declared, List.of()), hadoop);
-        CsvSurvey all = sum(files).orElseThrow(() -> new EvenJoinException(
+        CsvSurvey all = sum(files)
+                .orElseThrow(() -> new EvenJoinException(
                         ErrorCode.MALFORMED_INPUT,
                         table.root() + " has no header.",
                         "Even an empty table needs one, for its columns."));
@@ -89,11 +90,14 @@ public final class CsvSurvey {
     static TextLayout of(
             TableFiles table, ReadOptions given, String escape, TableColumns columns, ZoneId zone, Configuration hadoop)
             throws IOException {
-        ReadOptions options = CsvDialect.complete(escape.isEmpty() ? given : given.with(Map.of("escape", escape)), table, hadoop);
+        ReadOptions options =
+                CsvDialect.complete(escape.isEmpty() ? given : given.with(Map.of("escape", escape)), table, hadoop);
         List<String> names = List.of(columns.schema().names());
-        List<CsvSurvey> files = ofEach(table, new Reading(options, given, new DeclaredTypes(options, zone, columns), names), hadoop);
+        List<CsvSurvey> files =
+                ofEach(table, new Reading(options, given, new DeclaredTypes(options, zone, columns), names), hadoop);
         Optional<CsvSurvey> all = sum(files);
-        StructType marked = columns.marked(name -> all.flatMap(found -> found.columns.get(names.indexOf(name)).markWithoutInference()));
+        StructType marked = columns.marked(name ->
+                all.flatMap(found -> found.columns.get(names.indexOf(name)).markWithoutInference()));
         return layout(files, marked, Set.copyOf(names), options);
     }
 
@@ -109,16 +113,15 @@ public final class CsvSurvey {
         return TextErrors.readAll(
                 table,
                 options.encoding(),
-                file -> large.containsKey(file)
-                        ? large.get(file)
-                        : new CsvSurvey(file, reading).read(hadoop));
+                file -> large.containsKey(file) ? large.get(file) : new CsvSurvey(file, reading).read(hadoop));
     }
 
     private static Optional<CsvSurvey> sum(List<CsvSurvey> files) {
         return files.stream().filter(each -> !each.names.isEmpty()).reduce(CsvSurvey::add);
     }
 
-    private static TextLayout layout(List<CsvSurvey> files, StructType schema, Set<String> declaredNames, ReadOptions options) {
+    private static TextLayout layout(
+            List<CsvSurvey> files, StructType schema, Set<String> declaredNames, ReadOptions options) {
         // Spark's reader applies a pattern to every column of its type.
         boolean needsTwoPatterns = Stream.of(schema.fields())
                 .anyMatch(column -> !declaredNames.contains(column.name())
@@ -148,8 +151,7 @@ public final class CsvSurvey {
      * @return empty if a range fails. Only a reading from the start can tell whether it was cut inside a quoted field,
      *     or else on which line the error is.
      */
-    private static Optional<CsvSurvey> inRanges(
-FileStatus file, Reading reading, Configuration hadoop)
+    private static Optional<CsvSurvey> inRanges(FileStatus file, Reading reading, Configuration hadoop)
             throws InterruptedIOException {
         try (CsvRecords start = new CsvRecords(file.getPath(), reading.options(), hadoop)) {
             String[] first = start.next();

@@ -121,7 +121,9 @@ final class DeclaredTypes {
                         + (type.equals(DataTypes.TimestampType)
                                 ? " A zone's abbreviation must be that of spark.sql.session.timeZone."
                                 : "")
-                        + (TimePattern.of(type, options).filter(TimePattern::lacksCentury).isPresent()
+                        + (TimePattern.of(type, options)
+                                        .filter(TimePattern::lacksCentury)
+                                        .isPresent()
                                 ? " A year from 50 to 99 needs its century: read the column as text, and add that."
                                 : ""));
     }
@@ -153,8 +155,7 @@ final class DeclaredTypes {
     private static Optional<StructType> parse(String ddl) {
         try {
             return Optional.of(StructType.fromDDL(ddl))
-                    .filter(columns -> Stream.of(columns.fields())
-                            .allMatch(DeclaredTypes::isAllowed));
+                    .filter(columns -> Stream.of(columns.fields()).allMatch(DeclaredTypes::isAllowed));
         } catch (Exception malformed) {
             return Optional.empty();
         }

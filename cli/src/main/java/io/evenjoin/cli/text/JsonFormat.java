@@ -32,9 +32,14 @@ final class JsonFormat extends JsonFileFormat {
             Seq<Filter> filters,
             Map<String, String> sparkOptions,
             Configuration hadoop) {
-        ZoneAbbreviations zones = new ZoneAbbreviations(options, Set.of(columns.names()), spark.sessionState().conf().sessionLocalTimeZone());
+        ZoneAbbreviations zones = new ZoneAbbreviations(
+                options, Set.of(columns.names()), spark.sessionState().conf().sessionLocalTimeZone());
         return zones.mayOccurIn(columns)
-                ? zones.reader(columns, required, (all, some) -> super.buildReader(spark, all, partitions, some, filters.toList().take(0), sparkOptions, hadoop))
+                ? zones.reader(
+                        columns,
+                        required,
+                        (all, some) -> super.buildReader(
+                                spark, all, partitions, some, filters.toList().take(0), sparkOptions, hadoop))
                 : super.buildReader(spark, columns, partitions, required, filters, sparkOptions, hadoop);
     }
 }

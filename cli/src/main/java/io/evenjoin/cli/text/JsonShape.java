@@ -124,7 +124,9 @@ final class JsonShape {
 
     /** Its mark under a type that Spark has inferred, which makes text of numbers beside strings. */
     Optional<TextMark> markAs(DataType type) {
-        return type instanceof StringType && firstSeen.containsKey(Kind.NUMBER) ? Optional.of(TextMark.UNKNOWN) : mark();
+        return type instanceof StringType && firstSeen.containsKey(Kind.NUMBER)
+                ? Optional.of(TextMark.UNKNOWN)
+                : mark();
     }
 
     private Optional<TextMark> mark() {

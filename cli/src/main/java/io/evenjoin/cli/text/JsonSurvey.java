@@ -56,7 +56,8 @@ public final class JsonSurvey {
                     ? token != JsonToken.VALUE_NUMBER_FLOAT
                     : (token == JsonToken.VALUE_STRING) == CatalystRules.isDatetime(type)
                             || type instanceof DecimalType;
-            return token == JsonToken.VALUE_NULL || (token.isScalarValue() && (isOfKind ? fits.test(text) : takesOtherKinds));
+            return token == JsonToken.VALUE_NULL
+                    || (token.isScalarValue() && (isOfKind ? fits.test(text) : takesOtherKinds));
         }
     }
 
@@ -107,14 +108,16 @@ public final class JsonSurvey {
             all.add(each.records);
         }
         return new TextLayout(
-                columns.marked(name -> all.child(name).markAs(columns.schema().apply(name).dataType())),
+                columns.marked(name ->
+                        all.child(name).markAs(columns.schema().apply(name).dataType())),
                 options,
                 new JsonFormat(options),
                 options.with(TextLayout.STRICT).values());
     }
 
     private static List<JsonSurvey> ofEach(
-            TableFiles table, ReadOptions options, Function<Path, JsonSurvey> survey, Configuration hadoop) throws IOException {
+            TableFiles table, ReadOptions options, Function<Path, JsonSurvey> survey, Configuration hadoop)
+            throws IOException {
         return TextErrors.readAll(table, options.encoding(), file -> {
             try (JsonParser json = JSON.createParser(InputText.open(file, options, hadoop))) {
                 return survey.apply(file).read(json);

@@ -83,7 +83,9 @@ final class NumberRange {
 
     /** Those of the types to which Spark converts text unasked that keep each number. */
     Set<String> exactTypes() {
-        return Stream.of(fitsLong ? "BIGINT" : "", fitsDouble ? "DOUBLE" : "").filter(type -> !type.isEmpty()).collect(Collectors.toSet());
+        return Stream.of(fitsLong ? "BIGINT" : "", fitsDouble ? "DOUBLE" : "")
+                .filter(type -> !type.isEmpty())
+                .collect(Collectors.toSet());
     }
 
     Optional<DataType> type() {

@@ -73,7 +73,10 @@ public final class StatementText implements TextReader {
         return !options.values().keySet().stream().allMatch(KNOWN_OPTIONS.asMatchPredicate())
                 || !options.find("sep").orElse(",").matches("\\\\t|[^\\\\]+")
                 || !(options.find("quote").orElse("\"") + escapeOf(options)).matches("(\\p{Punct}{2})?")
-                || !table.sparkSession().conf().get("spark.sql.legacy.timeParserPolicy").equalsIgnoreCase("CORRECTED")
+                || !table.sparkSession()
+                        .conf()
+                        .get("spark.sql.legacy.timeParserPolicy")
+                        .equalsIgnoreCase("CORRECTED")
                 || files.stream().anyMatch(file -> file.getPath().getName().matches("(?i).*\\.(zstd?|gzip)"));
     }
 
@@ -86,7 +89,12 @@ public final class StatementText implements TextReader {
         try {
             return isCsv(table)
                     ? CsvSurvey.of(
-                            files, CSV_DEFAULTS.with(options.values()), escapeOf(options), columns, zoneOf(table), hadoop)
+                            files,
+                            CSV_DEFAULTS.with(options.values()),
+                            escapeOf(options),
+                            columns,
+                            zoneOf(table),
+                            hadoop)
                     : JsonSurvey.of(files, options, columns, zoneOf(table), hadoop);
         } catch (EvenJoinException failure) {
             if (failure.code() != ErrorCode.MALFORMED_INPUT) {
@@ -113,6 +121,7 @@ public final class StatementText implements TextReader {
     }
 
     private static ZoneId zoneOf(HadoopFsRelation table) {
-        return DateTimeUtils.getZoneId(table.sparkSession().sessionState().conf().sessionLocalTimeZone());
+        return DateTimeUtils.getZoneId(
+                table.sparkSession().sessionState().conf().sessionLocalTimeZone());
     }
 }

@@ -86,7 +86,9 @@ final class TimePattern {
         if (parts.isSupported(NANO_OF_SECOND) && parts.get(NANO_OF_SECOND) % NANOS_PER_MICRO != 0) {
             return DataTypes.StringType;
         }
-        if (lacksCentury() && parts.isSupported(ChronoField.YEAR) && parts.get(ChronoField.YEAR) >= FIRST_DOUBTFUL_YEAR) {
+        if (lacksCentury()
+                && parts.isSupported(ChronoField.YEAR)
+                && parts.get(ChronoField.YEAR) >= FIRST_DOUBTFUL_YEAR) {
             return DataTypes.StringType;
         }
         if (parts.query(TemporalQueries.zone()) != null) {

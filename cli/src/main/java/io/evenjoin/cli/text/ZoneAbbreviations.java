@@ -27,7 +27,10 @@ record ZoneAbbreviations(ReadOptions options, Set<String> declared, String timeZ
     private interface FileReader extends Function1<PartitionedFile, Iterator<InternalRow>>, Serializable {}
 
     boolean mayOccurIn(StructType columns) {
-        return Stream.of(columns.fields()).anyMatch(this::isOne) && TimePattern.of(DataTypes.TimestampType, options).filter(TimePattern::namesZones).isPresent();
+        return Stream.of(columns.fields()).anyMatch(this::isOne)
+                && TimePattern.of(DataTypes.TimestampType, options)
+                        .filter(TimePattern::namesZones)
+                        .isPresent();
     }
 
     /** @param readerOf takes all columns and the required ones */
@@ -59,7 +62,8 @@ record ZoneAbbreviations(ReadOptions options, Set<String> declared, String timeZ
 
     private StructType asText(StructType columns) {
         return DataTypes.createStructType(Stream.of(columns.fields())
-                .map(column -> isOne(column) ? DataTypes.createStructField(column.name(), DataTypes.StringType, true) : column)
+                .map(column ->
+                        isOne(column) ? DataTypes.createStructField(column.name(), DataTypes.StringType, true) : column)
                 .toList());
     }
 

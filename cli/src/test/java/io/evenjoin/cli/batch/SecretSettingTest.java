@@ -27,7 +27,11 @@ class SecretSettingTest {
         work.join("--on=k", select).succeeded();
 
         assertThat(work.path("out/_manifest.json")).content().doesNotContain("marked-value");
-        assertThat(work.join("--on=k", select).succeeded().get("already_committed").asBoolean()).isTrue();
+        assertThat(work.join("--on=k", select)
+                        .succeeded()
+                        .get("already_committed")
+                        .asBoolean())
+                .isTrue();
         work.join("--on=k", select.replace("marked", "other")).failed(2, "OUTPUT_EXISTS", "other options");
         Run.of("verify", work.out()).failed(2, "BAD_CONDITION", "the key or the salt");
         Run.of("verify", work.out(), select).succeeded();
@@ -62,8 +66,11 @@ class SecretSettingTest {
 
     @Test
     void aSecretThatSparkWouldNotRedactIsRefused(@TempDir Path folder) throws Exception {
-        Run run = Night.in(folder).run("SET spark.sql.catalog.ours.password=marked-value;\nCREATE TABLE t USING parquet AS SELECT 1 k;",
-                "--conf=spark.eventLog.enabled=true", "--conf=spark.eventLog.dir=" + folder.toUri());
+        Run run = Night.in(folder)
+                .run(
+                        "SET spark.sql.catalog.ours.password=marked-value;\nCREATE TABLE t USING parquet AS SELECT 1 k;",
+                        "--conf=spark.eventLog.enabled=true",
+                        "--conf=spark.eventLog.dir=" + folder.toUri());
 
         run.failed(2, "BAD_OPTION", "spark.sql.catalog.ours.password", "--conf");
         assertThat(run.out() + run.err()).doesNotContain("marked-value");

@@ -53,7 +53,9 @@ class StatementInputsTest {
     /** Version 0.3 recorded it, and its checkpoints and run ids must still match. */
     @Test
     void theUsersOwnSettingOfOrcIsRecorded() throws Exception {
-        Night.in(folder).run("DIR/left DIR/right --on k --out DIR/out", "--conf=spark.sql.orc.filterPushdown=false").succeeded();
+        Night.in(folder)
+                .run("DIR/left DIR/right --on k --out DIR/out", "--conf=spark.sql.orc.filterPushdown=false")
+                .succeeded();
 
         assertThat(folder.resolve("out/_manifest.json")).content().contains("spark.sql.orc.filterPushdown=false");
     }

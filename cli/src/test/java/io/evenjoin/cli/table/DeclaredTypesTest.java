@@ -103,8 +103,11 @@ class DeclaredTypesTest extends InputFixture {
     void readsTheAbbreviationsOfTheSessionsZone(String zone, String value, String expected) throws IOException {
         spark.conf().set("spark.sql.session.timeZone", zone);
         try {
-            for (Path file : new Path[] {save("t.csv", "k,v\n2,\n1," + value), save("t.json", "{\"k\": 2}\n{\"k\": 1, \"v\": \"" + value + "\"}")}) {
-                assertThat(rows(read(file, "schema=v TIMESTAMP", "timestampFormat=yyyy-MM-dd HH:mm z").where("v = '" + expected + "' OR v IS NULL")))
+            for (Path file : new Path[] {
+                save("t.csv", "k,v\n2,\n1," + value), save("t.json", "{\"k\": 2}\n{\"k\": 1, \"v\": \"" + value + "\"}")
+            }) {
+                assertThat(rows(read(file, "schema=v TIMESTAMP", "timestampFormat=yyyy-MM-dd HH:mm z")
+                                .where("v = '" + expected + "' OR v IS NULL")))
                         .isEqualTo("[1," + expected + "][2,null]");
             }
         } finally {

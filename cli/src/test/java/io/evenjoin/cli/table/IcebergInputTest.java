@@ -44,6 +44,18 @@ class IcebergInputTest {
     }
 
     @Test
+    void aColumnOfTimesIsWrittenReadAndVerified() throws Exception {
+        work.write("times/1.parquet", "SELECT k, TIME '09:05:00.000001' + INTERVAL (k) HOUR t FROM range(3) r(k)");
+        join(work.path("times"), "--out-table=db.times", "--select=k,t").succeeded();
+
+        Run late = join("iceberg:db.times", "--out=" + work.out(), "--left-filter=t >= TIME '10:05:00.000001'");
+
+        assertThat(late.succeeded().get("rows").asLong()).isEqualTo(2);
+        Run.of("verify", work.out(), "iceberg:db.times", "--catalog=" + work.path("catalog"))
+                .succeeded();
+    }
+
+    @Test
     void aFolderThatWasAddedToATableIsNotPlainParquet() throws Exception {
         Path file = work.write("lake/db/clicks/day=tue/1.parquet", "FROM range(3) t(k)")
                 .path("lake/db/clicks/day=tue/1.parquet");

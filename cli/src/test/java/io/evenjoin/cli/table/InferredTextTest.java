@@ -123,7 +123,8 @@ class InferredTextTest extends InputFixture {
 
     @Test
     void aMidnightIsNotTakenForLaterThanItsDate() throws IOException {
-        Dataset<Row> table = read(save("t.json", "{\"ts\": \"2027-01-05T00:00:00\", \"noon\": \"2027-01-05T12:00:00\"}"));
+        Dataset<Row> table =
+                read(save("t.json", "{\"ts\": \"2027-01-05T00:00:00\", \"noon\": \"2027-01-05T12:00:00\"}"));
         for (String wrong : List.of("ts > '2027-01-05'", "'2027-01-05' >= ts", "ts BETWEEN '2027' AND '2027-01-05'")) {
             assertRefused(() -> rows(table.selectExpr(wrong)), UNREADABLE_COLUMN, "midnight.*schema=ts TIMESTAMP");
         }

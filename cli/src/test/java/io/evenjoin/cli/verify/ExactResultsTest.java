@@ -117,6 +117,14 @@ class ExactResultsTest {
     }
 
     @Test
+    void filesMayHaveTimestampsOfDifferentUnits() throws Exception {
+        work.write("left/1.parquet", "SELECT 1 k, TIMESTAMP '1969-12-31 23:59:59.999999' t")
+                .write("left/2.parquet", "SELECT 1 k, TIMESTAMP_NS '2027-01-05 09:05:00.123456789' t");
+
+        assertVerified();
+    }
+
+    @Test
     @KnownBug("verify-map-with-a-key-twice")
     void aMapOfTimestampsMayHaveAKeyTwice() {
         inSpark(

@@ -45,7 +45,8 @@ public record Refusal(List<String> arguments, List<String> reportArguments, bool
         return new EvenJoinException(
                 ErrorCode.RESULT_TOO_LARGE,
                 breach + " The heaviest keys:"
-                        + culprits.stream().map(this::line).collect(Collectors.joining()) + (showsValues ? "" : "\nA GROUP BY of the key gives their values."),
+                        + culprits.stream().map(this::line).collect(Collectors.joining())
+                        + (showsValues ? "" : "\nA GROUP BY of the key gives their values."),
                 "Nothing was committed. The ways forward:\n- "
                         + String.join("\n- ", waysForward(join, culprits.get(0))));
     }
@@ -78,7 +79,9 @@ public record Refusal(List<String> arguments, List<String> reportArguments, bool
      * shortened value goes on.
      */
     private String placeholder(HotKey key) {
-        return !showsValues || key.value().contains(", ") || key.value().endsWith("...") ? "VALUE" : quoted(key.value());
+        return !showsValues || key.value().contains(", ") || key.value().endsWith("...")
+                ? "VALUE"
+                : quoted(key.value());
     }
 
     private boolean has(String option) {
@@ -101,6 +104,10 @@ public record Refusal(List<String> arguments, List<String> reportArguments, bool
 
     private String line(HotKey key) {
         return "\n  %s%s left rows x %s right rows = %s pairs"
-                .formatted(showsValues ? "'" + key.value() + "': " : "", count(key.leftRows()), count(key.rightRows()), count(key.pairs()));
+                .formatted(
+                        showsValues ? "'" + key.value() + "': " : "",
+                        count(key.leftRows()),
+                        count(key.rightRows()),
+                        count(key.pairs()));
     }
 }

@@ -18,20 +18,22 @@ import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimeType;
 
 /** Converts between Spark's types and Iceberg's. Every field is nullable, as padding requires. */
 public final class ColumnTypes {
-    private static final Map<Type, DataType> PRIMITIVES = Map.of(
-            Types.BooleanType.get(), DataTypes.BooleanType,
-            Types.IntegerType.get(), DataTypes.IntegerType,
-            Types.LongType.get(), DataTypes.LongType,
-            Types.FloatType.get(), DataTypes.FloatType,
-            Types.DoubleType.get(), DataTypes.DoubleType,
-            Types.DateType.get(), DataTypes.DateType,
-            Types.TimestampType.withZone(), DataTypes.TimestampType,
-            Types.TimestampType.withoutZone(), DataTypes.TimestampNTZType,
-            Types.StringType.get(), DataTypes.StringType,
-            Types.BinaryType.get(), DataTypes.BinaryType);
+    private static final Map<Type, DataType> PRIMITIVES = Map.ofEntries(
+            Map.entry(Types.BooleanType.get(), DataTypes.BooleanType),
+            Map.entry(Types.IntegerType.get(), DataTypes.IntegerType),
+            Map.entry(Types.LongType.get(), DataTypes.LongType),
+            Map.entry(Types.FloatType.get(), DataTypes.FloatType),
+            Map.entry(Types.DoubleType.get(), DataTypes.DoubleType),
+            Map.entry(Types.DateType.get(), DataTypes.DateType),
+            Map.entry(Types.TimeType.get(), new TimeType(TimeType.MICROS_PRECISION())),
+            Map.entry(Types.TimestampType.withZone(), DataTypes.TimestampType),
+            Map.entry(Types.TimestampType.withoutZone(), DataTypes.TimestampNTZType),
+            Map.entry(Types.StringType.get(), DataTypes.StringType),
+            Map.entry(Types.BinaryType.get(), DataTypes.BinaryType));
 
     private ColumnTypes() {}
 

@@ -37,6 +37,7 @@ import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.StructType;
 import org.apache.iceberg.util.PartitionUtil;
 import org.apache.iceberg.util.StructLikeSet;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -115,14 +116,40 @@ record LiveRowReader(FileIO io, Map<Integer, NestedField> columnsByField, Map<St
      * columns, find null in the rows and in the deletes, and so delete every row.
      */
     private Schema withCompared(FileScanTask task, Schema wanted) {
-        Map<Integer, NestedField> all = new LinkedHashMap<>();
-        wanted.columns().forEach(column -> all.put(column.fieldId(), column));
-        task.deletes().stream()
+        List<NestedField> compared = task.deletes().stream()
                 .filter(file -> file.content() == FileContent.EQUALITY_DELETES)
                 .flatMap(file -> file.equalityFieldIds().stream())
                 .map(id -> columnsByField.containsKey(id) ? columnsByField.get(id) : missingField(task, id))
-                .forEach(column -> all.putIfAbsent(column.fieldId(), column));
-        return new Schema(List.copyOf(all.values()));
+                .toList();
+        return new Schema(followedBy(wanted.columns(), compared));
+    }
+
+    /** Appends the fields that are lacking, at any depth. They are found by their ids, and others may have their names by now. */
+    private static List<NestedField> followedBy(List<NestedField> wanted, List<NestedField> more) {
+        Map<Integer, NestedField> all = new LinkedHashMap<>();
+        wanted.forEach(field -> all.put(field.fieldId(), field));
+        for (NestedField field : more) {
+            NestedField known = all.get(field.fieldId());
+            if (known == null) {
+                boolean isTaken =
+                        all.values().stream().anyMatch(other -> other.name().equals(field.name()));
+                all.put(
+                        field.fieldId(),
+                        isTaken
+                                ? NestedField.from(field)
+                                        .withName("_dropped_" + field.fieldId())
+                                        .build()
+                                : field);
+            } else if (known.type().isStructType()) {
+                List<NestedField> inner = followedBy(
+                        known.type().asStructType().fields(),
+                        field.type().asStructType().fields());
+                all.put(
+                        field.fieldId(),
+                        NestedField.from(known).ofType(StructType.of(inner)).build());
+            }
+        }
+        return List.copyOf(all.values());
     }
 
     private static NestedField missingField(FileScanTask task, int id) {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.Collection;
 import java.util.List;
@@ -54,6 +55,7 @@ final class SparkValues {
             case FIXED -> byte[].class::cast;
             case DECIMAL -> value -> Decimal.apply((BigDecimal) value);
             case DATE -> value -> DateTimeUtil.daysFromDate((LocalDate) value);
+            case TIME -> value -> ((LocalTime) value).toNanoOfDay();
             case TIMESTAMP ->
                 value -> value instanceof OffsetDateTime zoned
                         ? DateTimeUtil.microsFromTimestamptz(zoned)

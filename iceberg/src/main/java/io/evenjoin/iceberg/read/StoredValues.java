@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.UUID;
@@ -91,6 +92,7 @@ record StoredValues(String file, FileFormat format, Schema schema, IntPredicate 
             case DOUBLE -> List.of(same(Double.class), any(Float.class, Float::doubleValue));
             case DECIMAL -> List.of(decimal((Types.DecimalType) field.type()));
             case DATE -> List.of(same(LocalDate.class));
+            case TIME -> List.of(any(LocalTime.class, time -> time.truncatedTo(MICROS)));
             case TIMESTAMP -> timestamps((Types.TimestampType) field.type());
             case STRING ->
                 List.of(

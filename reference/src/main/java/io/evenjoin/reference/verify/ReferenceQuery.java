@@ -179,7 +179,8 @@ record ReferenceQuery(
         if (CipherKeys.areWithheldIn(expression.sql())) {
             throw new EvenJoinException(
                     ErrorCode.BAD_CONDITION,
-                    "The manifest does not have the key or the salt in " + expression.sql().strip() + ".",
+                    "The manifest does not have the key or the salt in "
+                            + expression.sql().strip() + ".",
                     "Restate it in DuckDB's SQL with `verify " + option + "`, or leave a column out with --ignore.");
         }
         problem(duckDb, expression, tables).ifPresent(rejection -> {

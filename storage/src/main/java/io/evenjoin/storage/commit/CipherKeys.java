@@ -19,11 +19,13 @@ public final class CipherKeys {
     private static final String WITHHELD = "'(withheld ";
     private static final String FUNCTIONS =
             "(?:try_)?(?:aes_\\w+|reflect)|hmac\\w*|sha\\d*|md5|crc32|hash|xxh\\w+|java_method";
-    private static final Pattern TOKEN = Pattern.compile("(?i)(?<call>(?:\\b(?:" + FUNCTIONS + ")|`(?:" + FUNCTIONS + ")`)(?:\\s|"
-            + SqlText.COMMENT + ")*+\\()|`[^`]*+`|" + SqlText.COMMENT + "|(?<constant>(?:" + SqlText.QUOTED + ")++|\\b\\d\\w*+)|[()]");
+    private static final Pattern TOKEN = Pattern.compile("(?i)(?<call>(?:\\b(?:" + FUNCTIONS + ")|`(?:" + FUNCTIONS
+            + ")`)(?:\\s|" + SqlText.COMMENT + ")*+\\()|`[^`]*+`|" + SqlText.COMMENT + "|(?<constant>(?:"
+            + SqlText.QUOTED + ")++|\\b\\d\\w*+)|[()]");
 
     /** Separators, modes such as 'GCM' and lengths such as 256 stay, so that {@code verify} can use them. */
-    private static final Pattern NO_SECRET = Pattern.compile("(?s)['\"].{0,3}['\"]|\\w{1,3}|'\\(withheld \\p{XDigit}+\\)'");
+    private static final Pattern NO_SECRET =
+            Pattern.compile("(?s)['\"].{0,3}['\"]|\\w{1,3}|'\\(withheld \\p{XDigit}+\\)'");
 
     private static final int ITERATIONS = 20_000;
     private static final int DIGEST_BITS = 128;
@@ -33,7 +35,8 @@ public final class CipherKeys {
     /** Replaces the constants among the arguments of ciphers and hashes, at any depth. A second call changes nothing. */
     static String withhold(String option, String value) {
         if (option.startsWith("select")) {
-            return ColumnNames.join(ColumnNames.split(value).stream().map(CipherKeys::withhold).toList());
+            return ColumnNames.join(
+                    ColumnNames.split(value).stream().map(CipherKeys::withhold).toList());
         }
         return option.matches("(where|(left|right)-filter).*") ? withhold(value) : value;
     }
@@ -47,7 +50,9 @@ public final class CipherKeys {
                 depth++;
             } else if (depth > 0 && token.group().equals(")")) {
                 depth--;
-            } else if (depth > 0 && token.group("constant") != null && !NO_SECRET.matcher(token.group()).matches()) {
+            } else if (depth > 0
+                    && token.group("constant") != null
+                    && !NO_SECRET.matcher(token.group()).matches()) {
                 token.appendReplacement(stored, WITHHELD + digest(token.group()) + ")'");
             }
         }
@@ -60,6 +65,9 @@ public final class CipherKeys {
 
     private static String digest(String secret) {
         PBEKeySpec password = new PBEKeySpec(secret.toCharArray(), "evenjoin".getBytes(UTF_8), ITERATIONS, DIGEST_BITS);
-        return HexFormat.of().formatHex(Failable.call(() -> SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256").generateSecret(password).getEncoded()));
+        return HexFormat.of()
+                .formatHex(Failable.call(() -> SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+                        .generateSecret(password)
+                        .getEncoded()));
     }
 }

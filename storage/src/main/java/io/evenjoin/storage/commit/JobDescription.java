@@ -87,8 +87,9 @@ public record JobDescription(InputDescription left, InputDescription right, Map<
         Map<String, String> given = new TreeMap<>(options);
         given.keySet().removeIf(name -> name.endsWith(AS_RUN));
         if (hasRunId()) {
-            String found =
-                    byGivenOptions ? "(left|right)-option\\..*" : "(left|right)-option\\.(columns|schema)|" + GIVEN_READ_OPTIONS;
+            String found = byGivenOptions
+                    ? "(left|right)-option\\..*"
+                    : "(left|right)-option\\.(columns|schema)|" + GIVEN_READ_OPTIONS;
             given.keySet().removeIf(name -> name.matches(found));
         }
         return given;
