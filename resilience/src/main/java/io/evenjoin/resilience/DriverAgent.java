@@ -111,7 +111,7 @@ final class DriverAgent implements DriverPlugin {
 
     /** A shuffle service outlives an executor, and one that is not on the executor's machine outlives that too. */
     private Set<String> withLostOutput(Set<String> executors, SchedulerControl scheduler) {
-        if (scheduler.storesShuffleReliably()) {
+        if (executors.isEmpty() || scheduler.storesShuffleReliably() || scheduler.needsUnrepeatableShuffle()) {
             return Set.of();
         }
         return hasShuffleService

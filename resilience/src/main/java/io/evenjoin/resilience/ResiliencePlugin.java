@@ -19,7 +19,7 @@ import org.apache.spark.api.plugin.SparkPlugin;
  *
  * <p>With 4 of 80 workers cut from 20 others, a job took 51 s, and 93 s without the fetch proxies. The whole plugin was not
  * measured against none. The command line loads it on any cluster. In a user's application it is off, because it acts on
- * every job: after a pause of some seconds, one whose shuffle Spark cannot repeat fails. It also takes a second port on
+ * every job: after a pause of some seconds, its map tasks run again. It also takes a second port on
  * each executor, and the join is correct without it. Turn it on where machines freeze or links break. See
  * journal/resilience-plugin.md and journal/check-large-jobs.md.
  */

@@ -93,6 +93,33 @@ class FrozenExecutorTest {
     }
 
     @Test
+    void aJobWhoseShuffleSparkCannotRepeatWaitsForAPausedExecutor() throws Exception {
+        JavaRDD<Integer> dealt;
+        do {
+            dealt = numbers()
+                    .mapToPair(number -> new Tuple2<>(number, number))
+                    .reduceByKey(Math::max)
+                    .map(pair -> Integer.valueOf(ownProcess()))
+                    .repartition(NUMBERS.size());
+        } while (Set.copyOf(dealt.collect()).size() < EXECUTORS);
+        File frozen = folder.resolve("frozen").toFile();
+
+        // Spark gives up only once a task of the result has finished.
+        List<Integer> result = dealt.mapPartitionsWithIndex(
+                        (index, rows) -> {
+                            if (index == 4 && frozen.createNewFile()) {
+                                String pause = "kill -STOP %1$s; sleep 15; kill -CONT %1$s".formatted(ownProcess());
+                                new ProcessBuilder("sh", "-c", pause).start().waitFor();
+                            }
+                            return rows;
+                        },
+                        true)
+                .collect();
+
+        assertThat(result).hasSameSizeAs(NUMBERS);
+    }
+
+    @Test
     void theLastExecutorIsNeverExcluded() {
         SchedulerControl scheduler = new SchedulerControl(spark.sc());
 

@@ -56,11 +56,15 @@ public final class CoordinatorDaemons {
         this.jvms = new NodeJvms(node, folder);
     }
 
-    public List<Daemon> configure() throws IOException {
+    /** @param afterNameNode runs whenever the name node has ended, before it is started again */
+    public List<Daemon> configure(Runnable afterNameNode) throws IOException {
         jvms.writeHdfsSettings(hdfsSettings());
         return List.of(
                         new Daemon(MASTER, this::startMaster),
-                        new Daemon(NAME_NODE, this::startNameNode),
+                        new Daemon(NAME_NODE, this::startNameNode, process -> {
+                            process.waitFor();
+                            afterNameNode.run();
+                        }),
                         new Daemon(ZOOKEEPER, this::startZooKeeper),
                         new Daemon(JOURNAL_NODE, this::startJournalNode),
                         new Daemon(FAILOVER, this::startFailover))

@@ -47,12 +47,15 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             store.checkUsableBy(node.cluster());
             prepare();
             store.setAsideTornCheckpoints(this::log);
+            Runnable afterNameNode = () -> {};
             if (node.cluster().hasStandbys()) {
                 StoreServer.start(node, folder);
-                new CatchUp(node, folder, peers).await(this::log);
+                CatchUp catchUp = new CatchUp(node, folder, peers);
+                catchUp.await(this::log);
+                afterNameNode = () -> catchUp.takeNewestCheckpoint(this::log);
                 HungDiskMonitor.ofCoordinator(folder, this::log).start();
             }
-            new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure());
+            new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure(afterNameNode));
         }
     }
 

@@ -67,16 +67,40 @@ public final class CatchUp {
             Optional<String> blocker = blocker(states);
             if (blocker.isEmpty()) {
                 for (StoreDirectory directory : StoreDirectory.values()) {
-                    Map<String, DirectoryState> listings = new LinkedHashMap<>();
-                    states.forEach(
-                            (host, state) -> listings.put(host, state.parts().get(directory)));
-                    new DirectorySync(node, folder, directory, listings).apply();
+                    sync(directory, states);
                 }
             }
             return blocker;
         } catch (IOException failure) {
             return Optional.of(failure.getMessage());
         }
+    }
+
+    /**
+     * For a name node that has ended. After a long pause or cut, the journal no longer reaches back to its last
+     * checkpoint. A checkpoint carries no vote, so that of any one peer will do.
+     */
+    public void takeNewestCheckpoint(Consumer<String> log) {
+        for (String peer : node.cluster().coordinators()) {
+            try {
+                DirectorySync.undoIfUnfinished(StoreDirectory.NAMES.in(folder));
+                StoreState own = StoreState.of(folder);
+                Optional<StoreState> other = peer.equals(node.host()) ? Optional.empty() : stateOf(peer);
+                if (other.isPresent() && other.get().identity().equals(own.identity())) {
+                    Map<String, StoreState> states = new LinkedHashMap<>(Map.of(node.host(), own));
+                    states.put(peer, other.get());
+                    sync(StoreDirectory.NAMES, states);
+                }
+            } catch (IOException failure) {
+                log.accept("No checkpoint was taken from " + peer + ": " + failure.getMessage());
+            }
+        }
+    }
+
+    private void sync(StoreDirectory directory, Map<String, StoreState> states) throws IOException {
+        Map<String, DirectoryState> listings = new LinkedHashMap<>();
+        states.forEach((host, state) -> listings.put(host, state.parts().get(directory)));
+        new DirectorySync(node, folder, directory, listings).apply();
     }
 
     /** Each coordinator's state by host. Our own comes first, so that it wins a tie. */
@@ -104,7 +128,10 @@ public final class CatchUp {
                             + " coordinator with --lost " + peer + ".",
                     noAnswer);
         } catch (IOException refusal) {
-            throw new IOException(peer + " does not describe its store: " + refusal.getMessage(), refusal);
+            throw new IOException(
+                    peer + " does not describe its store (" + refusal.getMessage()
+                            + "). If its disk is dead, stop its node: --lost applies only to one that does not answer.",
+                    refusal);
         }
     }
 

@@ -256,6 +256,18 @@ class CatchUpTest {
     }
 
     @Test
+    void aNameNodeThatHasEndedGetsTheCheckpointOfOnePeerAndTheRunningJournalIsLeftAlone() throws IOException {
+        a.promised(1).writing(1, 1, "w").checkpointed(0);
+        c.promised(2).writing(900, 2, "z").checkpointed(800);
+        serve(c);
+
+        new CatchUp(a.node(), a.folder(), List.of(b.host(), c.host())).takeNewestCheckpoint(line -> {});
+
+        assertThat(StoreDirectory.NAMES.list(a.folder()).files()).contains(checkpoint(800));
+        assertThat(a.journal(open(1))).startsWith("w");
+    }
+
+    @Test
     void threeEmptyDisksNeverStart() throws IOException {
         assertThat(catchUpFrom(b, c)).get().asString().contains("no coordinator holds a store");
         assertThat(a.folder().store()).doesNotExist();

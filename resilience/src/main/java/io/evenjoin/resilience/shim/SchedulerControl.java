@@ -15,6 +15,7 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskKilled;
 import org.apache.spark.TaskState;
+import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import scala.collection.immutable.List$;
@@ -59,12 +60,25 @@ public final class SchedulerControl {
         return spark.shuffleDriverComponents().supportsReliableStorage();
     }
 
+    /** Spark aborts a running job that loses a part of such a shuffle, since its rows may come out differently. */
+    public boolean needsUnrepeatableShuffle() {
+        var stages = spark.dagScheduler().shuffleIdToMapStage();
+        return mapAsJavaMap(outputs().shuffleStatuses()).keySet().stream()
+                .map(stages::get)
+                .anyMatch(stage -> stage.isDefined()
+                        && stage.get().rdd().outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE()));
+    }
+
     /**
      * Unregisters the map output of these executors. Repeat it while they are dead, since a task's success may reach
      * the scheduler late.
      */
     public void unregisterMapOutput(Set<String> executors) {
-        executors.forEach(((MapOutputTrackerMaster) spark.env().mapOutputTracker())::removeOutputsOnExecutor);
+        executors.forEach(outputs()::removeOutputsOnExecutor);
+    }
+
+    private MapOutputTrackerMaster outputs() {
+        return (MapOutputTrackerMaster) spark.env().mapOutputTracker();
     }
 
     /** If no executor of a resource profile would be left, none is excluded: its tasks would wait for ever. */
