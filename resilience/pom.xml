@@ -34,6 +34,13 @@
   </dependencies>
 
   <build>
+    <resources>
+      <!-- For the name of the line that the jar is built for. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>org.codehaus.mojo</groupId>

@@ -1,8 +1,14 @@
 package io.evenjoin.resilience;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
+import org.apache.spark.package$;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds executors that are frozen, cut off or without a working disk within seconds, and keeps any Spark job going
@@ -26,11 +32,22 @@ import org.apache.spark.api.plugin.SparkPlugin;
 public final class ResiliencePlugin implements SparkPlugin {
     @Override
     public DriverPlugin driverPlugin() {
-        return new DriverAgent();
+        return fits(package$.MODULE$.SPARK_VERSION()) ? new DriverAgent() : null;
     }
 
     @Override
     public ExecutorPlugin executorPlugin() {
-        return new ExecutorAgent();
+        return fits(package$.MODULE$.SPARK_VERSION()) ? new ExecutorAgent() : null;
+    }
+
+    /** The plugin uses Spark's internals, which differ between its lines. */
+    static boolean fits(String sparkVersion) {
+        String line = Failable.call(() -> IOUtils.toString(ResiliencePlugin.class.getResource("spark-line"), UTF_8));
+        boolean fits = sparkVersion.startsWith(line + ".");
+        if (!fits) {
+            LoggerFactory.getLogger(ResiliencePlugin.class)
+                    .warn("evenjoin's plugin is off: this jar is for Spark {}, not {}.", line, sparkVersion);
+        }
+        return fits;
     }
 }

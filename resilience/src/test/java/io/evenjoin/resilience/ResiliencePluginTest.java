@@ -6,6 +6,12 @@ import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 
 class ResiliencePluginTest {
+    @Test
+    void isOffOnAnotherLineOfSpark() {
+        assertThat(ResiliencePlugin.fits("3.4.4")).isFalse();
+        assertThat(new ResiliencePlugin().driverPlugin()).isNotNull();
+    }
+
     /** A site names its plugins once, for every master. */
     @Test
     void doesNoHarmWithoutACluster() {

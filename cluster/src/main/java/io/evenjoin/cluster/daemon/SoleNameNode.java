@@ -55,6 +55,7 @@ public final class SoleNameNode extends NameNode {
         DefaultMetricsSystem.initialize("NameNode");
         NameNode nameNode = new SoleNameNode(new HdfsConfiguration());
         CopyCount.publish(nameNode, RaisedCopies.watch(nameNode));
+        DamagedCopies.watch(nameNode);
         nameNode.join();
     }
 

@@ -37,6 +37,7 @@ public final class StandbyNameNode extends NameNode {
                 .watch();
         NameNode nameNode = new StandbyNameNode(conf);
         CopyCount.publish(nameNode, RaisedCopies.watch(nameNode));
+        DamagedCopies.watch(nameNode);
         nameNode.join();
     }
 

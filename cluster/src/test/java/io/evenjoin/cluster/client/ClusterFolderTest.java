@@ -10,6 +10,7 @@ import io.evenjoin.cluster.layout.Node;
 import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Role;
 import io.evenjoin.cluster.layout.WorkerSize;
+import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,6 +43,16 @@ class ClusterFolderTest {
 
         assertThat(ClusterFolder.open(folder).copiesAtCommit(hearing(heard, silent)))
                 .isEqualTo(copies);
+    }
+
+    @Test
+    @KnownBug("K7a")
+    void separateMachinesStillCountAfterTheNameNodeHasRestarted() throws IOException {
+        Node client = new Node(Role.CLIENT, "laptop", new Cluster(List.of("a"), 7000, 4, null));
+        AtomicFiles.writeJson(new NodeFolder(folder).description(), client);
+        int before = ClusterFolder.open(folder).copiesAtCommit(hearing(4, 3));
+
+        assertThat(ClusterFolder.open(folder).copiesAtCommit(hearing(4, 0))).isEqualTo(before);
     }
 
     private static NameNode hearing(int dataNodes, int silent) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.evenjoin.cluster.layout.LocalCluster;
+import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -24,8 +25,11 @@ import org.apache.hadoop.ha.HAServiceProtocol.RequestSource;
 import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.Block;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.util.RwLockMode;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +157,49 @@ class NameNodeCrashTest {
 
         eventually(() -> hdfs.isFileClosed(file));
         assertThat(replicas()).isEqualTo(4);
+    }
+
+    @Test
+    void aHalfWrittenCopyIsReplacedAlthoughEveryDataNodeHasOne() throws IOException {
+        conf.set("dfs.replication", "3");
+        conf.set("dfs.namenode.redundancy.interval.seconds", "1s");
+        conf.set("dfs.namenode.reconstruction.pending.timeout-sec", "2");
+        NameNode.format(conf);
+        nameNode = new SoleNameNode(conf);
+        startDataNodes();
+        startDataNode();
+        write("file");
+        eventually(() -> soundCopies() == 3);
+        dataNodes.remove(2).shutdown();
+        for (File file : FileUtils.listFiles(folder.resolve("data/2").toFile(), null, true)) {
+            if (file.getName().startsWith("blk_")) {
+                Files.move(file.toPath(), Path.of(file.getPath().replaceAll("/finalized/.*/", "/rbw/")));
+            } else if (file.getName().equals("replicas")) {
+                Files.delete(file.toPath()); // Only an orderly stop leaves this list.
+            }
+        }
+
+        startDataNode();
+        eventually(() -> soundCopies() == 2);
+
+        eventually(() -> {
+            DamagedCopies.delete(nameNode);
+            return soundCopies() == 3;
+        });
+    }
+
+    private int soundCopies() throws IOException {
+        FSNamesystem names = nameNode.getNamesystem();
+        Block block =
+                hdfs.getClient().getLocatedBlocks("/file", 0).get(0).getBlock().getLocalBlock();
+        names.readLock(RwLockMode.GLOBAL);
+        try {
+            return names.getBlockManager()
+                    .countNodes(names.getBlockManager().getStoredBlock(block))
+                    .liveReplicas();
+        } finally {
+            names.readUnlock(RwLockMode.GLOBAL, "test");
+        }
     }
 
     private void configureAStandbyThatNeverStarts() {
