@@ -11,6 +11,7 @@ import io.evenjoin.spark.operator.OperatorRules
 import io.evenjoin.spark.plan.{CheckStoredSums, MarkUses, PlanRules, UnlessOff}
 import io.evenjoin.spark.pruning.RestateFilters
 import io.evenjoin.spark.rerun.{ChecksummedCache, RerunRules}
+import io.evenjoin.spark.retry.NoteCommands
 import io.evenjoin.spark.scan.{SparksParquetScans, VectoredReads, VersionedScans}
 import io.evenjoin.spark.script.RunIdStrategy
 import io.evenjoin.spark.sql.{RefuseLaterInput, SessionInputs, SqlRules}
@@ -54,6 +55,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *      |           ReplaceTableStrategy                  so special writes come before the general one.
  *      |           EvenJoinStrategy
  *      |           PartialAggregationStrategy, AsOfJoins
+ *      |           NoteCommands                          It plans a statement's root, which the others must have seen.
  *      v
  *   adaptive     AggregateBeforeJoin.AfterShuffle        After each stage, Spark optimizes and plans again.
  *      |         KeepWriteSafe                           A new plan that takes a write from evenjoin is refused.
@@ -102,6 +104,7 @@ private object EvenJoinRules {
     AggregateRules.plan(extensions)
     AsOfRules.plan(extensions)
     extensions.injectPlannerStrategy(_ => ComputedOnceStrategy)
+    extensions.injectPlannerStrategy(_ => NoteCommands)
 
     extensions.injectColumnar(_ => VersionedScans) // 7
     extensions.injectColumnar(_ => SparksParquetScans)

@@ -164,7 +164,7 @@ final class FolderTarget private (
         if (choiceOnRerun != RerunPolicy.Choice.KEEP) requireWholeInput()
         RefuseLaterInput.check(spark, query)
         if (choiceOnRerun != RerunPolicy.Choice.KEEP && run.exists(_.runsAgainOnOtherInputs)) {
-          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query), run.get.droppedFiles.asScala.toSeq)
+          RefuseLaterInput.requireNoEmptiedInput(spark, RunningStatement.query(spark).getOrElse(query), run.get)
         }
         None
       }
@@ -384,7 +384,7 @@ object FolderTarget extends SQLConfHelper {
   private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
     new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).run.exists(_.mayHaveHappened)
 
-  private[sql] def choiceOnRerun: RerunPolicy.Choice = {
+  private[spark] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))
     RerunPolicy.Choice.values.apply(names.indexOf(Setting.AMBIGUOUS_RERUN.choice(conf, names: _*)))
   }

@@ -4,14 +4,14 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.scan.{RealPaths, ScannedFiles}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.statement.{RunningStatement, RunStatement}
-import io.evenjoin.storage.commit.{RerunPolicy, RunRecord}
+import io.evenjoin.storage.commit.{RerunPolicy, RunWrite}
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.catalog.{CatalogTableType, HiveTableRelation}
 import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ReturnAnswer, V2CreateTableAsSelectPlan, V2WriteCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.command.DataWritingCommand
-import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, InsertIntoHadoopFsRelationCommand, LogicalRelation, SaveIntoDataSourceCommand}
+import org.apache.spark.sql.execution.datasources.{InsertIntoDataSourceCommand, InsertIntoHadoopFsRelationCommand, SaveIntoDataSourceCommand}
+import scala.jdk.CollectionConverters._
 
 /**
  * Stops a write that runs again in a retry, if its input already has the effect of a later statement of the run. A scratch table
@@ -52,20 +52,13 @@ object RefuseLaterInput extends SparkStrategy {
   }
 
   /** For a write whose rows were dropped. The earlier try may have gone on to drop or truncate its input, or to move these files of its result there. */
-  private[sql] def requireNoEmptiedInput(spark: SparkSession, query: LogicalPlan, written: Seq[String]): Unit = {
+  private[sql] def requireNoEmptiedInput(spark: SparkSession, query: LogicalPlan, run: RunWrite): Unit = {
     val runId = Setting.RUN_ID.text(spark.sessionState.conf)
-    val names = written.map(file => file.substring(file.lastIndexOf('/') + 1)).toSet
+    val names = run.droppedFiles.asScala.map(file => file.substring(file.lastIndexOf('/') + 1)).toSet
     for (index <- ScannedFiles.indexes(query) if index.inputFiles.exists(file => names(file.substring(file.lastIndexOf('/') + 1)))) {
       throw refusal(runId, index.rootPaths.head)
     }
-    val tables = query.collectWithSubqueries {
-      case scan: LogicalRelation => scan.catalogTable
-      case scan: HiveTableRelation => Some(scan.tableMeta)
-    }
-    for (input <- tables.flatten.filter(_.tableType == CatalogTableType.MANAGED).map(table => new Path(table.location)).distinct) {
-      val record = new RunRecord(spark.sessionState.newHadoopConf(), input, runId)
-      if (record.wasEmptiedBefore(RunStatement.attemptOf(spark, runId, input, record))) throw refusal(runId, input)
-    }
+    run.emptiedInput.ifPresent(input => throw refusal(runId, new Path(input)))
   }
 
   private def refusal(runId: String, input: Path) = new EvenJoinException(

@@ -9,10 +9,12 @@ import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
 import org.apache.spark.sql.catalyst.plans.logical.{CTERelationRef, LeafNode, LocalRelation, LogicalPlan, OneRowRelation, Range, ReturnAnswer}
+import org.apache.spark.sql.connector.catalog.TableCatalog
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{InsertIntoHadoopFsRelationCommand, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
+import scala.jdk.CollectionConverters._
 
 /** What a session has done to the inputs of one of its writes under a run id. */
 private final class SessionInputs(spark: SparkSession, runId: String, target: Path, query: LogicalPlan) extends RunInputs {
@@ -21,6 +23,8 @@ private final class SessionInputs(spark: SparkSession, runId: String, target: Pa
   def noteWrite(): Unit = RunStatement.note(spark, Write(target, sources))
 
   override def restOnEarlierWrite: Boolean = RunStatement.lineageOf(spark).forall(_.restsOn(target, sources, FolderTarget.overlaps))
+
+  override def folders: java.util.List[String] = sources.folders.map(_.toString).asJava
 
   override def includeTarget: Boolean = FolderTarget.overlaps(target, sources.folders)
 
@@ -40,7 +44,7 @@ object SessionInputs extends SparkStrategy {
     Nil
   }
 
-  private[sql] def sourcesOf(query: LogicalPlan): Sources = {
+  private[spark] def sourcesOf(query: LogicalPlan): Sources = {
     val all = ScannedFiles.withoutStages(query).collectWithSubqueries { case leaf: LeafNode => ofLeaf(leaf) }
     Sources(all.flatMap(_.folders).distinct.toList, all.exists(_.hasUnknown) || OwnInput.hasRowsOfAProgram(query))
   }
@@ -52,7 +56,12 @@ object SessionInputs extends SparkStrategy {
       val indexes = ScannedFiles.indexes(scan)
       Sources(indexes.flatMap(_.rootPaths), !indexes.exists(ScannedFiles.mayChange))
     case scan: DataSourceV2ScanRelation => ofLeaf(scan.relation)
-    case scan: DataSourceV2Relation => Sources(Seq(scan.table).collect { case files: FileTable => files.fileIndex.rootPaths }.flatten, hasUnknown = true)
+    case scan: DataSourceV2Relation =>
+      val folders = scan.table match {
+        case files: FileTable => files.fileIndex.rootPaths
+        case table => Option(table.properties.get(TableCatalog.PROP_LOCATION)).filter(_.nonEmpty).map(new Path(_)).toSeq
+      }
+      Sources(folders, hasUnknown = true)
     case table: HiveTableRelation => Sources(table.tableMeta.storage.locationUri.map(new Path(_)).toSeq, hasUnknown = true)
     case _ => Sources(Nil, hasUnknown = true)
   }

@@ -90,6 +90,12 @@ private[spark] object RunStatement {
     Option(Sessions.get(ownerOf(spark))).toList.flatMap(_.attempts.values).filter(known => known.runId == runId && test(known.state)).map(_.target)
   }
 
+  /** The ids under which the session has changed this folder, or one above it. */
+  def idsOf(spark: SparkSession, folder: Path): Seq[(String, Path)] = synchronized {
+    Option(Sessions.get(ownerOf(spark))).toList.flatMap(_.attempts.values)
+      .filter(known => s"${folder.toUri.getPath}/".startsWith(s"${known.target.toUri.getPath}/")).map(known => known.runId -> known.target)
+  }
+
   /** None until the session has used a run id. */
   def lineageOf(spark: SparkSession): Option[RunLineage] = synchronized(Option(Sessions.get(ownerOf(spark))).map(_.lineage))
 

@@ -46,16 +46,6 @@ class OpenWriteBugsTest {
     }
 
     @Test
-    @KnownBug("K1")
-    void theRetryOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
-        overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
-        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
-        spark.sql("INSERT INTO " + table + " VALUES (-1, 0)");
-        ofMonday().sql("INSERT OVERWRITE " + table + " " + JOIN);
-        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
-    }
-
-    @Test
     @KnownBug("retry-replaces-later-table")
     void theRetryOfASaveAsTableWhoseFolderIsGoneLeavesALaterTable(@TempDir Path folder) throws IOException {
         Runnable monday = () -> ofMonday()

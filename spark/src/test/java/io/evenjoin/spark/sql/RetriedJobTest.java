@@ -543,6 +543,7 @@ class RetriedJobTest {
         run("monday", job);
 
         assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "a later statement");
+        assertThat(total()).isEqualTo(100);
 
         SparkSession retry = sessions.newSession();
         retry.conf().set(Setting.RUN_ID.key(), "monday");
@@ -654,16 +655,81 @@ class RetriedJobTest {
         assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(isOvertaken ? 200 : 100);
     }
 
-    @Test
-    @KnownBug("retry-truncates-first")
-    void aRetryThatCannotFillItsTableAgainDoesNotTruncateIt() {
-        run("", CREATE, "CREATE TABLE $t_staging USING parquet AS" + ROWS);
-        String[] job = {"TRUNCATE TABLE $t", copy("$t_staging", "v", "$t"), "TRUNCATE TABLE $t_staging"};
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE TABLE $t; INSERT INTO $t TABLE $t_in; TRUNCATE TABLE $t_in",
+                "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; INSERT INTO $t_in VALUES (1, 7)",
+                "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; DROP TABLE $t_in",
+                "TRUNCATE TABLE $t; CREATE TABLE $t_step USING parquet AS TABLE $t_in; INSERT INTO $t TABLE $t_step;"
+                        + "DROP TABLE $t_step; TRUNCATE TABLE $t_in"
+            })
+    void aRetryThatCannotFillItsTableAgainDoesNotEmptyIt(String statements) {
+        run("", CREATE, "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        String[] job = statements.split(";", -1);
         run("monday", job);
 
-        Throwable unused = catchThrowable(() -> run("monday", job));
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "their input");
 
         assertThat(total()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE TABLE $t; CREATE TABLE $t_step USING parquet AS TABLE $t_in; INSERT INTO $t TABLE $t_step; DROP TABLE $t_step",
+                "TRUNCATE TABLE $t; RESET spark.evenjoin.runId; INSERT INTO $t TABLE $t_in"
+            })
+    void oneThatCanFillItAgainDoes(String statements) {
+        run("", CREATE, "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        run("monday", statements.split(";", -1));
+        run("", "INSERT INTO $t_in VALUES (1, 7)");
+
+        run("monday", statements.split(";", -1));
+
+        assertThat(total()).isEqualTo(107);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE IF EXISTS $t",
+                "TRUNCATE TABLE $t",
+                "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)"
+            })
+    void aRetryDoesNotDeleteALaterLoad(String deletion) {
+        String[] job = {deletion, BY_DAY, "INSERT INTO $t PARTITION (day = 1)" + WITHOUT_JOIN};
+        run("", deletion.startsWith("DROP") ? deletion : BY_DAY);
+        run("monday", job);
+        if (deletion.contains("PARTITION")) {
+            run("tuesday", "INSERT INTO $t VALUES (1, 7, 2)");
+            run("monday", job);
+        }
+        run("", "INSERT INTO $t VALUES (1, 7, 1)");
+
+        assertAsks(deletion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARTITION (day = 1) SELECT k, v", "SELECT k, v, 1"})
+    void norDoesAnOverwriteThatSparkCommits(String rows) {
+        session("")
+                .sql("SELECT 0L k, 1000L v, 1 day")
+                .write()
+                .options(TestSessions.SPARKS_COMMIT)
+                .partitionBy("day")
+                .saveAsTable(table);
+        String[] job = {
+            DYNAMIC, "INSERT OVERWRITE $t " + rows + " FROM (" + ROWS + ")", "INSERT INTO $t VALUES (1, 7, 1)"
+        };
+        run("monday", job);
+        run("tuesday", "INSERT INTO $t VALUES (1, 20, 2)");
+        run("monday", job);
+        run("wednesday", "INSERT INTO $t VALUES (1, 300, 1)");
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
+
+        assertThat(total()).isEqualTo(427);
     }
 
     /** The second may be the session's retry of the first. */

@@ -111,6 +111,34 @@ abstract class WriteContract extends CommitContract {
     }
 
     @Test
+    void aRunIdStopsTheRetryOfAnOverwriteOnlyIfItWouldDeleteALaterLoad() {
+        Lake.Table table = lake.table("overwritten_again");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
+        for (String job : List.of(
+                "INSERT OVERWRITE $t PARTITION (day = 1) SELECT max(a) " + JOIN,
+                "CREATE OR REPLACE TABLE $t $using PARTITIONED BY (day) AS SELECT 999L AS a, 1 AS day")) {
+            runUnder(job, table, job);
+            if (job.startsWith("INSERT")) {
+                runUnder("", table, "INSERT INTO $t VALUES (8, 2)");
+            }
+            runUnder(job, table, job);
+            runUnder("", table, "INSERT INTO $t VALUES (7, 1)");
+
+            assertThatThrownBy(() -> runUnder(job, table, job))
+                    .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
+            assertThat(Lake.sorted(
+                            lake.newSession().table(table.name).where("day = 1").select("a")))
+                    .containsExactly("{\"a\":7}", "{\"a\":999}");
+        }
+    }
+
+    private void runUnder(String runId, Lake.Table table, String statement) {
+        SparkSession session = lake.newSession();
+        session.conf().set(Setting.RUN_ID.key(), runId);
+        session.sql(table.text(statement));
+    }
+
+    @Test
     void aRunIdRefusesAnOverwriteThatReadsItsTable() {
         SparkSession retried = lake.newSession();
         retried.conf().set(Setting.RUN_ID.key(), "monday");

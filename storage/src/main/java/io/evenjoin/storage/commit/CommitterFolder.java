@@ -91,7 +91,7 @@ record CommitterFolder(FileSystem files, Path root) {
     }
 
     /** A partition that the user may not list is none that the user writes. */
-    private List<FileStatus> visibleIn(String within) throws IOException {
+    List<FileStatus> visibleIn(String within) throws IOException {
         try {
             return list(pathOf(within)).stream()
                     .filter(entry -> MissingFileSearch.isVisible(entry.getPath()))

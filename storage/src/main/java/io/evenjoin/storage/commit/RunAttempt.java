@@ -14,6 +14,7 @@ public final class RunAttempt {
     /** Shared by all targets of the try, since a folder that is moved takes its entries along. */
     private final Map<String, String> rowsByWrite;
 
+    private final String id;
     private final Set<String> undoneJobs = ConcurrentHashMap.newKeySet();
     private final Lock turn = new ReentrantLock();
     private final List<Predicate<String>> deletions = new ArrayList<>();
@@ -25,15 +26,16 @@ public final class RunAttempt {
     private volatile boolean hasBuiltOnTarget;
 
     public RunAttempt() {
-        this(new ConcurrentHashMap<>());
+        this(JobFolder.newJobId(), new ConcurrentHashMap<>());
     }
 
-    private RunAttempt(Map<String, String> rowsByWrite) {
+    private RunAttempt(String id, Map<String, String> rowsByWrite) {
+        this.id = id;
         this.rowsByWrite = rowsByWrite;
     }
 
     public RunAttempt onAnotherTarget() {
-        return new RunAttempt(rowsByWrite);
+        return new RunAttempt(id, rowsByWrite);
     }
 
     /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
@@ -115,8 +117,8 @@ public final class RunAttempt {
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
     }
 
-    synchronized boolean hasDeleted() {
-        return !deletions.isEmpty();
+    String id() {
+        return id;
     }
 
     /** Its threads decide and commit in turn, so that none takes another's open entry for that of an earlier try. */

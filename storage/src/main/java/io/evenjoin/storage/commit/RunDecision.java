@@ -3,11 +3,11 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.storage.commit.RerunPolicy.Choice;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Decides whether a statement under a run id has happened, from all that its run has written to the target. A try claims
@@ -268,10 +268,11 @@ record RunDecision(
         return all(entry -> !attempt.hasClaimed(entry) && entry.touches(folders));
     }
 
-    private Set<String> filesOfThisTry() {
-        return all(attempt::hasClaimed).stream()
-                .flatMap(claimed -> claimed.files().stream())
-                .collect(Collectors.toSet());
+    private Set<String> filesOfThisTry() throws IOException {
+        Set<String> files = new HashSet<>();
+        all(attempt::hasClaimed).forEach(claimed -> files.addAll(claimed.files()));
+        record.notes().stream().filter(note -> note.isOf(attempt)).forEach(note -> files.addAll(note.files()));
+        return files;
     }
 
     private boolean isOfThisTry(RunEntry entry) {

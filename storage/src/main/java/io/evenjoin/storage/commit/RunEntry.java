@@ -19,6 +19,7 @@ record RunEntry(
         String job,
         int sequence,
         StatementKey statement,
+        RunSources sources,
         List<String> files,
         List<String> replaced,
         String witness,
@@ -26,7 +27,7 @@ record RunEntry(
         boolean isDone,
         boolean isCleared) {
     RunEntry done() {
-        return new RunEntry(job, sequence, statement, files, replaced, witness, isRefill, true, isCleared);
+        return new RunEntry(job, sequence, statement, sources, files, replaced, witness, isRefill, true, isCleared);
     }
 
     boolean hasJobOf(RunEntry other) {
@@ -38,7 +39,7 @@ record RunEntry(
     }
 
     RunEntry cleared() {
-        return new RunEntry(job, sequence, statement, files, replaced, witness, isRefill, isDone, true);
+        return new RunEntry(job, sequence, statement, sources, files, replaced, witness, isRefill, isDone, true);
     }
 
     /** Whether it has removed all that was where its files went. */

@@ -1,5 +1,7 @@
 package io.evenjoin.storage.commit;
 
+import java.util.List;
+
 /** What one try of a run has itself done to the inputs of a statement. */
 public interface RunInputs {
     /** For a try that has only this statement. */
@@ -18,7 +20,15 @@ public interface RunInputs {
         public boolean includeTarget() {
             return false;
         }
+
+        @Override
+        public List<String> folders() {
+            return List.of();
+        }
     };
+
+    /** Those that the statement's plan shows. */
+    List<String> folders();
 
     /** Whether the statement's plan shows that it reads its target. */
     boolean includeTarget();

@@ -33,7 +33,8 @@ import org.apache.hadoop.security.AccessControlException;
  *                            _JOB.done      the same file, renamed once all its files are in place
  *                            _JOB.cleared   marker: the run itself was about to delete those files
  *                            _JOB.trimmed-N lists those of its files that a later statement of the run has deleted
- *                            _deleted       marker: the run has dropped or truncated a part of the folder
+ *                            _ID.command    a {@link CommandNote}
+ *                            _unrecorded    marker: the run's session has also written here without its id
  * </pre>
  *
  * <p>If the user may not write there, the record lies inside the folder, and goes when that is replaced. Readers skip all
@@ -45,7 +46,8 @@ public final class RunRecord {
     private static final String DONE = "done";
     private static final String CLEARED = "cleared";
     private static final String TRIMMED = "trimmed-";
-    private static final String DELETED = "_deleted";
+    private static final String COMMAND = "command";
+    private static final String UNRECORDED = "_unrecorded";
     private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
 
     private final String runId;
@@ -94,9 +96,9 @@ public final class RunRecord {
     public void noteDeletionOf(RunAttempt attempt, Predicate<String> deletes) {
         Predicate<String> isDeleted = attempt.noteDeletionOf(deletes);
         try {
-            if (!hasDeletion()) {
-                write(DELETED, new byte[0]);
-            }
+            write(
+                    name(JobFolder.newJobId(), COMMAND),
+                    CommandNote.beforeDeletion(attempt).toJson());
             for (RunEntry entry : entries()) {
                 boolean isWithin = entry.files().stream().allMatch(isDeleted)
                         && (!entry.files().isEmpty()
@@ -119,10 +121,17 @@ public final class RunRecord {
         }
     }
 
-    /** Whether an earlier try has deleted rows of the folder, and this one has neither got that far nor filled it again. */
-    public boolean wasEmptiedBefore(RunAttempt attempt) {
+    /** Call it before the run's session writes without the id. Its retry will do so again, so unknown files may be its own. */
+    public void noteUnrecordedWrite() throws IOException {
+        if (!namesIn(beside).isEmpty() && !hasUnrecordedWrite()) {
+            beside.write(UNRECORDED, new byte[0]);
+        }
+    }
+
+    /** Whether an earlier try has finished a write that this one has yet to reach. */
+    public boolean isAheadOf(RunAttempt attempt) {
         try {
-            return !attempt.hasDeleted() && hasDeletion() && entries().stream().noneMatch(attempt::hasClaimed);
+            return entries().stream().anyMatch(entry -> entry.isDone() && !attempt.hasClaimed(entry));
         } catch (IOException e) {
             throw StorageFailure.opening(this, e);
         }
@@ -157,6 +166,32 @@ public final class RunRecord {
                 .map(entry -> markers.contains(name(entry.job(), CLEARED)) ? entry.cleared() : entry)
                 .sorted(Comparator.comparingInt(RunEntry::sequence))
                 .toList();
+    }
+
+    /** The same run's record of another folder. */
+    RunRecord ofFolder(String folder) {
+        return new RunRecord(target.hadoop(), new Path(folder), runId);
+    }
+
+    List<CommandNote> notes() throws IOException {
+        List<CommandNote> notes = new ArrayList<>();
+        for (RunFolder folder : folders()) {
+            for (String name : namesIn(folder)) {
+                if (name.endsWith("." + COMMAND)) {
+                    CommandNote.parse(folder.read(name).orElse(new byte[0])).ifPresent(notes::add);
+                }
+            }
+        }
+        return notes;
+    }
+
+    /** Never inside, since that would make the folder of a dropped table again. */
+    void add(CommandNote note) throws IOException {
+        beside.write(name(JobFolder.newJobId(), COMMAND), note.toJson());
+    }
+
+    boolean hasUnrecordedWrite() throws IOException {
+        return namesIn(beside).contains(UNRECORDED);
     }
 
     RunReceipts receipts() {
@@ -259,10 +294,6 @@ public final class RunRecord {
             }
         }
         return stored.map(entry -> entry.live(job, done.isPresent(), false));
-    }
-
-    private boolean hasDeletion() throws IOException {
-        return namesIn(beside).contains(DELETED) || namesIn(inside).contains(DELETED);
     }
 
     private void write(String name, byte[] content) throws IOException {

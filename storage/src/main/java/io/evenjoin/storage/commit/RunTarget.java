@@ -47,6 +47,13 @@ record RunTarget(Configuration hadoop, Path root) {
                 && missingFiles(entry).isEmpty();
     }
 
+    /** Whether a file of the entry is in place. One without files shows by what it has replaced. */
+    boolean shows(RunEntry entry) throws IOException {
+        return entry.files().isEmpty()
+                ? entry.isDone() && !entry.isCleared() && !entry.replaced().isEmpty()
+                : missingFiles(entry).size() < entry.files().size();
+    }
+
     Optional<String> otherFileIn(List<String> folders, Set<String> known) throws IOException {
         for (String folder : folders) {
             Optional<String> other = folder().firstFile(folder, name -> !known.contains(name));
@@ -172,7 +179,16 @@ record RunTarget(Configuration hadoop, Path root) {
     /** In place of a job, it has the name of the file that records it. */
     private static RunEntry old(String file, String id, String shape, List<String> files, List<String> replaced) {
         return new RunEntry(
-                file, 0, new StatementKey(id, id, shape, shape, ""), files, replaced, "", false, true, false);
+                file,
+                0,
+                new StatementKey(id, id, shape, shape, ""),
+                RunSources.UNKNOWN,
+                files,
+                replaced,
+                "",
+                false,
+                true,
+                false);
     }
 
     private String describe(String file) throws IOException {

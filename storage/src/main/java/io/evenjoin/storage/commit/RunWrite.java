@@ -110,6 +110,11 @@ public final class RunWrite {
         return droppedRun().map(RunEntry::files).orElse(List.of());
     }
 
+    /** An input of those files that the run has emptied since, and that this try has not filled again. */
+    public Optional<String> emptiedInput() {
+        return droppedRun().flatMap(entry -> new ChangedInputs(record, attempt).emptiedOf(entry.sources()));
+    }
+
     /** Whether a statement with this id is known to be of the same run, and may be this one. */
     public boolean isOfThisRun(String id) {
         return id.startsWith(key.shape())
@@ -413,6 +418,7 @@ public final class RunWrite {
                 job,
                 sequence,
                 key.withId(id()),
+                RunSources.now(effect.inputs().folders()),
                 names,
                 effect.replaced().apply(files),
                 witness,

@@ -23,6 +23,7 @@ record StoredRunEntry(
         String shape,
         String outline,
         String inputs,
+        RunSources sources,
         List<String> files,
         List<String> replaced,
         String witness,
@@ -40,6 +41,7 @@ record StoredRunEntry(
                 key.shape(),
                 key.outline(),
                 key.inputs(),
+                entry.sources(),
                 entry.files(),
                 entry.replaced(),
                 entry.witness(),
@@ -58,7 +60,17 @@ record StoredRunEntry(
 
     RunEntry live(String job, boolean isDone, boolean isCleared) {
         StatementKey key = new StatementKey(id, identity, shape, outline, inputs);
-        return new RunEntry(job, sequence, key, files, replaced, witness, refill, isDone, isCleared);
+        return new RunEntry(
+                job,
+                sequence,
+                key,
+                Objects.requireNonNullElse(sources, RunSources.UNKNOWN),
+                files,
+                replaced,
+                witness,
+                refill,
+                isDone,
+                isCleared);
     }
 
     private boolean isWhole() {

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,15 +104,40 @@ class StoredFormatTest {
     @Test
     void anEntryOfARun() throws IOException {
         StatementKey key = new StatementKey("n", "d", "s", "o", "i");
-        RunEntry entry = new RunEntry("job", 7, key, List.of("day=1/f"), List.of("day=1"), "8 old", true, true, false);
+        RunEntry entry = new RunEntry(
+                "job",
+                7,
+                key,
+                new RunSources(9, List.of("/in")),
+                List.of("day=1/f"),
+                List.of("day=1"),
+                "8 old",
+                true,
+                true,
+                false);
         String json = """
                 {"revision": %d, "sequence": 7, "id": "n", "identity": "d", "shape": "s", "outline": "o", "inputs": "i",
+                 "sources": {"millis": 9, "folders": ["/in"]},
                  "files": ["day=1/f"], "replaced": ["day=1"], "witness": "8 old", "refill": true}
                 """.formatted(Manifest.REVISION);
 
         assertThat(new String(StoredRunEntry.toJson(entry), UTF_8)).isEqualToIgnoringWhitespace(json);
         assertThat(StoredRunEntry.parse(json.getBytes(UTF_8)).orElseThrow().live("job", true, false))
                 .isEqualTo(entry);
+    }
+
+    @Test
+    void aCommandOfARun() throws IOException {
+        CommandNote note =
+                new CommandNote("a", new RunSources(9, List.of("/in")), true, "p", List.of("day=1"), Set.of("f"));
+        String json = """
+                {"attempt": "a", "sources": {"millis": 9, "folders": ["/in"]}, "removes": true, "position": "p",
+                 "replaced": ["day=1"], "files": ["f"]}
+                """;
+
+        assertThat(new String(note.toJson(), UTF_8)).isEqualToIgnoringWhitespace(json);
+        assertThat(CommandNote.parse(json.getBytes(UTF_8))).contains(note);
+        assertThat(CommandNote.parse(json.substring(0, 40).getBytes(UTF_8))).isEmpty();
     }
 
     @Test

@@ -1,0 +1,29 @@
+package io.evenjoin.spark.iceberg
+
+import io.evenjoin.storage.commit.Loads
+import org.apache.iceberg.DataOperations
+import org.apache.iceberg.spark.source.SparkTable
+import org.apache.iceberg.util.SnapshotUtil
+import org.apache.spark.sql.connector.catalog.Table
+import scala.jdk.CollectionConverters._
+
+/** The files of the snapshots on an Iceberg table's main branch. A position is a time, since a snapshot may expire. */
+private[spark] final class IcebergLoads(ofSpark: Table) extends Loads {
+  private val table = ofSpark.asInstanceOf[SparkTable].table
+
+  override def position: String = snapshots.headOption.fold("")(_.timestampMillis.toString)
+
+  override def since(position: String): java.util.List[Loads.File] =
+    snapshots.takeWhile(position.isEmpty || _.timestampMillis > position.toLong).filter(_.operation != DataOperations.REPLACE)
+      .flatMap(_.addedDataFiles(table.io).asScala)
+      .map(file => new Loads.File(table.specs.get(file.specId).partitionToPath(file.partition), file.location)).asJava
+
+  override def isPartitionedBy(columns: java.util.List[String]): Boolean =
+    columns.asScala.forall(column => table.spec.fields.asScala.exists(field => column.equalsIgnoreCase(table.schema.findColumnName(field.sourceId))))
+
+  /** The newest comes first. */
+  private def snapshots = {
+    table.refresh()
+    SnapshotUtil.currentAncestors(table).asScala.toList
+  }
+}

@@ -1,0 +1,111 @@
+package io.evenjoin.spark.retry
+
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.sql.{FolderTarget, ReplaceTableStrategy, SessionInputs, WritePolicy}
+import io.evenjoin.spark.statement.{RunningStatement, RunStatement}
+import io.evenjoin.storage.commit.{FolderLoads, RerunPolicy, RunCommand, RunRecord}
+import java.util.Collections
+import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ReturnAnswer}
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
+import scala.jdk.CollectionConverters._
+
+/** Makes a [[RunCommand]] of each statement under a run id that changes rows without our commit. */
+object NoteCommands extends SparkStrategy {
+
+  /** The execution that has planned the command. Adaptive execution plans it again. */
+  private val PlannedBy = TreeNodeTag[Long]("evenjoin.notedBy")
+
+  /** The steps of a command are not noted by themselves. */
+  private[retry] val isWithin: ThreadLocal[Boolean] = ThreadLocal.withInitial[Boolean](() => false)
+
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case ReturnAnswer(optimized: Command) if !isWithin.get =>
+      SparkSession.getActiveSession.flatMap(spark => unlessUnknown(planned(spark, optimized))).flatten.toList
+    case _ => Nil
+  }
+
+  private def planned(spark: SparkSession, optimized: LogicalPlan): Option[SparkPlan] = {
+    val runId = Setting.RUN_ID.text(spark.sessionState.conf)
+    for {
+      execution <- RunningStatement.id(spark) if runId.nonEmpty || RunStatement.lineageOf(spark).nonEmpty
+      // EXPLAIN plans a command too, but is then the running statement.
+      analysed <- RunningStatement.analyzed(spark) if !analysed.getTagValue(PlannedBy).contains(execution)
+      command <- TableCommand.of(analysed)
+      if runId.isEmpty || !(WritePolicy.hasOurCommit(optimized) || ReplaceTableStrategy.commandFor(optimized).nonEmpty)
+      noted <- check(spark, runId, command)
+    } yield {
+      analysed.setTagValue(PlannedBy, execution)
+      NotedCommandExec(noted, planLater(optimized))
+    }
+  }
+
+  /** It is done while planning, since other strategies then record that the command's rows are deleted. */
+  private def check(spark: SparkSession, runId: String, command: TableCommand): Option[NotedCommand] = {
+    val noted = Some(new NotedCommand(spark, runId, command)).filter(_ => runId.nonEmpty)
+    for (target <- command.target()) {
+      if (FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP) noted.foreach(_.on(target).requireNoLoss(target.loads(command.partitions)))
+      for ((other, root) <- RunStatement.idsOf(spark, target.root) if other != runId) new RunRecord(target.hadoop, root, other).noteUnrecordedWrite()
+    }
+    noted
+  }
+
+  /** Hadoop may have no way to a table of Iceberg's, and a format may have another version. The command then runs as it would without us. */
+  private[retry] def unlessUnknown[T](step: => T): Option[T] =
+    try Some(step)
+    catch {
+      case refusal: EvenJoinException if refusal.code == ErrorCode.AMBIGUOUS_RERUN => throw refusal
+      case interruption: InterruptedException => throw interruption
+      case failure @ (_: Exception | _: LinkageError) =>
+        logWarning(s"evenjoin cannot keep this statement in the record of its run, so a retry runs it again unchecked: $failure")
+        None
+    }
+}
+
+private final class NotedCommand(spark: SparkSession, runId: String, command: TableCommand) {
+  import NoteCommands.unlessUnknown
+
+  def on(target: CommandTarget): RunCommand = {
+    val root = target.root.getFileSystem(target.hadoop).makeQualified(target.root)
+    val record = new RunRecord(target.hadoop, root, runId)
+    val sources = command.query.toList.flatMap(SessionInputs.sourcesOf(_).folders).map(_.toString)
+    new RunCommand(record, RunStatement.attemptOf(spark, runId, root, record), command.removal, sources.asJava)
+  }
+
+  def around[T](run: => T): T = {
+    val start = unlessUnknown {
+      val target = command.target()
+      target -> target.fold(RunCommand.Before.MISSING)(found => RunCommand.Before.of(found.loads(command.partitions)))
+    }
+    val result = run
+    for ((old, before) <- start) unlessUnknown {
+      // A table format may leave the files of a dropped table.
+      val now = command.target().filter(found => found.history.nonEmpty || old.forall(_.history.isEmpty))
+      for (target <- now.orElse(old)) {
+        val loads = if (now.isEmpty) new FolderLoads(target.hadoop, target.root, Collections.emptyList[String]) else target.loads(command.partitions)
+        on(target).note(if (old.exists(_.root == target.root)) before else RunCommand.Before.MISSING, loads)
+      }
+    }
+    result
+  }
+}
+
+/** Runs a command, and then notes it in the record of its run. */
+private final case class NotedCommandExec(@transient command: NotedCommand, child: SparkPlan) extends V2CommandExec with UnaryExecNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def simpleString(maxFields: Int): String = nodeName
+
+  override protected def run(): Seq[InternalRow] = {
+    NoteCommands.isWithin.set(true)
+    try command.around(child.executeCollect().toSeq)
+    finally NoteCommands.isWithin.remove()
+  }
+
+  override protected def withNewChildInternal(newChild: SparkPlan): NotedCommandExec = copy(child = newChild)
+}

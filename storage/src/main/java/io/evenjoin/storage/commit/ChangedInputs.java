@@ -1,0 +1,75 @@
+package io.evenjoin.storage.commit;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/** Finds what keeps a try from making an earlier try's write again: an input that the run has since emptied or written. */
+record ChangedInputs(RunRecord record, RunAttempt attempt) {
+    /** For the moment before the write's rows are removed. The try may yet fill an input again. */
+    Optional<String> of(RunSources write) {
+        return find(write, (input, notes, entries) -> {
+            Optional<RunSources> filler = Stream.concat(
+                            entries.stream().map(RunEntry::sources),
+                            notes.stream()
+                                    .filter(note -> !note.files().isEmpty())
+                                    .map(CommandNote::sources))
+                    .filter(other -> other.isBefore(write))
+                    .max(Comparator.comparingLong(RunSources::millis));
+            if (filler.isPresent() && notes.stream().anyMatch(CommandNote::removes)) {
+                return !hasReached(notes, entries)
+                        && new ChangedInputs(input, attempt).of(filler.get()).isPresent();
+            }
+            return wasEmptied(write, notes, entries) || wasWritten(write, input, entries);
+        });
+    }
+
+    /** For the moment before the write runs again. */
+    Optional<String> emptiedOf(RunSources write) {
+        return find(write, (input, notes, entries) -> wasEmptied(write, notes, entries));
+    }
+
+    private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
+        return !hasReached(notes, entries)
+                && notes.stream().anyMatch(note -> note.removes() && write.isBefore(note.sources()));
+    }
+
+    private boolean wasWritten(RunSources write, RunRecord input, List<RunEntry> entries) throws IOException {
+        for (RunEntry entry : entries) {
+            if (write.isBefore(entry.sources())
+                    && !attempt.hasClaimed(entry)
+                    && input.target().shows(entry)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasReached(List<CommandNote> notes, List<RunEntry> entries) {
+        return notes.stream().anyMatch(note -> note.isOf(attempt))
+                || entries.stream().anyMatch(attempt::hasClaimed);
+    }
+
+    private Optional<String> find(RunSources write, InputTest hasChanged) {
+        for (String folder : write.folders()) {
+            try {
+                RunRecord input = record.ofFolder(folder);
+                if (!input.toString().equals(record.toString())
+                        && hasChanged.test(input, input.notes(), input.entries())) {
+                    return Optional.of(folder);
+                }
+            } catch (IOException | RuntimeException e) {
+                // A user who only reads an input may have no right to look beside it.
+                LoggerFactory.getLogger(ChangedInputs.class).info("Could not read the record of {}", folder, e);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private interface InputTest {
+        boolean test(RunRecord input, List<CommandNote> notes, List<RunEntry> entries) throws IOException;
+    }
+}

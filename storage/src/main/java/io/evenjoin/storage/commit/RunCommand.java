@@ -1,0 +1,154 @@
+package io.evenjoin.storage.commit;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A command under a run id that Spark or a table format commits, such as a TRUNCATE or the overwrite of a Delta table. A
+ * retry never skips it, since nothing shows whether its effect stands. It runs again, unless that would lose rows:
+ *
+ * <pre>
+ *   another writer's   they have come into partitions that an earlier try had emptied or replaced
+ *   the run's own      they cannot be made again, since the run has gone on to change their input
+ * </pre>
+ *
+ * @param sources the folders that it reads
+ */
+public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, List<String> sources) {
+    private static final String REMEDY =
+            "If this is a retry, leave out the statements that have succeeded. To run this one" + " all the same, set "
+                    + RerunPolicy.SETTING + " to keep.";
+
+    /** The rows that a command removes. */
+    public sealed interface Removal {}
+
+    /** It only adds rows. */
+    public record NoRows() implements Removal {}
+
+    /** @param named see {@link Loads.File#isIn} */
+    public record Partitions(List<String> named) implements Removal {}
+
+    /** Those of the partitions that it writes, or those that pass a filter on these columns. */
+    public record WrittenPartitions(List<String> filteredColumns) implements Removal {}
+
+    /** Some rows of any partition. */
+    public record SomeRows() implements Removal {}
+
+    /** What the target had before the command. */
+    public record Before(String position, List<Loads.File> files) {
+        public static final Before MISSING = new Before("", List.of());
+
+        public static Before of(Loads loads) throws IOException {
+            String position = loads.position();
+            return new Before(position, loads.since(position));
+        }
+    }
+
+    /** Throws AMBIGUOUS_RERUN if the command would lose rows. Changes nothing. */
+    public void requireNoLoss(Loads loads) {
+        try {
+            List<CommandNote> notes = record.notes();
+            List<RunEntry> entries = record.entries();
+            boolean isRetry = !notes.stream().allMatch(note -> note.isOf(attempt))
+                    || !entries.stream().allMatch(attempt::hasClaimed);
+            if (isRetry && (removal instanceof Partitions || removal instanceof WrittenPartitions)) {
+                requireNoLoss(loads, notes, entries);
+            }
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
+    }
+
+    /** Call it once the command has succeeded. */
+    public void note(Before before, Loads loads) throws IOException {
+        List<Loads.File> after = loads.since(before.position());
+        Set<String> removed = new HashSet<>(namesOf(before.files().stream()));
+        List<Loads.File> added =
+                after.stream().filter(file -> !removed.contains(file.name())).toList();
+        removed.removeAll(namesOf(after.stream()));
+        if (!removed.isEmpty()) {
+            record.noteDeletionOf(attempt, removed::contains);
+        }
+        Set<String> files = namesOf(added.stream());
+        // A step of the command may have had our commit.
+        if (record.entries().stream().allMatch(entry -> Collections.disjoint(files, entry.files()))) {
+            boolean removes = !(removal instanceof NoRows);
+            record.add(new CommandNote(
+                    attempt.id(), RunSources.now(sources), removes, before.position(), replaced(loads, added), files));
+        }
+    }
+
+    private List<String> replaced(Loads loads, List<Loads.File> added) {
+        if (removal instanceof WrittenPartitions written && loads.isPartitionedBy(written.filteredColumns())) {
+            return added.stream().map(Loads.File::partition).distinct().toList();
+        }
+        return removal instanceof Partitions partitions ? partitions.named() : List.of();
+    }
+
+    private void requireNoLoss(Loads loads, List<CommandNote> notes, List<RunEntry> entries) throws IOException {
+        List<CommandNote> earlier =
+                notes.stream().filter(note -> !note.isOf(attempt)).toList();
+        Set<String> own = Stream.<Collection<String>>concat(
+                        notes.stream().map(CommandNote::files), entries.stream().map(RunEntry::files))
+                .flatMap(Collection::stream)
+                .collect(Collectors.toSet());
+        Map<String, List<Loads.File>> since = new HashMap<>();
+        if (!entries.isEmpty()) {
+            since.put("", loads.since(""));
+        }
+        boolean knowsItsFiles = !record.hasUnrecordedWrite();
+        for (CommandNote note :
+                earlier.stream().filter(each -> !each.replaced().isEmpty()).toList()) {
+            if (!since.containsKey(note.position())) {
+                since.put(note.position(), loads.since(note.position()));
+            }
+            for (Loads.File file : since.get(note.position())) {
+                if (knowsItsFiles && !own.contains(file.name()) && file.isIn(note.replaced())) {
+                    throw record.ambiguous(
+                            "and this statement may delete " + file.name() + ", which another writer has added since",
+                            REMEDY);
+                }
+            }
+        }
+        writesAtStake(earlier, entries, namesOf(since.values().stream().flatMap(List::stream)))
+                .flatMap(write -> new ChangedInputs(record, attempt).of(write).stream())
+                .findFirst()
+                .ifPresent(input -> {
+                    throw record.ambiguous(
+                            "and this statement would delete those rows, although a later statement of the run has changed their input "
+                                    + input,
+                            REMEDY);
+                });
+    }
+
+    /** If the command's rows decide what it removes, the last write from the same folders stands for it. */
+    private Stream<RunSources> writesAtStake(List<CommandNote> earlier, List<RunEntry> entries, Set<String> present) {
+        if (removal instanceof WrittenPartitions) {
+            return earlier.stream()
+                    .map(CommandNote::sources)
+                    .filter(write -> write.folders().equals(sources))
+                    .max(Comparator.comparingLong(RunSources::millis))
+                    .stream();
+        }
+        return Stream.concat(
+                earlier.stream()
+                        .filter(note -> !Collections.disjoint(present, note.files()))
+                        .map(CommandNote::sources),
+                entries.stream()
+                        .filter(entry -> !attempt.hasClaimed(entry) && !Collections.disjoint(present, entry.files()))
+                        .map(RunEntry::sources));
+    }
+
+    private static Set<String> namesOf(Stream<Loads.File> files) {
+        return files.map(Loads.File::name).collect(Collectors.toSet());
+    }
+}
