@@ -46,9 +46,10 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     static final String HADOOP_PREFIX = "spark.hadoop.";
     private static final String REDACTION = "spark.redaction.regex";
 
-    /** Spark's default misses Azure's keys and signatures, Google's private keys, S3's keys of encryption and a catalog's credential. */
+    /** Spark's default misses Azure's keys and signatures, Google's private keys, a catalog's credential, and a cipher's key among our arguments. */
     private static final String SECRETS =
-            "(?i)secret|password|token|key(?!s)|credential|passphrase|\\bsas\\b|[?&]sig=|connection.?string|authorization";
+            "(?i)secret|password|token|key(?!s)|credential|passphrase|\\bsas\\b|[?&]sig=|connection.?string"
+ + "|authorization|java\\.command";
 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -12,12 +13,13 @@ import org.junit.jupiter.api.io.TempDir;
 class SecretSettingTest {
     @Test
     void theKeyOfACipherInAJoinsConditionIsNotStored(@TempDir Path folder) throws Exception {
-        Workspace work = Night.in(folder).work();
+        assertKeyIsNotStored(folder, "--validate=m:m");
+    }
 
-        work.join("--on=k", "--where=length(aes_encrypt(string(v + w), '0123456789abcdef', 'ECB')) > 0")
-                .succeeded();
-
-        assertThat(work.path("out/_manifest.json")).content().doesNotContain("0123456789abcdef");
+    @Test
+    @KnownBug("O4")
+    void norIsItLoggedByTheCheckOfUniqueKeys(@TempDir Path folder) throws Exception {
+        assertKeyIsNotStored(folder, "--validate=m:1");
     }
 
     @Test
@@ -74,5 +76,19 @@ class SecretSettingTest {
 
         run.failed(2, "BAD_OPTION", "spark.sql.catalog.ours.password", "--conf");
         assertThat(run.out() + run.err()).doesNotContain("marked-value");
+    }
+
+    private static void assertKeyIsNotStored(Path folder, String cardinality) throws Exception {
+        Workspace work = Night.in(folder).work();
+        Path events = Files.createDirectory(folder.resolve("events"));
+
+        work.join("--on=k", cardinality, "--where=length(aes_encrypt(string(v + w), '0123456789abcdef', 'ECB')) > 0",
+                "--right-filter=md5(concat(w, '0123456789abcdef')) <> ''",
+                "--conf=spark.eventLog.enabled=true", "--conf=spark.eventLog.compress=false",
+                "--conf=spark.eventLog.rolling.enabled=false", "--conf=spark.eventLog.dir=" + events.toUri()).succeeded();
+
+        assertThat(work.path("out/_manifest.json")).content().doesNotContain("0123456789abcdef");
+        assertThat(events.toFile().listFiles(file -> !file.isHidden())[0]).content()
+                .contains("\"sun.java.command\":\"*********(redacted)").doesNotContain("0123456789abcdef");
     }
 }
