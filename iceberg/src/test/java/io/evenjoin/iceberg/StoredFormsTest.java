@@ -4,10 +4,12 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.iceberg.catalog.Tables;
 import io.evenjoin.iceberg.read.ParquetExport;
 import io.evenjoin.iceberg.read.PinnedTable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -47,6 +49,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** Each of Iceberg's types, in each form that a table may hold it in: as a job reads it, and as verify's copy has it. */
 class StoredFormsTest {
@@ -233,6 +237,23 @@ class StoredFormsTest {
 
         table.updateSchema().addColumn("s", "v", number).addColumn("id", number).commit();
         assertRows(Stream.of("id", "s"), "null [60,null]", "null [60,null]");
+    }
+
+    /** Avro gives a fixed value no length, and nor does PyIceberg. The count of rows after it takes the spare byte. */
+    @Test
+    @KnownBug("K57")
+    void aFixedPartitionIsReadAsAvroSpecifiesIt() throws IOException {
+        create(optional(1, "id", Types.IntegerType.get()), optional(2, "f", Types.FixedType.ofLength(2)));
+        table.updateSpec().addField("f").commit();
+        table.updateProperties().set("write.manifest.compression-codec", "uncompressed").commit();
+        append(FileFormat.PARQUET, List.of(row(1)), ByteBuffer.wrap(new byte[] {'Q', 'Z'}));
+        String manifest = table.currentSnapshot().dataManifests(table.io()).get(0).path();
+        String bytes = Files.readString(Path.of(manifest.replaceFirst("^file:", "")), ISO_8859_1);
+        try (var file = table.io().newOutputFile(manifest).createOrOverwrite()) {
+            file.write(bytes.replace("PARQUET\2\4QZ\2", "PARQUET\2QZ\202\0").getBytes(ISO_8859_1));
+        }
+
+        assertThatCode(() -> assertRows(Stream.of("hex(f)"), "515A")).doesNotThrowAnyException();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.cli.verify;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.KnownBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -130,6 +131,30 @@ class ExactResultsTest {
         inSpark(
                 "INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, CAST(map(1.1, now(), 1.2, now()) AS MAP<INT, TIMESTAMP>) m");
         assertVerified();
+    }
+
+    @Test
+    void aDeclaredTypeIsNotTakenOnTrust() throws Exception {
+        assertNoticed("t.csv", "k,v\n1,%s", "10.55", "10.551", "--left-option=schema=v DECIMAL(9, 2)");
+        assertNoticed("t.csv", "k,v\n1,%s", "1/5/27 0:00", "1/5/27 9:05", "--left-option=schema=v DATE", "--left-option=dateFormat=M/d/yy H:mm");
+    }
+
+    @Test
+    @KnownBug("K19b")
+    void norIsTheTypeOfJsonsNumbers() throws Exception {
+        assertNoticed("t.json", "{\"k\": 1, \"v\": %s}", "10.55", "10.551");
+    }
+
+    /** Makes a result as if its job had read the second value as the first. */
+    private void assertNoticed(String name, String text, String read, String stored, String... options) throws Exception {
+        Path file = Files.writeString(work.path(name), text.formatted(read));
+        Stream<String> join = Stream.of("join", file.toString(), work.path("right").toString(), "--on=k", "--master=local[1]", "--overwrite", "--out=" + work.out());
+        Run.of(Stream.concat(join, Stream.of(options)).toList()).succeeded();
+        work.verify().succeeded();
+
+        Files.writeString(file, text.formatted(stored));
+
+        assertThat(work.verify().err()).contains("changes the value " + stored);
     }
 
     private void inSpark(String... statements) {
