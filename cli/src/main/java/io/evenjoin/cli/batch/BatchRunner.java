@@ -49,7 +49,14 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
             List<BatchJob> step = new BatchOrder(jobs).nextStep(rest);
             rest.removeAll(step);
             run(BatchPlan.of(beginAll(step)), groupsAtOnce, () -> status(start, cores), onStatus);
+            rest.removeIf(this::failsWithoutHdfs);
         }
+    }
+
+    /** Once one line has given the name node up, no other that needs it is planned or started. Each would wait as long again. */
+    private boolean failsWithoutHdfs(BatchJob job) {
+        session.lossOfHdfs().filter(any -> !job.work().isRecorded() && job.work().footprint().usesHdfs()).ifPresent(job::failIfWaiting);
+        return job.error().isPresent();
     }
 
     private List<BatchJob> beginAll(List<BatchJob> step) throws IOException {
@@ -95,6 +102,10 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
 
     /** Runs a group. Returns new groups of those of its jobs for which the shared join produced no files. */
     private List<Group> run(Group group, Supplier<String> status) throws IOException {
+        List<BatchJob> possible = group.jobs().stream().filter(job -> !failsWithoutHdfs(job)).toList();
+        if (possible.size() < group.jobs().size()) {
+            return BatchPlan.of(possible);
+        }
         spark().setLocalProperty(
                         "spark.scheduler.pool", "line " + group.jobs().get(0).line());
         group.jobs().forEach(job -> job.start(group, clock.instant()));

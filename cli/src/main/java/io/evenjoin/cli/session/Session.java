@@ -3,6 +3,7 @@ package io.evenjoin.cli.session;
 import io.evenjoin.cluster.client.ClusterClient;
 import io.evenjoin.cluster.layout.PollTimer;
 import io.evenjoin.core.error.ErrorCode;
+import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.failure.JobFailures;
 import io.evenjoin.spark.failure.JobMonitor;
 import io.evenjoin.spark.failure.RetryPolicy;
@@ -37,6 +38,7 @@ public final class Session implements AutoCloseable {
     private final Optional<YarnQueue> queue;
     private final Configuration hadoop;
     private final Optional<ClusterClient> cluster;
+    private volatile Optional<EvenJoinException> lossOfHdfs = Optional.empty();
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-master"));
 
@@ -90,7 +92,16 @@ public final class Session implements AutoCloseable {
      */
     public JobMonitor monitor() {
         return cluster.map(client -> new JobMonitor(spark(), client.quorum(), client::giveUpWithoutNameNode))
-                .orElseGet(() -> new JobMonitor(spark()));
+                .orElseGet(() -> new JobMonitor(spark(), (output, error) -> {
+                    if (output.toString().startsWith("hdfs:")) {
+                        lossOfHdfs = Optional.of(error);
+                    }
+                }));
+    }
+
+    /** The error of a job that has waited for a name node for the whole timeout. On our cluster, the quorum has it. */
+    public Optional<EvenJoinException> lossOfHdfs() {
+        return lossOfHdfs;
     }
 
     /**

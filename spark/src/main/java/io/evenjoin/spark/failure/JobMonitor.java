@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -41,11 +42,16 @@ public final class JobMonitor {
     private final SparkContext spark;
     private final SQLConf conf;
     private final QuorumCheck workers;
-    private final Consumer<EvenJoinException> onLostFileSystem;
+    private final BiConsumer<Output, EvenJoinException> onLostFileSystem;
 
     /** With the quorum that the session's settings ask for, if any. */
     public JobMonitor(SparkSession session) {
-        this(session, Quorum.of(session.sparkContext(), session.sessionState().conf()), error -> {});
+        this(session, (output, error) -> {});
+    }
+
+    /** @param onLostFileSystem gets an output that has not answered for the timeout, and its job's error */
+    public JobMonitor(SparkSession session, BiConsumer<Output, EvenJoinException> onLostFileSystem) {
+        this(session, Quorum.of(session.sparkContext(), session.sessionState().conf()), onLostFileSystem);
     }
 
     /** With a quorum that was counting workers before the session started. */
@@ -55,10 +61,10 @@ public final class JobMonitor {
 
     /** @param onLostFileSystem gets the error of a job whose output has not answered for the timeout */
     public JobMonitor(SparkSession session, Quorum quorum, Consumer<EvenJoinException> onLostFileSystem) {
-        this(session, Optional.of(quorum), onLostFileSystem);
+        this(session, Optional.of(quorum), (output, error) -> onLostFileSystem.accept(error));
     }
 
-    private JobMonitor(SparkSession session, Optional<Quorum> quorum, Consumer<EvenJoinException> onLostFileSystem) {
+    private JobMonitor(SparkSession session, Optional<Quorum> quorum, BiConsumer<Output, EvenJoinException> onLostFileSystem) {
         this.onLostFileSystem = onLostFileSystem;
         spark = session.sparkContext();
         conf = session.sessionState().conf();
@@ -94,7 +100,7 @@ public final class JobMonitor {
         if (workers.quorum().isPresent()) {
             checks.addAll(List.of(workers, new MissingInputCheck(spark, inputTimeout)));
             output.ifPresent(target ->
-                    checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf), onLostFileSystem)));
+                    checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf), error -> onLostFileSystem.accept(target, error))));
         }
         try {
             return await(

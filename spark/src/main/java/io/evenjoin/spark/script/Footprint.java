@@ -36,6 +36,10 @@ public record Footprint(List<String> reads, List<String> writes, Map<String, Str
         this(reads, List.of(out), Map.of(), false);
     }
 
+    public boolean usesHdfs() {
+        return union(reads, writes).stream().anyMatch(place -> place.startsWith("hdfs:"));
+    }
+
     /** Adds what the analysed plan of the same job shows. That spells a partition's values as their folders do. */
     Footprint and(Footprint analysed) {
         return new Footprint(union(reads, analysed.reads), union(writes, analysed.writes), analysed.partition, appends);
