@@ -249,7 +249,8 @@ class StoredFormsTest {
         append(FileFormat.PARQUET, List.of(row(1)), ByteBuffer.wrap(new byte[] {'Q', 'Z'}));
         String manifest = table.currentSnapshot().dataManifests(table.io()).get(0).path();
         String bytes = Files.readString(Path.of(manifest.replaceFirst("^file:", "")), ISO_8859_1);
-        try (var file = table.io().newOutputFile(manifest).createOrOverwrite()) {
+        table.io().deleteFile(manifest);
+        try (var file = table.io().newOutputFile(manifest).create()) {
             file.write(bytes.replace("PARQUET\2\4QZ\2", "PARQUET\2QZ\202\0").getBytes(ISO_8859_1));
         }
 

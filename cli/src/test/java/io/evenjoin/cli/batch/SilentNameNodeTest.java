@@ -52,7 +52,7 @@ class SilentNameNodeTest {
         public Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
             if (footprint().usesHdfs()) {
                 FolderOutput folder = FolderOutput.of(session.hadoop(), out);
-                session.monitor().runWriting(folder, progress, latch -> folder.isReachable());
+                session.monitor().runWriting(folder, progress, latch -> Optional.of(folder).filter(FolderOutput::isReachable).orElseThrow());
             }
             return new Outcome(Optional.empty(), false);
         }

@@ -144,6 +144,17 @@ class StatementInputsTest {
                 .isNotEqualTo("9");
     }
 
+    @Test
+    @KnownBug("sql-partition-of-other-types")
+    void aPartitionThatIsWrittenByItsPathHasTheTypesOfItsTable() throws Exception {
+        Night night = Night.in(folder);
+        night.work().write("t/day=1/1.parquet", "SELECT 1::BIGINT v");
+
+        Run run = night.run("INSERT OVERWRITE DIRECTORY 'DIR/t/day=2' USING parquet SELECT 10.55 v;");
+
+        assertThat(run.exitCode()).isNotZero();
+    }
+
     private void save(String name, String text) throws IOException {
         Files.createDirectories(folder.resolve(name).getParent());
         Files.writeString(folder.resolve(name), text);
