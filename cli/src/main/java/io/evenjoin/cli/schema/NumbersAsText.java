@@ -26,6 +26,7 @@ import org.apache.spark.sql.catalyst.expressions.GreaterThan;
 import org.apache.spark.sql.catalyst.expressions.GreaterThanOrEqual;
 import org.apache.spark.sql.catalyst.expressions.Greatest;
 import org.apache.spark.sql.catalyst.expressions.HigherOrderFunction;
+import org.apache.spark.sql.catalyst.expressions.ImplicitCastInputTypes;
 import org.apache.spark.sql.catalyst.expressions.LambdaFunction;
 import org.apache.spark.sql.catalyst.expressions.Least;
 import org.apache.spark.sql.catalyst.expressions.Left;
@@ -286,7 +287,7 @@ public final class NumbersAsText {
 
     private void requireOnlyTextIn(Expression expression) {
         List<Expression> operands = asJava(expression.children());
-        operands.forEach(this::requireOnlyTextIn);
+        operands.forEach(operand -> requireOnlyTextIn(operand instanceof Cast cast && takesOnlyTheDay(expression, cast) ? cast.child() : operand));
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
                 && sourceOf(cast.child())
@@ -307,6 +308,13 @@ public final class NumbersAsText {
             requireNoMidnightAfter(operands.get(1), operands.get(0));
         }
         ImplicitCasts.requireNoRoundingIn(expression);
+    }
+
+    /** A function such as {@code year} would also take just the day of a timestamp. A comparison would not. */
+    private boolean takesOnlyTheDay(Expression function, Cast operand) {
+        return function instanceof ImplicitCastInputTypes
+                && operand.dataType().equals(DataTypes.DateType)
+                && sourceOf(operand.child()).filter(source -> source.mark().exactTypes().contains("TIMESTAMP_NTZ")).isPresent();
     }
 
     private void requireOrderable(List<Expression> operands) {

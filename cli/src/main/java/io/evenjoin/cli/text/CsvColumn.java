@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
-import org.apache.spark.sql.types.NumericType;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
 
@@ -103,7 +102,7 @@ final class CsvColumn {
 
     /** The same in a table all of whose columns are text. Its numbers are plain ones, so Spark may convert those too. */
     Optional<TextMark> markWithoutInference() {
-        return type() instanceof NumericType ? mark(numbers.exactTypes()) : markAsText();
+        return kind.equals(DataTypes.DoubleType) ? mark(numbers.exactTypes()) : markAsText();
     }
 
     private Optional<TextMark> mark(Set<String> exactTypes) {

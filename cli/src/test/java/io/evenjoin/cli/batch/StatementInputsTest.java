@@ -94,7 +94,7 @@ class StatementInputsTest {
     @Test
     void ordinaryTablesAreRead() throws Exception {
         Night night = Night.in(folder);
-        save("t.csv", "k,price,name\n9,1.5,\"a \"\"b\"\", c\"\n10,2.25,\"\"\n");
+        save("t.csv", "k,price,name\n9,1.5,\"a \"\"b\"\", c\"\n10,2.250,\"\"\n");
         save("days/day=1/t.csv", "x,ragged\n");
         save("days/day=2/t.csv", "7\n");
         save("own.json", "{\"k\": 1, \"_corrupt_record\": \"kept\"}\n");

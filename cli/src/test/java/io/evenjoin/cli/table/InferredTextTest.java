@@ -132,7 +132,7 @@ class InferredTextTest extends InputFixture {
                         "ts >= '2027-01-05' AND ts < '2027-01-06'",
                         "substr(ts, 1, 10) BETWEEN '2027-01-04' AND '2027-01-05'",
                         "left(ts, 10) <= '2027-01-05'",
-                        "noon > '2027-01-05'")))
+                        "noon > '2027-01-05' AND year(noon) = 2027")))
                 .isEqualTo("[true,true,true,true]");
     }
 
