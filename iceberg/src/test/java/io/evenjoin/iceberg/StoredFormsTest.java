@@ -1,7 +1,9 @@
 package io.evenjoin.iceberg;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.KnownBug;
@@ -49,8 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** Each of Iceberg's types, in each form that a table may hold it in: as a job reads it, and as verify's copy has it. */
 class StoredFormsTest {
@@ -245,9 +245,12 @@ class StoredFormsTest {
     void aFixedPartitionIsReadAsAvroSpecifiesIt() throws IOException {
         create(optional(1, "id", Types.IntegerType.get()), optional(2, "f", Types.FixedType.ofLength(2)));
         table.updateSpec().addField("f").commit();
-        table.updateProperties().set("write.manifest.compression-codec", "uncompressed").commit();
+        table.updateProperties()
+                .set("write.manifest.compression-codec", "uncompressed")
+                .commit();
         append(FileFormat.PARQUET, List.of(row(1)), ByteBuffer.wrap(new byte[] {'Q', 'Z'}));
-        String manifest = table.currentSnapshot().dataManifests(table.io()).get(0).path();
+        String manifest =
+                table.currentSnapshot().dataManifests(table.io()).get(0).path();
         String bytes = Files.readString(Path.of(manifest.replaceFirst("^file:", "")), ISO_8859_1);
         table.io().deleteFile(manifest);
         try (var file = table.io().newOutputFile(manifest).create()) {

@@ -55,7 +55,10 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
 
     /** Once one line has given the name node up, no other that needs it is planned or started. Each would wait as long again. */
     private boolean failsWithoutHdfs(BatchJob job) {
-        session.lossOfHdfs().filter(any -> !job.work().isRecorded() && job.work().footprint().usesHdfs()).ifPresent(job::failIfWaiting);
+        session.lossOfHdfs()
+                .filter(any ->
+                        !job.work().isRecorded() && job.work().footprint().usesHdfs())
+                .ifPresent(job::failIfWaiting);
         return job.error().isPresent();
     }
 
@@ -102,7 +105,8 @@ record BatchRunner(Session session, List<BatchJob> jobs, Console console, Clock 
 
     /** Runs a group. Returns new groups of those of its jobs for which the shared join produced no files. */
     private List<Group> run(Group group, Supplier<String> status) throws IOException {
-        List<BatchJob> possible = group.jobs().stream().filter(job -> !failsWithoutHdfs(job)).toList();
+        List<BatchJob> possible =
+                group.jobs().stream().filter(job -> !failsWithoutHdfs(job)).toList();
         if (possible.size() < group.jobs().size()) {
             return BatchPlan.of(possible);
         }

@@ -287,7 +287,8 @@ public final class NumbersAsText {
 
     private void requireOnlyTextIn(Expression expression) {
         List<Expression> operands = asJava(expression.children());
-        operands.forEach(operand -> requireOnlyTextIn(operand instanceof Cast cast && takesOnlyTheDay(expression, cast) ? cast.child() : operand));
+        operands.forEach(operand -> requireOnlyTextIn(
+                operand instanceof Cast cast && takesOnlyTheDay(expression, cast) ? cast.child() : operand));
         if (expression instanceof Cast cast
                 && !mayHoldText(cast.dataType())
                 && sourceOf(cast.child())
@@ -314,7 +315,9 @@ public final class NumbersAsText {
     private boolean takesOnlyTheDay(Expression function, Cast operand) {
         return function instanceof ImplicitCastInputTypes
                 && operand.dataType().equals(DataTypes.DateType)
-                && sourceOf(operand.child()).filter(source -> source.mark().exactTypes().contains("TIMESTAMP_NTZ")).isPresent();
+                && sourceOf(operand.child())
+                        .filter(source -> source.mark().exactTypes().contains("TIMESTAMP_NTZ"))
+                        .isPresent();
     }
 
     private void requireOrderable(List<Expression> operands) {

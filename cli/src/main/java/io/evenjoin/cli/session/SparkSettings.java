@@ -49,7 +49,7 @@ public record SparkSettings(Map<String, String> values, Optional<ClusterClient> 
     /** Spark's default misses Azure's keys and signatures, Google's private keys, a catalog's credential, and a cipher's key among our arguments. */
     private static final String SECRETS =
             "(?i)secret|password|token|key(?!s)|credential|passphrase|\\bsas\\b|[?&]sig=|connection.?string"
- + "|authorization|java\\.command";
+                    + "|authorization|java\\.command";
 
     static final Map<String, String> EVERYWHERE = Map.ofEntries(
             entry("spark.app.name", "evenjoin"),

@@ -82,13 +82,21 @@ class SecretSettingTest {
         Workspace work = Night.in(folder).work();
         Path events = Files.createDirectory(folder.resolve("events"));
 
-        work.join("--on=k", cardinality, "--where=length(aes_encrypt(string(v + w), '0123456789abcdef', 'ECB')) > 0",
-                "--right-filter=md5(concat(w, '0123456789abcdef')) <> ''",
-                "--conf=spark.eventLog.enabled=true", "--conf=spark.eventLog.compress=false",
-                "--conf=spark.eventLog.rolling.enabled=false", "--conf=spark.eventLog.dir=" + events.toUri()).succeeded();
+        work.join(
+                        "--on=k",
+                        cardinality,
+                        "--where=length(aes_encrypt(string(v + w), '0123456789abcdef', 'ECB')) > 0",
+                        "--right-filter=md5(concat(w, '0123456789abcdef')) <> ''",
+                        "--conf=spark.eventLog.enabled=true",
+                        "--conf=spark.eventLog.compress=false",
+                        "--conf=spark.eventLog.rolling.enabled=false",
+                        "--conf=spark.eventLog.dir=" + events.toUri())
+                .succeeded();
 
         assertThat(work.path("out/_manifest.json")).content().doesNotContain("0123456789abcdef");
-        assertThat(events.toFile().listFiles(file -> !file.isHidden())[0]).content()
-                .contains("\"sun.java.command\":\"*********(redacted)").doesNotContain("0123456789abcdef");
+        assertThat(events.toFile().listFiles(file -> !file.isHidden())[0])
+                .content()
+                .contains("\"sun.java.command\":\"*********(redacted)")
+                .doesNotContain("0123456789abcdef");
     }
 }

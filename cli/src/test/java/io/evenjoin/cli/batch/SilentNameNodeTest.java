@@ -38,9 +38,11 @@ class SilentNameNodeTest {
                     .toList();
             PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
 
-            new BatchRunner(session, jobs, new Console(nowhere, nowhere), Clock.systemUTC(), Optional.empty()).run(1, () -> {});
+            new BatchRunner(session, jobs, new Console(nowhere, nowhere), Clock.systemUTC(), Optional.empty())
+                    .run(1, () -> {});
 
-            assertThat(jobs).map(job -> job.error().map(error -> error.code().name()).orElse("done"))
+            assertThat(jobs)
+                    .map(job -> job.error().map(error -> error.code().name()).orElse("done"))
                     .containsExactly("TOO_FEW_MACHINES", "TOO_FEW_MACHINES", "done");
             assertThat(jobs).map(job -> job.attempt().isPresent()).containsExactly(true, false, true);
         }
@@ -52,7 +54,13 @@ class SilentNameNodeTest {
         public Outcome run(JoinProgress progress, AtomicReference<StagedJoin> staged) {
             if (footprint().usesHdfs()) {
                 FolderOutput folder = FolderOutput.of(session.hadoop(), out);
-                session.monitor().runWriting(folder, progress, latch -> Optional.of(folder).filter(FolderOutput::isReachable).orElseThrow());
+                session.monitor()
+                        .runWriting(
+                                folder,
+                                progress,
+                                latch -> Optional.of(folder)
+                                        .filter(FolderOutput::isReachable)
+                                        .orElseThrow());
             }
             return new Outcome(Optional.empty(), false);
         }

@@ -56,6 +56,28 @@ class IcebergInputTest {
     }
 
     @Test
+    void aJoinThatReplacesItsInputIsKnownAfterAnInferredTypeHasChanged() throws Exception {
+        join(work.path("left"), "--out-table=db.t", "--select=k").succeeded();
+        Path partners = Files.writeString(work.path("partners.csv"), "k,w\n0,1\n0,2\n");
+        Object[] command = {
+            "join",
+            "iceberg:db.t",
+            partners,
+            "--on=k",
+            "--select=k",
+            "--out-table=db.t",
+            "--overwrite",
+            "--master=local[1]",
+            "--catalog=" + work.path("catalog")
+        };
+        Run.of(command).succeeded();
+
+        Files.writeString(partners, "k,w\n0,1\n0,2\n7,5.5\n");
+
+        Run.of(command).failed(2, "AMBIGUOUS_RERUN", "apply it twice");
+    }
+
+    @Test
     void aFolderThatWasAddedToATableIsNotPlainParquet() throws Exception {
         Path file = work.write("lake/db/clicks/day=tue/1.parquet", "FROM range(3) t(k)")
                 .path("lake/db/clicks/day=tue/1.parquet");

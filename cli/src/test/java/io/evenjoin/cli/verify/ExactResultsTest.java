@@ -1,5 +1,7 @@
 package io.evenjoin.cli.verify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.KnownBug;
@@ -12,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Inputs that DuckDB understands otherwise than Spark does. */
 class ExactResultsTest {
@@ -137,7 +138,13 @@ class ExactResultsTest {
     @Test
     void aDeclaredTypeIsNotTakenOnTrust() throws Exception {
         assertNoticed("t.csv", "k,v\n1,%s", "10.55", "10.551", "--left-option=schema=v DECIMAL(9, 2)");
-        assertNoticed("t.csv", "k,v\n1,%s", "1/5/27 0:00", "1/5/27 9:05", "--left-option=schema=v DATE", "--left-option=dateFormat=M/d/yy H:mm");
+        assertNoticed(
+                "t.csv",
+                "k,v\n1,%s",
+                "1/5/27 0:00",
+                "1/5/27 9:05",
+                "--left-option=schema=v DATE",
+                "--left-option=dateFormat=M/d/yy H:mm");
     }
 
     @Test
@@ -147,9 +154,17 @@ class ExactResultsTest {
     }
 
     /** Makes a result as if its job had read the second value as the first. */
-    private void assertNoticed(String name, String text, String read, String stored, String... options) throws Exception {
+    private void assertNoticed(String name, String text, String read, String stored, String... options)
+            throws Exception {
         Path file = Files.writeString(work.path(name), text.formatted(read));
-        Stream<String> join = Stream.of("join", file.toString(), work.path("right").toString(), "--on=k", "--master=local[1]", "--overwrite", "--out=" + work.out());
+        Stream<String> join = Stream.of(
+                "join",
+                file.toString(),
+                work.path("right").toString(),
+                "--on=k",
+                "--master=local[1]",
+                "--overwrite",
+                "--out=" + work.out());
         Run.of(Stream.concat(join, Stream.of(options)).toList()).succeeded();
         work.verify().succeeded();
 

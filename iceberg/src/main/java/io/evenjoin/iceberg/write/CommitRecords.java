@@ -61,7 +61,10 @@ record CommitRecords(TableIdentifier name, TablePartition partition) {
             return Optional.of(List.of(job.options().get(JobDescription.RUN_ID)));
         }
         Map<String, String> asGiven = new TreeMap<>(job.options());
-        asGiven.keySet().removeIf(option -> option.endsWith(JobDescription.AS_RUN));
+        // How an input was read depends on its files, and on the version that surveyed them.
+        asGiven.keySet()
+                .removeIf(
+                        option -> option.endsWith(JobDescription.AS_RUN) || option.matches("(left|right)-option\\..*"));
         return readsTheTable(job)
                 ? Optional.of(List.of(withoutVersion(job.left()), withoutVersion(job.right()), asGiven.toString()))
                 : Optional.empty();

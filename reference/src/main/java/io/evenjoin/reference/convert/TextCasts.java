@@ -54,7 +54,12 @@ record TextCasts(ReadOptions options) {
         }
         // DuckDB would round a number and cut a time off a date, and so approve a job that had done the same.
         return "CASE WHEN TRY(%1$s::VARCHAR::%3$s <> %2$s::VARCHAR::%3$s) THEN error(%4$s || %5$s) ELSE %1$s END"
-                .formatted(cast, parsed, type.equals("DATE") ? "TIMESTAMP" : "DOUBLE", literal("The type " + type + " changes the value "), text);
+                .formatted(
+                        cast,
+                        parsed,
+                        type.equals("DATE") ? "TIMESTAMP" : "DOUBLE",
+                        literal("The type " + type + " changes the value "),
+                        text);
     }
 
     private static String strptime(String pattern) {

@@ -64,7 +64,8 @@ public final class JobMonitor {
         this(session, Optional.of(quorum), (output, error) -> onLostFileSystem.accept(error));
     }
 
-    private JobMonitor(SparkSession session, Optional<Quorum> quorum, BiConsumer<Output, EvenJoinException> onLostFileSystem) {
+    private JobMonitor(
+            SparkSession session, Optional<Quorum> quorum, BiConsumer<Output, EvenJoinException> onLostFileSystem) {
         this.onLostFileSystem = onLostFileSystem;
         spark = session.sparkContext();
         conf = session.sessionState().conf();
@@ -99,8 +100,8 @@ public final class JobMonitor {
         // Without a quorum, a job waits for missing machines for as long as Spark and Hadoop are set to.
         if (workers.quorum().isPresent()) {
             checks.addAll(List.of(workers, new MissingInputCheck(spark, inputTimeout)));
-            output.ifPresent(target ->
-                    checks.add(new FileSystemCheck(target, Setting.TIMEOUT_SECONDS.seconds(conf), error -> onLostFileSystem.accept(target, error))));
+            output.ifPresent(target -> checks.add(new FileSystemCheck(
+                    target, Setting.TIMEOUT_SECONDS.seconds(conf), error -> onLostFileSystem.accept(target, error))));
         }
         try {
             return await(
