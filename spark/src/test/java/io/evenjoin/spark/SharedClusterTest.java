@@ -177,7 +177,10 @@ class SharedClusterTest {
 
         assertThat(report.workers().stream().mapToLong(WorkerLoad::rowsIn).sum())
                 .isGreaterThanOrEqualTo(2 * ROWS);
+        assertThat(report.workers().stream().mapToLong(WorkerLoad::bytesIn).sum())
+                .isGreaterThanOrEqualTo((long) Long.BYTES * ROWS);
         assertThat(report.loadRatio()).isLessThanOrEqualTo(2.0);
+        assertThat(report.byteLoadRatio()).isLessThanOrEqualTo(2.0);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.evenjoin.core.simulation;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Batch;
@@ -71,6 +72,7 @@ final class MemoryCluster implements Stages {
 
     private final Set<CodePath> paths = EnumSet.noneOf(CodePath.class);
     private Function<Routes, ShuffleCounts> firstShuffle = this::routeTables;
+    private UnaryOperator<WorkUnit.Scan> scans = scan -> scan;
     private String mappingWorker;
     private int reductions;
     private final Map<Fetch, List<Frame>> deferredRows = new HashMap<>();
@@ -114,6 +116,11 @@ final class MemoryCluster implements Stages {
             counts.scanned(scanned);
             return counts;
         };
+    }
+
+    /** Has the tasks scan something other than what was planned. */
+    void alterScans(UnaryOperator<WorkUnit.Scan> change) {
+        scans = change;
     }
 
     RowAccounting accounting() {
@@ -247,14 +254,15 @@ final class MemoryCluster implements Stages {
         });
     }
 
-    private TileOutcome join(WorkUnit tile, Consumer<OutputBatch> sink) {
+    private TileOutcome join(WorkUnit planned, Consumer<OutputBatch> sink) {
+        WorkUnit tile = planned instanceof WorkUnit.Scan scan ? scans.apply(scan) : planned;
         try (TaskResources resources = resources()) {
             TileJoin join = new TileJoin(spec, job.condition()::retain, tile, resources);
             DeferredRows deferred = new DeferredRows(spec, bytes -> random.nextInt(50) > 0);
             if (job.tuning().hostShuffle().mode() != HostShuffle.Mode.OFF && spec.defers()) {
                 join.collectDeferred(deferred);
             }
-            OutputBatches outputs = join.join(read(tile.fetch()));
+            OutputBatches outputs = tile instanceof WorkUnit.Scan scan ? join.pad(Table.batches(((Table.FileSplit) scan.split()).rows(), job.tuning().batchRows())) : join.join(read(tile.fetch()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 cover(CodePath.UNEXPANDED_TILE, output instanceof Tile);
                 sink.accept(output);

@@ -47,12 +47,12 @@ class BoundedJoinTest {
 
     @BeforeAll
     static void start() {
-        start("local[2]", /* claims= */ false);
+        start(/* claims= */ false);
     }
 
-    static void start(String master, boolean claims) {
+    static void start(boolean claims) {
         spark = SparkSession.builder()
-                .master(master)
+                .master("local[2]")
                 .config("spark.ui.enabled", "false")
                 // Results are compared to the byte, and their size depends on which keys share a bucket.
                 .config("spark.evenjoin.seed", "1")

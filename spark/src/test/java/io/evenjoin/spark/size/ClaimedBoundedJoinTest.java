@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ClaimedBoundedJoinTest extends BoundedJoinTest {
     @BeforeAll
     static void start() {
-        start("local[1]", /* claims= */ true);
+        start(/* claims= */ true);
     }
 
     /** Timing decides which units share a file, so no run gives the next one's size. It is several times this disk's. */

@@ -73,7 +73,7 @@ final class LoadChecks {
                 .distinct()
                 .count();
         return execution.writtenByUs() && !execution.request().allocatesDynamically()
-                ? ratio(workers - struck - execution.request().heldExecutors(), execution.loggedLoads())
+                ? ratio(workers, workers - struck - execution.request().heldExecutors(), execution.loggedLoads())
                 : 0;
     }
 
@@ -127,13 +127,14 @@ final class LoadChecks {
                                         .mapToLong(worker -> worker.path("bytes_in")
                                                         .asLong()
                                                 + worker.path("bytes_out").asLong())),
-                        ratio(up, tested.job().loggedLoads()))
+                        ratio(tested.setup().workers().size(), up, tested.job().loggedLoads()))
                 .max()
                 .orElseThrow();
     }
 
-    private static double ratio(long workersUp, LoggedLoads logged) {
-        return Math.max(ratio(workersUp, each(logged.rows())), ratio(workersUp, each(logged.bytes())));
+    /** While a majority has been up throughout, the average of the rows is over all workers, absent and held ones too. */
+    private static double ratio(int workers, long workersUp, LoggedLoads logged) {
+        return Math.max(ratio(2 * workersUp > workers ? workers : workersUp, each(logged.rows())), ratio(workersUp, each(logged.bytes())));
     }
 
     private static double ratio(long workersUp, LongStream loads) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * One run of {@code evenjoin join}, from submit to exit.
  *
- * @param loggedLoads none for a batch, whose jobs share an event log
+ * @param loggedLoads none unless the command line ran it
  */
 public record Job(
         String name,

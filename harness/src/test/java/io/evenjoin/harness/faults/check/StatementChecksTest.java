@@ -291,12 +291,12 @@ class StatementChecksTest {
     }
 
     @Test
-    void doesNotAverageOverExecutorsThatAnotherJobHolds() {
+    void averagesOverAMinorityThatAnotherJobHolds() {
         settings = Map.of(SqlRequest.HELD_EXECUTORS, "2");
         execute(SPARK_WITH_JAR, WRITE, 0, 10, WRITTEN, INNER).audit(11, INNER, "a");
-        builder.loggedLoads.rows().putAll(Map.of("w1", 600_000L, "w2", 200_000L, "w3", 200_000L));
+        builder.loggedLoads.rows().putAll(Map.of("w1", 400_000L, "w2", 300_000L, "w3", 300_000L));
         assertBroken();
-        builder.loggedLoads.rows().put("w1", 900_000L);
+        builder.loggedLoads.rows().put("w1", 420_000L);
         assertBroken(Promise.EVEN_LOAD);
     }
 
