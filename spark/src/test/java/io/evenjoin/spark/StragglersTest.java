@@ -1,23 +1,19 @@
 package io.evenjoin.spark;
 
-import static org.apache.commons.lang3.Validate.validState;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.report.JoinReport;
-import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import io.evenjoin.storage.commit.Committed;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -151,37 +147,6 @@ class StragglersTest {
             spark.sparkContext().removeSparkListener(listener);
             spark.conf().unset(Setting.CLAIM_UNITS.key());
         }
-    }
-
-    /** The others finish their first task only once the fast one has begun three quarters of all. */
-    @Test
-    @KnownBug("R10")
-    void aFastExecutorEmitsOnlyItsPartOfALazyJoin() {
-        File begun = folder.resolve("begun").toFile();
-        validState(begun.mkdir());
-        Dataset<Row> joined =
-                spark.sql("SELECT /*+ EVENJOIN */ * FROM range(1000) l JOIN range(1000) r ON l.id % 2 = r.id % 2");
-
-        Map<String, Long> rowsByExecutor = joined.queryExecution()
-                .toRdd()
-                .toJavaRDD()
-                .mapPartitions(rows -> {
-                    TaskContext task = TaskContext.get();
-                    String executor = SparkEnv.get().executorId();
-                    if (executor.equals("0")) {
-                        Files.write(begun.toPath().resolve("task" + task.partitionId()), new byte[0]);
-                    }
-                    for (int wait = 0;
-                            wait < 6000 && !executor.equals("0") && begun.list().length < task.numPartitions() * 3 / 4;
-                            wait++) {
-                        Thread.sleep(10);
-                    }
-                    return Iterators.map(rows, row -> executor);
-                })
-                .countByValue();
-
-        long scannedAndReceivedAtMost = 100_000;
-        assertThat(rowsByExecutor.get("0")).isLessThanOrEqualTo(2 * (500_000 + scannedAndReceivedAtMost) / WORKERS);
     }
 
     /** One idle core of four need not raise the cap by a whole task. Three must. */

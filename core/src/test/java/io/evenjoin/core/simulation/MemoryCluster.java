@@ -1,6 +1,5 @@
 package io.evenjoin.core.simulation;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.core.batch.Batch;
@@ -53,6 +52,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A simulated cluster that runs the real mappers and kernels. Frames arrive in any order, and mappers run again. */
@@ -262,7 +262,11 @@ final class MemoryCluster implements Stages {
             if (job.tuning().hostShuffle().mode() != HostShuffle.Mode.OFF && spec.defers()) {
                 join.collectDeferred(deferred);
             }
-            OutputBatches outputs = tile instanceof WorkUnit.Scan scan ? join.pad(Table.batches(((Table.FileSplit) scan.split()).rows(), job.tuning().batchRows())) : join.join(read(tile.fetch()));
+            OutputBatches outputs = tile instanceof WorkUnit.Scan scan
+                    ? join.pad(Table.batches(
+                            ((Table.FileSplit) scan.split()).rows(),
+                            job.tuning().batchRows()))
+                    : join.join(read(tile.fetch()));
             for (OutputBatch output = outputs.next(); output != null; output = outputs.next()) {
                 cover(CodePath.UNEXPANDED_TILE, output instanceof Tile);
                 sink.accept(output);

@@ -31,6 +31,7 @@ import io.evenjoin.spark.projection.ProjectionPlan;
 import io.evenjoin.spark.projection.ProjectionPlan.Projected;
 import io.evenjoin.spark.rows.Operands;
 import io.evenjoin.spark.settings.Setting;
+import io.evenjoin.spark.stage.EvenlyReadRdd;
 import io.evenjoin.spark.stage.LiveWorkers;
 import io.evenjoin.spark.stage.StageRunner;
 import io.evenjoin.spark.stage.Timeline;
@@ -237,7 +238,11 @@ public final class JoinRun implements AutoCloseable {
                             fetchedBytes ->
                                     complete.andThen(metrics::joinEnded).accept(report(stages, history, fetchedBytes)))
                     .of(stages.tables(), lazy.tasks());
-            return new LazyTasks(stages.tables(), lazy.tasks(), lazy.loads(), outputs);
+            return new LazyTasks(
+                    stages.tables(),
+                    lazy.tasks(),
+                    lazy.loads(),
+                    EvenlyReadRdd.of(outputs, lazy.loads(), workers.now().size()));
         }
     }
 

@@ -40,16 +40,34 @@ public final class LaunchedAttempt implements TaskAttempt {
                 .max(Comparator.comparingLong(attempt -> attempt.info.taskId()));
     }
 
+    /** Likewise, for any job. */
+    public static Optional<LaunchedAttempt> of(SparkContext spark) {
+        if (!Thread.holdsLock(spark.taskScheduler())) {
+            return Optional.empty();
+        }
+        long id = MapOutputs.nextAttempt(spark) - 1;
+        return RunningAttempts.stagesIn(spark.taskScheduler().rootPool())
+                .filter(stage -> stage.taskInfos().contains(id))
+                .findAny()
+                .map(stage -> withId(stage, id));
+    }
+
     /** Returns the attempt with this id, unless it has ended. */
     public static Optional<TaskAttempt> running(SparkContext spark, long id) {
         TaskSchedulerImpl scheduler = (TaskSchedulerImpl) spark.taskScheduler();
         synchronized (scheduler) {
             return Optional.ofNullable(scheduler.taskIdToTaskSetManager().get(id))
-                    .map(stage -> {
-                        TaskInfo info = stage.taskInfos().apply(id);
-                        return new LaunchedAttempt(info.partitionId(), info, stage);
-                    });
+                    .map(stage -> withId(stage, id));
         }
+    }
+
+    public RunningStage stage(SparkContext spark) {
+        return new RunningStage(spark, stage);
+    }
+
+    private static LaunchedAttempt withId(TaskSetManager stage, long id) {
+        TaskInfo info = stage.taskInfos().apply(id);
+        return new LaunchedAttempt(info.partitionId(), info, stage);
     }
 
     private static Stream<LaunchedAttempt> newest(TaskSetManager stage, int partition) {

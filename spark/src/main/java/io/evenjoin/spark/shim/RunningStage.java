@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.OneToOneDependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
@@ -69,6 +70,12 @@ public final class RunningStage {
         return stage().map(Stage::rdd).filter(RunningStage::isCollector).isPresent();
     }
 
+    /** Whether each of its tasks has the same partition of this RDD as its only input, and can run again by itself. */
+    public boolean beginsWith(RDD<?> first) {
+        return !tasks.isBarrier()
+                && stage().filter(stage -> isMadeOnlyOf(stage.rdd(), first)).isPresent();
+    }
+
     public List<TaskInfo> attempts() {
         synchronized (spark.taskScheduler()) {
             return RunningAttempts.runningIn(tasks).toList();
@@ -105,6 +112,13 @@ public final class RunningStage {
     private Optional<Stage> stage() {
         Option<Stage> stage = spark.dagScheduler().stageIdToStage().get(id());
         return stage.isEmpty() ? Optional.empty() : Optional.of(stage.get());
+    }
+
+    private static boolean isMadeOnlyOf(RDD<?> rdd, RDD<?> first) {
+        return rdd.id() == first.id()
+                || (rdd.dependencies().size() == 1
+                        && rdd.dependencies().head() instanceof OneToOneDependency<?> input
+                        && isMadeOnlyOf(input.rdd(), first));
     }
 
     private static boolean isCollector(RDD<?> last) {

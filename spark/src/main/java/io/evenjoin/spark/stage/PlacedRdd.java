@@ -152,15 +152,19 @@ final class PlacedRdd<T> extends RDD<T> {
             return CollectionConverters.asScala(Collections.emptyIterator());
         }
         if (task.declineAfter() != null) {
-            long endNanos = System.nanoTime() + task.declineAfter().toNanos();
-            while (endNanos - System.nanoTime() > 0 && !context.isInterrupted()) {
-                LockSupport.parkNanos(Math.min(endNanos - System.nanoTime(), StallTimer.POLL.toNanos()));
-            }
-            throw new TaskKilledException("left for another executor, to keep the join's load even");
+            throw declineAfter(task.declineAfter(), context);
         }
         clock.start(context);
         return CollectionConverters.asScala(
                 settings.applyToEach(() -> CollectionConverters.asJava(parent().iterator(task.parent(), context))));
+    }
+
+    static TaskKilledException declineAfter(Duration delay, TaskContext context) {
+        long endNanos = System.nanoTime() + delay.toNanos();
+        while (endNanos - System.nanoTime() > 0 && !context.isInterrupted()) {
+            LockSupport.parkNanos(Math.min(endNanos - System.nanoTime(), StallTimer.POLL.toNanos()));
+        }
+        return new TaskKilledException("left for another executor, to keep the join's load even");
     }
 
     private Optional<Duration> decline(LaunchedAttempt attempt) {

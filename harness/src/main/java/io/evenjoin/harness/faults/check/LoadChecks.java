@@ -134,7 +134,9 @@ final class LoadChecks {
 
     /** While a majority has been up throughout, the average of the rows is over all workers, absent and held ones too. */
     private static double ratio(int workers, long workersUp, LoggedLoads logged) {
-        return Math.max(ratio(2 * workersUp > workers ? workers : workersUp, each(logged.rows())), ratio(workersUp, each(logged.bytes())));
+        return Math.max(
+                ratio(2 * workersUp > workers ? workers : workersUp, each(logged.rows())),
+                ratio(workersUp, each(logged.bytes())));
     }
 
     private static double ratio(long workersUp, LongStream loads) {
