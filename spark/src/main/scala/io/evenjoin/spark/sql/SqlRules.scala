@@ -27,6 +27,7 @@ private[spark] object SqlRules {
     extensions.injectPlannerStrategy(_ => EvenJoinStrategy)
     extensions.injectQueryStagePrepRule(_ => KeepWriteSafe)
     extensions.injectQueryStageOptimizerRule(_ => EvenWaves)
+    extensions.injectPlannerStrategy(_ => ExplainNewTableStrategy)
     SinceSpark40.addToExplain(extensions, new FallbackReasons)
   }
 

@@ -3,7 +3,6 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.notebook.Notebook;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -34,11 +33,14 @@ class NotebookTest {
     }
 
     @Test
-    @KnownBug("A15")
     void explainOfCreateTableAsSaysWhoseWriteItIs() {
         String create = "CREATE TABLE made USING parquet AS SELECT /*+ EVENJOIN */ a, b FROM l JOIN r ON l.k = r.k";
 
         assertThat(TestSessions.explain(sessions.newSession(), create)).contains("EvenJoinWrite");
+        assertThat(TestSessions.explain(sessions.newSession(), create.replace("parquet", "orc")))
+                .containsPattern("falls back to Spark.*\\[[A-Z_]+]")
+                .doesNotContain("EvenJoinWrite");
+        assertThat(sessions.newSession().catalog().tableExists("made")).isFalse();
     }
 
     private static String explain(String query) {
