@@ -7,7 +7,6 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{AGGREGATE, UNION, WINDOW}
 import org.apache.spark.sql.types.{ByteType, IntegerType, LongType, ShortType}
 import scala.annotation.tailrec
-import scala.collection.mutable
 
 /**
  * Finds a sum of doubles that a query with a join compares with another use of itself, and makes each use an
@@ -45,11 +44,9 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
     private val lineage = new ColumnLineage(plan)
     import lineage._
 
-    private val uses: Seq[Use] = usesIn(nodes)
-
     /** A common table that was not inlined has several uses. */
-    private def usesIn(operators: Seq[LogicalPlan]): Seq[Use] = for {
-      (node, place) <- (operators ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })).zipWithIndex
+    private val uses: Seq[Use] = for {
+      (node, place) <- (nodes ++ commonTables.values.flatMap(_.collectWithSubqueries { case each => each })).zipWithIndex
       sum <- node.expressions.flatMap(_.collect { case each: AggregateExpression => each })
       exact <- ExactAggregate.of(sum.aggregateFunction)
     } yield Use(sum.resultId, Kind(exact.function.getClass, columnsBehind(exact.children), columnsBehind(groupsOf(node))), node, place)
@@ -66,7 +63,10 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
         case function => function
       }
       if (sparks.isEmpty && exact.isEmpty) plan else plan.transformUpWithSubqueries { case node =>
-        node.transformExpressions { case sum: AggregateExpression => sum.copy(aggregateFunction = functionOf(sum)) }
+        node.transformExpressions { case sum: AggregateExpression => sum.copy(aggregateFunction = functionOf(sum)) } match {
+          case aggregate: Aggregate => aggregate.transformExpressions(PickByPosition.besideExactSums(aggregate.aggregateExpressions))
+          case other => other
+        }
       }
     }
 
@@ -76,14 +76,8 @@ object MakeComparedSumsExact extends Rule[LogicalPlan] {
 
     /** For each such sum, its uses. Those of one operator get their rows in one order. */
     private lazy val comparedWithThemselves: Seq[Set[ExprId]] = {
-      val twice = usesIn(computedIn(plan, mutable.Set.empty)).groupBy(_.kind).filter(_._2.map(_.place).distinct.size > 1).keySet
+      val twice = uses.groupBy(_.kind).filter(_._2.map(_.place).distinct.size > 1).keySet
       uses.filter(use => twice(use.kind)).groupBy(_.kind).values.toSeq.map(_.map(_.id).toSet).filter(areCompared)
-    }
-
-    /** The operators, with one copy of what is computed once. Such a sum equals itself, and an exact one would spill sooner. */
-    private def computedIn(node: LogicalPlan, seen: mutable.Set[ComputedOnce.Result]): Seq[LogicalPlan] = node match {
-      case use: ComputedOnce if !seen.add(use.result) => Nil
-      case _ => node +: (node.children ++ node.subqueries).toList.flatMap(computedIn(_, seen))
     }
 
     @tailrec

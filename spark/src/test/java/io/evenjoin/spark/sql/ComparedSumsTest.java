@@ -232,6 +232,22 @@ class ComparedSumsTest {
                 .hasSize(1);
     }
 
+    /** The setting makes the aggregate spill, as its wide state does where Spark's own has room. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1, 2", "9999, 9999"})
+    void aSpillChangesNoPickedRow(String spillsAt) {
+        String query = """
+                WITH c AS (SELECT k, sum(double(id)) s, first(v), first(v, true), last(v), last(v, true), any_value(id),
+                                  first(id) FILTER (WHERE id > 99), last(id) FILTER (WHERE id < 0), max_by(id, v % 3), min_by(v, id % 2),
+                                  max_by(id, if(id % 4 = 0, double('NaN'), 1D)), min_by(id, nullif(k, 2))
+                           FROM (SELECT id, id % 7 k, if(id % 5 = 0, NULL, id) v FROM range(0, 300, 1, 2)) GROUP BY k)
+                SELECT c.* FROM c JOIN c d USING (k, s)""";
+        spark.conf().set("spark.sql.TungstenAggregate.testFallbackStartsAt", spillsAt);
+
+        assertThat(TestSessions.explain(spark, query)).contains("exact_sum").doesNotContain("SortAggregate");
+        assertThat(TestSessions.sorted(spark.sql(query))).hasSize(7).isEqualTo(sessions.sparksRows(query));
+    }
+
     /** The first has values that lie far apart, and the second more groups than an object aggregate holds. */
     @ParameterizedTest
     @ValueSource(strings = {"0 k, if(id = 1, 1e-9, 5D) x", "id % 300 k, double(id % 7) x"})

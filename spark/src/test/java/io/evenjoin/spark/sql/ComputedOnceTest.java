@@ -131,13 +131,25 @@ class ComputedOnceTest {
         assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
     }
 
-    /** An exact sum is wider, and would make the aggregate spill where Spark's does not. */
     @Test
-    void aSumBesideItStaysSparks() {
-        spark.sql("SELECT k, sum(x) d, first(y) e FROM t GROUP BY k").createOrReplaceTempView("picked");
+    void aComparedSumBesideItIsTheTrueOne() {
+        spark.sql("SELECT 0 k, sum(x) d, first(x) e FROM VALUES 1e30, 1D, -1e30 v(x)").createOrReplaceTempView("picked");
+        String query = BOTH_USES.replace("a.e", "d, a.e");
 
-        assertThat(spark.sql(BOTH_USES).collectAsList()).hasSize(GROUPS);
-        assertThat(explain(spark, BOTH_USES)).doesNotContain("exact_sum");
+        assertThat(spark.sql(query).collectAsList()).hasToString("[[1.0,1.0E30]]");
+        assertThat(explain(spark, query)).contains("ComputedOnce");
+    }
+
+    @Test
+    @KnownBug("mixed types")
+    void aColumnOfAnotherTypeFailsNothingWhereNoUseReadsIt(@TempDir Path folder) {
+        spark.sql("SELECT 1 k, 2 x, 'text' y").write().parquet(folder + "/day=1");
+        spark.sql("SELECT 1 k, 2 x, 3 y").write().parquet(folder + "/day=2");
+        spark.read().schema("k int, x int, y int, day int").parquet(folder.toString()).createOrReplaceTempView("t");
+
+        assertThat(spark.sql("""
+                WITH c AS (SELECT day, k, first(x) d, max(y) e FROM t GROUP BY day, k)
+                SELECT a.e FROM c a JOIN c b USING (k, d) WHERE a.day = 2""").collectAsList()).hasToString("[[3], [3]]");
     }
 
     @Test
