@@ -42,6 +42,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   pre-CBO,     0 ComputeOnce                           It shows the later rules the subqueries that it had parked.
  *   once         1 ReplanFailedCaches, RestoreOutput,    These may replace leaves and listings, which all later rules read.
  *      |           RestoreTables, ReadWholeCommits       Files are put back before a listing is checked.
+ *      |           FirstVersionSources                   Spark has not yet built the scans of the second version.
  *      |         2 FollowTableTimestamps,                The target is whole again, so its files can be inspected.
  *      |           KeepJoinUnderWrite.After              The barrier is gone before a rule looks for joins.
  *      |           OrderChains                           It makes joins anew, so it runs before they are tagged.

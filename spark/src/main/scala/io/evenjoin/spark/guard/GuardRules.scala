@@ -1,6 +1,8 @@
 package io.evenjoin.spark.guard
 
 import io.evenjoin.spark.packed.KeepReadResults
+import io.evenjoin.spark.plan.UnlessOff
+import io.evenjoin.spark.scan.FirstVersionSources
 import org.apache.spark.sql.SparkSessionExtensions
 
 /** The rules that guard readers. `EvenJoinRules` says when they run. */
@@ -14,6 +16,7 @@ private[spark] object GuardRules {
     extensions.injectOptimizerRule(new ReadWholeCommits(_).InCatalog)
     extensions.injectPreCBORule(new RestoreTables(_))
     extensions.injectPreCBORule(new ReadWholeCommits(_))
+    extensions.injectPreCBORule(_ => UnlessOff(FirstVersionSources))
     extensions.injectPreCBORule(_ => TellListingsApart)
   }
 }

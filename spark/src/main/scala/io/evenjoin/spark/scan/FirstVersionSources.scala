@@ -9,7 +9,8 @@ import scala.jdk.CollectionConverters._
 
 /**
  * Reads the tables of the second version of Spark's file sources by the first, as Spark does by default. The second
- * builds its readers after the last rule that an extension can add, so they could not compare the files' versions.
+ * builds its readers after the last rule that an extension can add, so they could neither compare the files' versions nor doubt
+ * their statistics.
  */
 object FirstVersionSources extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformDownWithSubqueries { case scan: DataSourceV2Relation =>

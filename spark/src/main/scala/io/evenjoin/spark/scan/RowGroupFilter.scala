@@ -8,13 +8,11 @@ import io.evenjoin.spark.shim.FileScans
 import io.evenjoin.storage.scan.Footer
 import java.util.BitSet
 import org.apache.hadoop.conf.Configuration
-import org.apache.parquet.filter2.predicate.{FilterApi, FilterPredicate, LogicalInverseRewriter}
+import org.apache.parquet.filter2.predicate.FilterPredicate
 import org.apache.parquet.filter2.statisticslevel.StatisticsFilter
 import org.apache.parquet.schema.{LogicalTypeAnnotation, MessageType, Type}
 import org.apache.spark.sql.catalyst.expressions.{And, Literal, PredicateHelper}
 import org.apache.spark.sql.execution.{FileSourceScanExec, ScalarSubquery}
-import org.apache.spark.sql.execution.datasources.DataSourceUtils
-import org.apache.spark.sql.execution.datasources.parquet.{ParquetFilters, ParquetOptions}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.sources.Filter
 import org.apache.spark.sql.types.{DecimalType, StructType}
@@ -34,19 +32,13 @@ private final class RowGroupFilter(@transient private val scan: FileSourceScanEx
 
   @transient private val session = scan.relation.sparkSession.sessionState
   @transient private val conf = session.conf
-  private val rebaseMode = new ParquetOptions(scan.relation.options, conf).datetimeRebaseModeInRead
   private val isEnabled = RowGroupFilter.usesStatistics(conf, session.newHadoopConfWithOptions(scan.relation.options))
   private val ifNaNIsCovered = safeFilters(coversNaN = true)
   private val ofAnyWriter = safeFilters(coversNaN = false)
 
   // A worker that applies the filter has neither the scan nor the session's settings.
   private val required = scan.requiredSchema
-  private val pushesDates = conf.parquetFilterPushDownDate
-  private val pushesTimestamps = conf.parquetFilterPushDownTimestamp
-  private val pushesDecimals = conf.parquetFilterPushDownDecimal
-  private val pushesStringPredicates = conf.parquetFilterPushDownStringPredicate
-  private val inFilterThreshold = conf.parquetFilterPushDownInFilterThreshold
-  private val caseSensitive = conf.caseSensitiveAnalysis
+  private val translator = new FilterTranslator(conf, scan.relation.options)
 
   override def apply(footer: Footer): BitSet = {
     val filters = if (footer.createdBy.matches(CoversNaN)) ifNaNIsCovered else ofAnyWriter
@@ -65,16 +57,8 @@ private final class RowGroupFilter(@transient private val scan: FileSourceScanEx
   }
 
   private def predicateFor(filters: Seq[Filter], footer: Footer, schema: MessageType): Option[FilterPredicate] = {
-    val translator = new ParquetFilters(
-      new MessageType(schema.getName, schema.getFields.asScala.filterNot(isWidenedIn(required)).asJava),
-      pushesDates,
-      pushesTimestamps,
-      pushesDecimals,
-      pushesStringPredicates,
-      inFilterThreshold,
-      caseSensitive,
-      DataSourceUtils.datetimeRebaseSpec(footer.property(_).orElse(null), rebaseMode))
-    filters.flatMap(translator.createFilter).reduceOption(FilterApi.and).map(LogicalInverseRewriter.rewrite)
+    val comparable = new MessageType(schema.getName, schema.getFields.asScala.filterNot(isWidenedIn(required)).asJava)
+    translator.predicateFor(filters, comparable, footer.property(_).orElse(null))
   }
 
   /** Whether a decimal is read as another type. Spark would cut a filter's constant to the bits that the file has. */

@@ -44,7 +44,7 @@ final class SnapshotParquet(
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     // Spark writes the columns into the configuration, so each reader needs its own.
-    def reader(schema: StructType, offered: Seq[Filter]) = TrustedPushdown.reader(spark, offered, hadoop) {
+    def reader(schema: StructType, offered: Seq[Filter]) = TrustedPushdown.reader(spark, offered, options, hadoop) {
       super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, schema, _, options, _)
     }
     val schemas = names.values.map(_.schema).toVector.distinct

@@ -12,7 +12,7 @@ import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, File
 import org.apache.spark.sql.sources.Filter
 import org.apache.spark.sql.types.StructType
 
-/** Spark's Parquet format, which skips rows only by the statistics of trusted writers. */
+/** Spark's Parquet format, which skips rows only by statistics that are trusted or tested. */
 final class GuardedParquet extends ParquetFileFormat {
   override def buildReaderWithPartitionValues(
       spark: SparkSession,
@@ -22,7 +22,7 @@ final class GuardedParquet extends ParquetFileFormat {
       filters: Seq[Filter],
       options: Map[String, String],
       hadoop: Configuration): VersionCheck.Reader =
-    TrustedPushdown.reader(spark, filters, hadoop) {
+    TrustedPushdown.reader(spark, filters, options, hadoop) {
       super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, requiredSchema, _, options, _)
     }
 }

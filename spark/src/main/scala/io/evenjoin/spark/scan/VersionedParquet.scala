@@ -30,7 +30,7 @@ final class VersionedParquet(@transient val versions: FileVersions, @transient v
       options: Map[String, String],
       hadoop: Configuration): PartitionedFile => Iterator[InternalRow] = {
     val open = schemas.reader(requiredSchema, partitionSchema, filters) { (columns, offered) =>
-      TrustedPushdown.reader(spark, offered, hadoop) {
+      TrustedPushdown.reader(spark, offered, options, hadoop) {
         super.buildReaderWithPartitionValues(spark, dataSchema, partitionSchema, columns, _, options, _)
       }
     }

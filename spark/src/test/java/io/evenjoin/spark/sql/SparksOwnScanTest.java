@@ -3,7 +3,6 @@ package io.evenjoin.spark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that is not written gets all of its table's rows. The table has two partitions of two files of two rows. */
@@ -63,7 +63,6 @@ class SparksOwnScanTest {
     }
 
     @Test
-    @KnownBug("K8")
     void norInTheSecondVersionOfSparksSources() throws IOException {
         spark.conf().set("spark.sql.sources.useV1SourceList", "");
         falsifyBounds();
@@ -86,8 +85,37 @@ class SparksOwnScanTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"word = 'other'", "word > 'most'"})
+    void anUnknownWritersBoundsSkipWhatProvesToHaveNoMatch(String filter) throws IOException {
+        rewrite(bytes -> bytes.replace("parquet-mr", "any-writer"));
+
+        assertThat(spark.read().parquet(table.toString()).where("raise_error(word) IS NULL AND " + filter).count()).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void twoListingsOfOneFolderShareNoShuffle(boolean adaptive) {
+    void soDoThoseOfItsPages(boolean areTrue) throws IOException {
+        spark.range(0, 900, 1, 1)
+                .selectExpr("struct(CASE WHEN id < 300 THEN 'least' WHEN id < 600 THEN 'most' ELSE 'utter' END word) s")
+                .write()
+                .mode("overwrite")
+                .option("compression", "none")
+                .option("parquet.page.row.count.limit", 100)
+                .parquet(table.toString());
+        if (areTrue) {
+            rewrite(bytes -> bytes.replace("parquet-mr", "any-writer"));
+        } else {
+            falsifyBounds();
+        }
+        String filter = "assert_true(length(s.word) = 4 OR %s) IS NULL AND s.word = 'most'".formatted(!areTrue);
+
+        assertThat(spark.read().parquet(table.toString()).where(filter).count()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, parquet", "false, parquet", "true, ''", "false, ''"})
+    void twoListingsOfOneFolderShareNoShuffle(boolean adaptive, String firstVersionSources) {
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstVersionSources);
         spark.conf().set("spark.sql.adaptive.enabled", adaptive);
         spark.read().parquet(table.toString()).distinct().createOrReplaceTempView("earlier");
         spark.sql("SELECT 'new' word, 1 day")
