@@ -7,6 +7,7 @@
 **Fix.** A field is NaN only if such a value went into it.
 
 **What stays.** The covariance is still NaN. Spark gives -inf only if the infinity is the group's last row, and NaN for the same rows in any other order. An exact aggregate exists to be the same in every order, so it gives the answer of nearly all of them.
+No fix can keep both promises: if one use gets the infinity last and the other does not, Spark gives -inf and NaN, and two equal values cannot be both.
 `eachFunctionAgreesWithItselfAndNearlyWithSparks` drew a random order for Spark's answer too, and failed once while we worked, as it would in one run of 30. Spark now gets those rows in a fixed order.
 
 **Test.** `ComparedSumsTest.aFunctionOverValuesThatAreNotFiniteHasSparksResultForSomeOrder`.

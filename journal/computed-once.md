@@ -35,4 +35,8 @@ One result computes every needed column for every needed row. A division that on
 We first kept a list of those that do fail, and an independent test found 11 that it lacked.
 Two spellings with different columns are two operators. Both kinds keep the older measures, which we therefore could not delete. Ordered fetches also make a lost shuffle come out the same.
 
+It also reads every needed column of every needed file, and fails if a file has another type in a column that only the other use wants.
+We tried leaving uses apart if both their filters and their columns differ. That query then ran, but 8 of the 9 cases of `whereverTheUsesAre` lost rows, so we took it back.
+Leaving them apart only if the footers disagree was not built. It would read all footers while planning, and trade this explicit error for lost rows on any table with a widened column.
+
 A stored result does not survive its executor, so `NOT_REPEATABLE` after a loss (K43) stays as it was.

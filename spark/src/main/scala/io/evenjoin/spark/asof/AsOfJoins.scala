@@ -3,7 +3,7 @@ package io.evenjoin.spark.asof
 import io.evenjoin.spark.band.AsOf
 import io.evenjoin.spark.evidence.TableSamples
 import io.evenjoin.spark.operator.{ColumnarOutput, EvenJoinExec, OncePerGroup}
-import io.evenjoin.spark.plan.{Demand, JoinPolicy}
+import io.evenjoin.spark.plan.{Demand, JoinPolicy, TagSharedSides}
 import io.evenjoin.spark.rows.{Expressions, Infallible}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -18,7 +18,15 @@ import org.apache.spark.sql.types.{DoubleType, FloatType, IntegerType, LongType,
 object AsOfJoins extends SparkStrategy {
   private val MaxTriedColumns = 3
 
+  /** A join that has been taken, and is planned anew after a loss. To Spark its marker would be a plain inequality. */
+  private final case class Taken(reason: String, child: LogicalPlan) extends UnaryNode {
+    override def output: Seq[Attribute] = child.output
+
+    override protected def withNewChildInternal(newChild: LogicalPlan): Taken = copy(child = newChild)
+  }
+
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case Taken(reason, join: Join) => Seq(operator(join, reason))
     case node: PartialFirstRows =>
       val fused = for (found <- NearestJoin.of(node); reason <- JoinPolicy.underSparksOperators(found.join).toOption)
         yield found.projections.foldLeft(operator(found.join, reason))((child, list) => ProjectExec(list, child))
@@ -69,7 +77,11 @@ object AsOfJoins extends SparkStrategy {
           Seq(time, value).forall(found.join.right.outputSet.contains) => value
   }
 
-  private def operator(join: Join, reason: String): SparkPlan = ColumnarOutput.allowFor(EvenJoinExec.of(join, reason))
+  private def operator(join: Join, reason: String): SparkPlan = {
+    val planned = EvenJoinExec.of(join, reason)
+    if (!TagSharedSides.isKnownToShareRows(join)) planned.setTagValue(EvenJoinExec.Anew, Taken(reason, join))
+    ColumnarOutput.allowFor(planned)
+  }
 
   private def partialIn(input: LogicalPlan): Option[PartialFirstRows] = input match {
     case node: PartialFirstRows => Some(node)

@@ -15,7 +15,7 @@ import io.evenjoin.spark.failure.RetryPolicy
 import io.evenjoin.spark.input.{LowerJoin, MapOutputsExec, PlanInput, SharedSideExec}
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.spark.plan.{JoinPolicy, JoinTypes, OnClause, StockJoin, TagSharedSides}
-import io.evenjoin.spark.rerun.{FailedOperators, JoinOperator, SideReruns, SparksRun}
+import io.evenjoin.spark.rerun.{FailedOperators, JoinOperator, SideReruns, SparksRun, StaleBroadcasts}
 import io.evenjoin.spark.rows.{Expressions, Operands, OutputRows, OutputVectors}
 import io.evenjoin.spark.shim.SessionScope
 import io.evenjoin.storage.store.Concurrently
@@ -155,12 +155,15 @@ case class EvenJoinExec(
   @transient private lazy val tasks = new Memoized[Either[SparkPlan, LazyTasks]](
     try Right(SessionScope.run(session)(lazily()))
     catch {
+      case NonFatal(failure) if StaleBroadcasts.caused(failure) && getTagValue(EvenJoinExec.Anew).nonEmpty =>
+        Left(SparksRun.anew(session, readWhole(getTagValue(EvenJoinExec.Anew).get)))
       case NonFatal(failure) =>
         val join = getTagValue(EvenJoinExec.Logical).filter(SparksRun.mayReplace).getOrElse(throw failure)
-        val isOverwriting = getTagValue(EvenJoinExec.UnderOverwrite).nonEmpty
-        val query = if (isOverwriting) Repartition(conf.numShufflePartitions, shuffle = true, join) else join
-        Left(SparksRun.orAnewAfter(failure, session, query, join))
+        Left(SparksRun.orAnewAfter(failure, session, readWhole(join), join))
     })
+
+  private def readWhole(join: LogicalPlan): LogicalPlan =
+    if (getTagValue(EvenJoinExec.UnderOverwrite).isEmpty) join else Repartition(conf.numShufflePartitions, shuffle = true, join)
 
   private def lazily(): LazyTasks = {
     val execution = JoinMetrics.execution(sparkContext)
@@ -203,6 +206,9 @@ object EvenJoinExec {
   private val Limited = TreeNodeTag[Unit]("evenjoin.mayFailBeyondLimit")
   private val UnderOverwrite = TreeNodeTag[Unit]("evenjoin.underOverwrite")
   private val Fingerprint = TreeNodeTag[Int]("evenjoin.fingerprint")
+
+  /** The query that plans a join anew which Spark could not run itself. */
+  private[spark] val Anew = TreeNodeTag[LogicalPlan]("evenjoin.anew")
 
   /**
    * Plans a join that [[JoinPolicy]] has taken.

@@ -39,7 +39,7 @@ object TagSharedSides extends Rule[LogicalPlan] {
       for (join <- joins; side <- join.children if mayDiffer(side) && isUsedTwice(side))
         top(side).foreach(_.setTagValue(Shared, ()))
       if (joins.nonEmpty) all.foreach {
-        case cached: InMemoryRelation if mayDiffer(cached) => cached.cachedPlan.setTagValue(DifferingCache, ())
+        case cached: InMemoryRelation if mayDiffer(cached) => watch(cached)
         case _ =>
       }
       lazy val uses = differingParts(plan)
@@ -79,6 +79,8 @@ object TagSharedSides extends Rule[LogicalPlan] {
 
   /** The tag is on the plan that fills the cache, since Spark copies a cached relation without its tags. */
   def mustBeWatched(cached: InMemoryRelation): Boolean = cached.cachedPlan.getTagValue(DifferingCache).nonEmpty
+
+  def watch(cached: InMemoryRelation): Unit = cached.cachedPlan.setTagValue(DifferingCache, ())
 
   /** Whether something under the join may differ when it is computed again, and may have a use outside the join too. */
   def mayShareRows(join: Join): Boolean = mayDiffer(ScannedFiles.withoutStages(join)) && !join.getTagValue(SharesNothing).contains(true)

@@ -7,6 +7,7 @@ import org.apache.spark.ShuffleDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.trees.{TreeNode, TreeNodeTag}
 import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import scala.jdk.CollectionConverters._
 
 /**
@@ -37,12 +38,17 @@ private object AgelessLineage {
   /** Whether a cache that the operator reads has been discarded since. Throws if a shuffle is in doubt. */
   def mendsLoss(scan: SparkPlan): Boolean =
     scan.getTagValue(Watched).orElse(scan.logicalLink.filter(_ => scan.children.isEmpty).flatMap(_.getTagValue(Watched))).exists { watch =>
-      if (doubtsOfShuffles(watch.rdd, isOlder = false) > 0)
+      if (doubtsOfShuffles(watch.rdd, isOlder = false) > 0) {
+        Some(scan).collect { case cached: InMemoryTableScanExec => cached.relation }.foreach { cache =>
+          MixedCaches.plansOf(cache).foreach(MixedCaches.add)
+          StaleBroadcasts.requireUnmixed(cache)
+        }
         throw new EvenJoinException(
           ErrorCode.NOT_REPEATABLE,
-          "A shuffle under another was lost inside a cache or an RDD, and may have come out differently again. " +
+          "A shuffle under another was lost inside an RDD, and may have come out differently again. " +
             "With this shuffle manager or fetch protocol, they cannot be computed anew.",
-          "Make the RDD again, or unpersist the DataFrame and cache it again. Then run the query again.")
+          "Make the RDD again, and run the query again.")
+      }
       discardsOfCaches(watch.rdd, isOlder = false) != watch.discards
     }
 

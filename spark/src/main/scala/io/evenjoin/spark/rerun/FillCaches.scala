@@ -16,12 +16,25 @@ import org.apache.spark.sql.execution.exchange.{ReusedExchangeExec, ShuffleExcha
  * each keeps its own rows.
  */
 object FillCaches extends ColumnarRule with AdaptiveSparkPlanHelper {
+  private val MaxReplacements: Int = 3
 
   /** Adaptive execution applies this to the scan of a cache just before it starts that scan's stage. */
   object BeforeStage extends Rule[SparkPlan] {
-    override def apply(plan: SparkPlan): SparkPlan = {
-      Some(plan).collect { case scan: InMemoryTableScanExec if TagSharedSides.mustBeWatched(scan.relation) => scan }.foreach(fill)
-      plan
+    override def apply(plan: SparkPlan): SparkPlan = plan match {
+      case scan: InMemoryTableScanExec if TagSharedSides.mustBeWatched(scan.relation) => filled(scan, MaxReplacements)
+      case _ => plan
+    }
+
+    /** No stage has read a cache that proves to be mixed while it is built, so this one can take its successor. */
+    private def filled(scan: InMemoryTableScanExec, replacements: Int): InMemoryTableScanExec = {
+      fillUnlessMixed(scan)
+      if (!MixedCaches.contain(scan.relation)) scan
+      else if (replacements == 0) throw StaleBroadcasts.lossUnderResult
+      else {
+        val anew = scan.copy(relation = MixedCaches.successor(scan.session, scan.relation))
+        anew.copyTagsFrom(scan)
+        filled(anew, replacements - 1)
+      }
     }
   }
 
@@ -39,18 +52,28 @@ object FillCaches extends ColumnarRule with AdaptiveSparkPlanHelper {
     case _ =>
   }
 
-  private[rerun] def fill(scan: InMemoryTableScanExec): Unit = {
-    val cache = StaleBroadcasts.checkWhileBuilt(scan.relation)(scan.baseCacheRDD())
-    AgelessLineage.watchCache(scan, cache)
-    WatchedCaches.fill(cache)
+  private[rerun] def fillUnlessMixed(scan: InMemoryTableScanExec): Unit = {
+    val cache = StaleBroadcasts.noteWhileBuilt(scan.relation)(scan.baseCacheRDD())
+    if (!MixedCaches.contain(scan.relation)) {
+      AgelessLineage.watchCache(scan, cache)
+      WatchedCaches.fill(cache)
+    }
   }
 }
 
 /** Fills the cache under it when the plan is prepared, which is before any broadcast above it begins. */
 final case class FillCacheExec(child: SparkPlan) extends PassThroughExec {
-  override protected def doPrepare(): Unit = child.collectFirst { case scan: InMemoryTableScanExec => scan }.foreach(FillCaches.fill)
+  override protected def doPrepare(): Unit = scan.foreach(FillCaches.fillUnlessMixed)
 
-  override protected def doExecute(): RDD[InternalRow] = child.execute()
+  override protected def doExecute(): RDD[InternalRow] = unmixed.execute()
+
+  /** It fails only when it is read, since a join above it can then be planned anew. */
+  private def unmixed: SparkPlan = {
+    scan.map(_.relation).foreach(StaleBroadcasts.requireUnmixed)
+    child
+  }
+
+  private def scan: Option[InMemoryTableScanExec] = child.collectFirst { case cached: InMemoryTableScanExec => cached }
 
   override protected def withNewChildInternal(newChild: SparkPlan): FillCacheExec = copy(child = newChild)
 }

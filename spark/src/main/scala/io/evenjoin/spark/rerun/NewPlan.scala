@@ -17,15 +17,17 @@ private[spark] object NewPlan {
   /** Other extensions' columnar rules are left out, since evenjoin's write and its checks know only Spark's operators. */
   def of(spark: SparkSession, query: LogicalPlan): SparkPlan =
     if (OtherExtensions.areIn(spark)) new WithoutOtherExtensions(spark, query).executedPlan
-    else ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, ComputedOnce.anewIn(query)))
+    else ReuseExchangeAndSubquery(QueryExecution.prepareExecutedPlan(spark, anew(spark, query)))
 
   /** With adaptive execution, where the session uses it and has no other extension's columnar rules. */
   def adaptive(spark: SparkSession, query: LogicalPlan): SparkPlan =
     if (OtherExtensions.areIn(spark)) of(spark, query) else new Optimized(spark, query).executedPlan
 
+  private def anew(spark: SparkSession, query: LogicalPlan): LogicalPlan = MixedCaches.replacedIn(spark, ComputedOnce.anewIn(query))
+
   private class Optimized(spark: SparkSession, query: LogicalPlan) extends QueryExecution(spark, query, mode = CommandExecutionMode.SKIP) {
     override lazy val analyzed: LogicalPlan = query
-    override lazy val optimizedPlan: LogicalPlan = ComputedOnce.anewIn(query)
+    override lazy val optimizedPlan: LogicalPlan = anew(spark, query)
   }
 
   private final class WithoutOtherExtensions(spark: SparkSession, query: LogicalPlan) extends Optimized(spark, query) {

@@ -40,7 +40,14 @@ object RddLeaves extends Rule[LogicalPlan] {
   }
 
   def beforePlanning(query: LogicalPlan): Unit =
-    if (LateJoins.mayJoin(query) && !query.exists(_.isInstanceOf[LogicalQueryStage])) UnlessOff(this)(query): Unit
+    if (query.exists(_.isInstanceOf[LogicalQueryStage])) foreachRdd(ScannedFiles.withoutStages(query))(settleCheckpoints)
+    else if (LateJoins.mayJoin(query)) UnlessOff(this)(query): Unit
+
+  /** A checkpoint that a stage has completed before any loss is safe from later ones. The new look is first, so that no loss falls between. */
+  private def settleCheckpoints(leaf: LogicalPlan, rdd: RDD[_]): Unit = leaf.getTagValue(Before).filter(_.newCheckpoints.nonEmpty).foreach { before =>
+    val now = new Look(rdd)
+    if (!before.hasLostOutput) leaf.setTagValue(Before, now)
+  }
 
   override def apply(plan: LogicalPlan): LogicalPlan = {
     foreachRdd(plan)(look)

@@ -9,11 +9,11 @@ import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanExec
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
 
 /**
- * Plans a cache anew if it would only throw an earlier query's failure of our join. Spark does the same for a cache
+ * Plans a cache anew if it is mixed, or would only throw an earlier query's failure of our join. Spark does the same for a cache
  * whose plan is adaptive. One that was made from it follows when it is next used.
  */
 final class ReplanFailedCaches(session: SparkSession) extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+  override def apply(plan: LogicalPlan): LogicalPlan = MixedCaches.replacedIn(session, plan).transformUp {
     case cached: InMemoryRelation if hasFailedJoin(cached.cachedPlan) =>
       val anew = CachedPlans.anewIfFailed(session, cached)
       // The new cache is equal to the old, and Spark keeps a node if a rule returns an equal one.

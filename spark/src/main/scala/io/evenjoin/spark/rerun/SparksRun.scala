@@ -55,13 +55,15 @@ private[spark] object SparksRun extends Logging {
 
   /** The same for a query whose rows go to Spark's operators. After [[StaleBroadcasts]] it is only planned anew. */
   def orAnewAfter(failure: Throwable, spark: SparkSession, query: LogicalPlan, join: Join): SparkPlan =
-    SessionScope.run(spark) {
-      val plan =
-        if (StaleBroadcasts.caused(failure)) NewPlan.of(spark, ScannedFiles.withoutStages(query))
-        else after(failure, spark, query, join)
-      runStages(plan)
-      plan
-    }
+    if (StaleBroadcasts.caused(failure)) anew(spark, query) else started(spark, after(failure, spark, query, join))
+
+  def anew(spark: SparkSession, query: LogicalPlan): SparkPlan = started(spark, NewPlan.of(spark, ScannedFiles.withoutStages(query)))
+
+  private def started(spark: SparkSession, planned: => SparkPlan): SparkPlan = SessionScope.run(spark) {
+    val plan = planned
+    runStages(plan)
+    plan
+  }
 
   /** Does what adaptive execution would have done by now. An overwrite of Spark's deletes its old files next. */
   private def runStages(plan: SparkPlan): Unit = plan match {

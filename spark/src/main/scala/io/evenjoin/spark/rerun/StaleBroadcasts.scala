@@ -5,7 +5,6 @@ import io.evenjoin.spark.plan.OtherExtensions
 import io.evenjoin.spark.scan.ScannedFiles
 import io.evenjoin.spark.shim.MapOutputs
 import org.apache.spark.sql.execution.{SparkPlan, SubqueryExec}
-import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.columnar.{InMemoryRelation, InMemoryTableScanExec}
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeLike}
@@ -19,8 +18,6 @@ import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExc
 private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
   private final class Found extends RuntimeException
 
-  private val Mixed = TreeNodeTag[Unit]("evenjoin.mixedCache")
-
   def caused(failure: Throwable): Boolean =
     Iterator.iterate(failure)(_.getCause).takeWhile(_ != null).exists(_.isInstanceOf[Found])
 
@@ -29,6 +26,7 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
     nodes(plan).foreach {
       case broadcast: BroadcastExchangeLike => checkUnder(broadcast, () => broadcast.executeBroadcast[Any]())
       case subquery: SubqueryExec => checkUnder(subquery, () => subquery.executeCollect())
+      case scan: InMemoryTableScanExec => requireUnmixed(scan.relation)
       case _ =>
     }
     if (newCheckpoints(plan).count(RddLeaves.mendsLoss) > 0) throw lossUnderResult
@@ -39,40 +37,31 @@ private[spark] object StaleBroadcasts extends AdaptiveSparkPlanHelper {
 
   /**
    * Does the same for those in a cache's query, which `build` waits for unless they are there already. A later loss does
-   * not count. The cache keeps its broadcasts, so no new plan would help, and all later joins over it must fail too.
+   * not count. The cache keeps its broadcasts, so it becomes one of the [[MixedCaches]]. The lock is the one under which Spark
+   * builds a cache, and keeps a second reader from taking the loss for an older one.
    */
-  def checkWhileBuilt[T](cache: InMemoryRelation)(build: => T): T = {
-    def inDoubt = cachedPlans(cache).filter(plan => newCheckpoints(plan).exists(RddLeaves.hasLoss) || nodes(plan).exists {
+  private[rerun] def noteWhileBuilt[T](cache: InMemoryRelation)(build: => T): T = (cache.cacheBuilder: AnyRef).synchronized {
+    def inDoubt = MixedCaches.plansOf(cache).filter(plan => newCheckpoints(plan).exists(RddLeaves.hasLoss) || nodes(plan).exists {
       case result @ (_: BroadcastExchangeLike | _: SubqueryExec) => isInDoubt(result) || rddScans(result).exists(RddLeaves.hasLoss)
       case _ => false
     })
     val before = inDoubt
     val built = build
     inDoubt.filterNot(plan => before.exists(_ eq plan)).foreach { plan =>
-      plan.setTagValue(Mixed, ())
+      MixedCaches.add(plan)
       rddScans(plan).foreach(RddLeaves.mendsLoss)
     }
-    requireUnmixed(cache)
     built
   }
 
-  private def requireUnmixed(cache: InMemoryRelation): Unit =
-    if (cachedPlans(cache).exists(_.getTagValue(Mixed).nonEmpty))
-      throw new EvenJoinException(
-        ErrorCode.NOT_REPEATABLE,
-        "A shuffle under a broadcast, a subquery or a lazy checkpoint was lost while a cache was filled, " +
-          "and may have come out differently again.",
-        "Unpersist the cached DataFrames that the query reads, cache them again, and run the query again.")
+  private[rerun] def requireUnmixed(cache: InMemoryRelation): Unit = if (MixedCaches.contain(cache)) throw lossUnderResult
 
   /** Another engine's scan fills a cache unseen, so any loss inside that cache counts, whenever it came. */
   private def checkForeignScan(scan: SparkPlan): Unit =
     scan.logicalLink.toSeq.flatMap(ScannedFiles.withoutStages(_).collect { case cache: InMemoryRelation => cache }).foreach { cache =>
-      cachedPlans(cache).filter(plan => isInDoubt(plan) || rddScans(plan).exists(RddLeaves.hasLoss)).foreach(_.setTagValue(Mixed, ()))
+      MixedCaches.plansOf(cache).filter(plan => rddScans(plan).count(RddLeaves.mendsLoss) > 0 || isInDoubt(plan)).foreach(MixedCaches.add)
       requireUnmixed(cache)
     }
-
-  private def cachedPlans(cache: InMemoryRelation): Seq[SparkPlan] =
-    cache.cachedPlan +: nodes(cache.cachedPlan).collect { case scan: InMemoryTableScanExec => cachedPlans(scan.relation) }.flatten
 
   private def checkUnder(result: SparkPlan, await: () => Any): Unit = if (differing(result).nonEmpty || rddScans(result).nonEmpty) {
     val _ = await()

@@ -21,9 +21,10 @@ public final class CachedPlans {
 
     /** Replaces a cache whose plan remembers a failure by a new one, for this query and all later ones. */
     public static InMemoryRelation anewIfFailed(org.apache.spark.sql.SparkSession session, InMemoryRelation cached) {
-        if (!remembersFailure(cached.cachedPlan())) {
-            return cached;
-        }
+        return remembersFailure(cached.cachedPlan()) ? anew(session, cached) : cached;
+    }
+
+    public static InMemoryRelation anew(org.apache.spark.sql.SparkSession session, InMemoryRelation cached) {
         SparkSession spark = (SparkSession) session;
         CacheManager caches = spark.sharedState().cacheManager();
         // Only this one, unless another query has replaced it already. Spark's public methods would take along those

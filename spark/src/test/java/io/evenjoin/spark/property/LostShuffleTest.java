@@ -307,17 +307,29 @@ class LostShuffleTest {
                     spark.sql("SELECT /*+ BROADCAST(s) */ k, m FROM range(120) a JOIN salted s ON a.id = k");
             cached.cache().createOrReplaceTempView("cached");
 
-            assertThatThrownBy(() -> written("window", OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
-            cached.unpersist().cache();
+            assertExact(counts(written("window", OVER_CACHE)));
             assertExact(counts(written(null, OVER_CACHE)));
         } finally {
             unpersistAll();
         }
     }
 
-    /** We cannot tell this loss from one before the checkpoint was complete. */
     @Test
     @KnownBug("R13")
+    void aWriteSurvivesALossWhileABroadcastFillsALazyCheckpoint() {
+        try {
+            spark.sql(SALTED).localCheckpoint(false).createOrReplaceTempView("salted");
+            spark.sql("SELECT /*+ BROADCAST(s) */ k, m FROM range(120) a JOIN salted s ON a.id = k")
+                    .createOrReplaceTempView("cached");
+
+            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
+                    .doesNotThrowAnyException();
+        } finally {
+            unpersistAll();
+        }
+    }
+
+    @Test
     void aLossAfterALazyCheckpointWasFilledFailsNothing() {
         try {
             spark.sql(SALTED).localCheckpoint(false).createOrReplaceTempView("salted");
@@ -771,13 +783,13 @@ class LostShuffleTest {
     }
 
     /** Such a shuffle cannot be discarded, since a rerun keeps the files that it finds. */
-    @ParameterizedTest
-    @ValueSource(strings = {"disk", "plain"})
-    void noJoinReadsASecondShuffleThatMayBeAMixtureUnderTheOldFetchProtocol(String kind) {
+    @Test
+    void noJoinReadsASecondShuffleThatMayBeAMixtureUnderTheOldFetchProtocol() {
+        String kind = "plain";
         SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
         try {
             // Or asking for the RDD would run both shuffles.
-            spark.conf().set("spark.sql.adaptive.enabled", kind.equals("disk"));
+            spark.conf().set("spark.sql.adaptive.enabled", false);
             declareCached(kind, spark.sql(SALTED).repartition(6, col("m")));
             assertThatThrownBy(() -> written("window", OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
             assertThatThrownBy(() -> written(null, OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
@@ -793,7 +805,6 @@ class LostShuffleTest {
     }
 
     @Test
-    @KnownBug("R13")
     void aWriteSurvivesALossUnderASecondShuffleInACacheUnderTheOldFetchProtocol() {
         SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
         try {
@@ -804,6 +815,22 @@ class LostShuffleTest {
         } finally {
             SparkEnv.get().conf().remove(OLD_PROTOCOL);
             unpersistAll();
+        }
+    }
+
+    @Test
+    @KnownBug("R13")
+    void andOneInAnRdd() {
+        SparkEnv.get().conf().set(OLD_PROTOCOL, "true");
+        try {
+            spark.conf().set("spark.sql.adaptive.enabled", false);
+            declareCached("plain", spark.sql(SALTED).repartition(6, col("m")));
+
+            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
+                    .doesNotThrowAnyException();
+        } finally {
+            SparkEnv.get().conf().remove(OLD_PROTOCOL);
+            spark.conf().unset("spark.sql.adaptive.enabled");
         }
     }
 
@@ -888,11 +915,12 @@ class LostShuffleTest {
     void noJoinReadsACacheWhoseBroadcastMayBeAMixture(boolean adaptive) {
         spark.conf().set("spark.sql.adaptive.enabled", adaptive);
         try {
-            Dataset<Row> cached = cachedOverBroadcast();
-            assertThatThrownBy(() -> written("window", OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
-            assertThatThrownBy(() -> written(null, OVER_CACHE)).hasStackTraceContaining("[NOT_REPEATABLE]");
+            cachedOverBroadcast();
+            Dataset<Row> afterLoss = written("window", OVER_CACHE);
+            assertExact(counts(afterLoss));
+            assertThat(spark.table("cached").collectAsList())
+                    .containsExactlyInAnyOrderElementsOf(afterLoss.collectAsList());
 
-            cached.unpersist().cache();
             assertExact(counts(written(null, OVER_CACHE)));
             loseEveryOtherMapOutput();
             assertExact(counts(spark.sql(OVER_CACHE).where("m > 0")));
@@ -902,15 +930,20 @@ class LostShuffleTest {
         }
     }
 
-    @Test
-    @KnownBug("R13")
-    void aWriteSurvivesALossUnderABroadcastInACache() {
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "false, false"})
+    void aLazyJoinSurvivesALossUnderABroadcastInACache(boolean isCachedAgain, boolean adaptive) {
+        spark.conf().set("spark.sql.adaptive.enabled", adaptive);
         try {
-            cachedOverBroadcast();
-            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
-                    .doesNotThrowAnyException();
+            Dataset<Row> cached = cachedOverBroadcast();
+            if (isCachedAgain) {
+                cached.where("m > 0").cache().createOrReplaceTempView("cached");
+            }
+            LOSS.set("window");
+            assertExact(counts(spark.sql(OVER_CACHE).where("m > 0")));
         } finally {
             spark.catalog().clearCache();
+            spark.conf().unset("spark.sql.adaptive.enabled");
         }
     }
 

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
@@ -177,6 +179,16 @@ class ComparedSumsTest {
         for (int i = 0; i < exact.size(); i++) {
             assertThat(exact.get(i)).as("function %d", i).isIn(one.get(i), other.get(i));
         }
+    }
+
+    @Test
+    @KnownBug("A6")
+    void aCovarianceWhoseLastRowIsInfiniteIsSparks() {
+        SparkLine.assumeAtLeast("4.3", "An infinite covariance");
+        String query = "SELECT covar_pop(if(id = 1, double('inf'), 1D), 2D - id) FROM range(0, 2, 1, 1)";
+
+        assertThat(spark.sql(query + " INTERSECT " + query).head())
+                .isEqualTo(spark.sql(query).head());
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.explain;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
@@ -133,7 +134,8 @@ class ComputedOnceTest {
 
     @Test
     void aComparedSumBesideItIsTheTrueOne() {
-        spark.sql("SELECT 0 k, sum(x) d, first(x) e FROM VALUES 1e30, 1D, -1e30 v(x)").createOrReplaceTempView("picked");
+        spark.sql("SELECT 0 k, sum(x) d, first(x) e FROM VALUES 1e30, 1D, -1e30 v(x)")
+                .createOrReplaceTempView("picked");
         String query = BOTH_USES.replace("a.e", "d, a.e");
 
         assertThat(spark.sql(query).collectAsList()).hasToString("[[1.0,1.0E30]]");
@@ -145,11 +147,17 @@ class ComputedOnceTest {
     void aColumnOfAnotherTypeFailsNothingWhereNoUseReadsIt(@TempDir Path folder) {
         spark.sql("SELECT 1 k, 2 x, 'text' y").write().parquet(folder + "/day=1");
         spark.sql("SELECT 1 k, 2 x, 3 y").write().parquet(folder + "/day=2");
-        spark.read().schema("k int, x int, y int, day int").parquet(folder.toString()).createOrReplaceTempView("t");
+        spark.read()
+                .schema("k int, x int, y int, day int")
+                .parquet(folder.toString())
+                .createOrReplaceTempView("t");
 
-        assertThat(spark.sql("""
+        Dataset<Row> query = spark.sql("""
                 WITH c AS (SELECT day, k, first(x) d, max(y) e FROM t GROUP BY day, k)
-                SELECT a.e FROM c a JOIN c b USING (k, d) WHERE a.day = 2""").collectAsList()).hasToString("[[3], [3]]");
+                SELECT a.e FROM c a JOIN c b USING (k, d) WHERE a.day = 2""");
+
+        assertThatCode(() -> assertThat(query.collectAsList()).hasToString("[[3], [3]]"))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -5,10 +5,7 @@ import static io.evenjoin.spark.LostOutputs.loseEveryOtherMapOutput;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.Callers;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
@@ -147,20 +144,24 @@ class LostOffloadedShuffleTest {
         cached.createOrReplaceTempView("cached");
         String join = JOIN.formatted("SELECT * FROM cached");
 
-        assertThatThrownBy(() -> spark.sql(join).collectAsList()).hasStackTraceContaining("Unpersist");
-
-        cached.unpersist().cache();
+        assertExact(spark.sql(join).collectAsList());
         assertExact(spark.sql(join).collectAsList());
     }
 
     @Test
-    @KnownBug("K55")
-    void aJoinOverSuchACacheSurvivesTheLoss() {
-        configure(/* hasOwnManager= */ true, /* isAdaptive= */ false);
-        spark.sql(SALTED).cache().createOrReplaceTempView("cached");
+    void anAsOfJoinReadsOneComputationOfASide() {
+        configure(/* hasOwnManager= */ true, /* isAdaptive= */ true);
+        String nearest = """
+                SELECT k, t FROM (
+                  SELECT k, t, row_number() OVER (PARTITION BY i, k, m ORDER BY t DESC) place
+                  FROM (%s) LEFT JOIN (SELECT id %% 120 id, -id t FROM range(240)) r ON k = r.id AND t <= m) WHERE place = 1""";
 
-        assertThatCode(() -> spark.sql(JOIN.formatted("SELECT * FROM cached")).collectAsList())
-                .doesNotThrowAnyException();
+        List<Row> rows = spark.sql(nearest.formatted(
+                        SALTED.replace("SELECT k", "SELECT i, k").replace("SELECT id", "SELECT id i, id")))
+                .collectAsList();
+
+        assertExact(rows);
+        assertThat(rows).allMatch(row -> row.getLong(1) == -row.getLong(0));
     }
 
     private static void configure(boolean hasOwnManager, boolean isAdaptive) {

@@ -89,7 +89,11 @@ class SparksOwnScanTest {
     void anUnknownWritersBoundsSkipWhatProvesToHaveNoMatch(String filter) throws IOException {
         rewrite(bytes -> bytes.replace("parquet-mr", "any-writer"));
 
-        assertThat(spark.read().parquet(table.toString()).where("raise_error(word) IS NULL AND " + filter).count()).isZero();
+        assertThat(spark.read()
+                        .parquet(table.toString())
+                        .where("raise_error(word) IS NULL AND " + filter)
+                        .count())
+                .isZero();
     }
 
     @ParameterizedTest
