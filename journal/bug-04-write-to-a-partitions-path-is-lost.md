@@ -7,7 +7,7 @@
 **Fix.** It now compares what it has set aside, as the overwrite of a whole folder does, and puts it back if it has any other file. That also holds against other programs.
 It can leave the overwrite halfway, with `COMMIT_UNKNOWN`. So a job that writes inside a partition first waits for an overwrite that is replacing it.
 
-**What is left.** Spark's own writer does not wait. An independent test of the fix showed that an overwrite of its own rows then stays half done, and that no rerun can finish it.
+**What is left.** Spark's own writer does not wait. An independent test of the fix showed that an overwrite of its own rows then stays half done, and that no rerun can finish it. It is [now taken back](bug-04-overwrite-stays-half-done.md).
 
 **Cost.** Two more listings of each replaced partition, and one of each table above a job that writes inside a partition.
 

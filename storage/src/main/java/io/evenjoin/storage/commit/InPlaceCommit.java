@@ -38,7 +38,7 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
     private static final Logger LOG = LoggerFactory.getLogger(InPlaceCommit.class);
 
     /**
-     * How often the moves are tried. Those that have happened cannot be undone, so it is better to finish than to fail.
+     * How often the moves are tried. A reader may have seen those that have happened, so it is better to finish than to fail.
      */
     private static final int MOVE_ATTEMPTS = 3;
 
@@ -85,7 +85,8 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
                     run.moves(),
                     commit.partitions(run.moves()).oldFiles(),
                     run.manifest().files(),
-                    Set.copyOf(lost));
+                    Set.copyOf(lost),
+                    () -> {});
             return new Committed(run.manifest(), true);
         }
     }
@@ -122,12 +123,13 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         while (!beginAlone(moves, files)) {
             moves = prepare(files);
         }
+        ReplacedPartitions partitions = partitions(moves);
         // At that step, the caller makes sure that it may replace these.
-        Set<Store.Entry> old = partitions(moves).oldFiles();
+        Set<Store.Entry> old = partitions.oldFiles();
         steps.accept(CommitStep.CHECKED);
         Committed committed = apply(earlier).orElse(new Committed(manifest, false));
         if (!committed.alreadyThere()) {
-            moveIntoPlace(moves, old, files, Set.of());
+            moveIntoPlace(moves, old, files, Set.of(), () -> partitions.takeBack(files));
         }
         steps.accept(CommitStep.PUBLISHED);
         warnOfInterruptedCommits();
@@ -202,15 +204,23 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
         return instead;
     }
 
-    /** @param lost the files that an earlier run has moved, and that are gone since */
-    private void moveIntoPlace(Moves moves, Set<Store.Entry> old, List<DataFile> files, Set<DataFile> lost)
+    /**
+     * @param lost the files that an earlier run has moved, and that are gone since
+     * @param ifChanged runs if a partition cannot be replaced. It runs before the fence, so other jobs still wait for this one.
+     */
+    private void moveIntoPlace(Moves moves, Set<Store.Entry> old, List<DataFile> files, Set<DataFile> lost, Step ifChanged)
             throws IOException {
         staged.outcomeUnknown();
         try {
-            withRetries(() -> move(
+            try {
+                withRetries(() -> move(
                     moves,
                     old,
                     files.stream().filter(file -> !lost.contains(file)).toList()));
+            } catch (ReplacedPartitions.ChangedException changed) {
+                withRetries(ifChanged);
+                throw changed;
+            }
         } catch (IOException failure) {
             if (fenceAndCheckUntouched(failure, moves, files) && lost.isEmpty()) {
                 staged.outcomeKnown();

@@ -24,7 +24,7 @@ import org.apache.hadoop.security.AccessControlException;
  *                   OUT/day=1    JOB/aside/0    JOB/result/day=1
  *   at first        old                         new
  *   set aside                    old            new                 after a crash, {@link #putBack}
- *   replaced        new          old
+ *   replaced        new          old                                if a later one has changed, {@link #takeBack}
  * </pre>
  *
  * @param store rooted at OUT
@@ -33,6 +33,15 @@ import org.apache.hadoop.security.AccessControlException;
 record ReplacedPartitions(Store store, String job, List<String> folders) {
     /** How often a swap is tried, because other jobs may create the partition again between its two renames. */
     private static final int SWAP_ATTEMPTS = 10;
+
+    /** A partition has a file that the overwrite may not replace, so no rerun could finish it either. */
+    static final class ChangedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ChangedException(String folder) {
+            super("another writer has changed " + folder + " meanwhile");
+        }
+    }
 
     /**
      * Makes the folders that the renames need, durably. A partition without new files is replaced by an empty folder.
@@ -69,19 +78,68 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
     }
 
     /**
+     * Undoes {@link #swap} for a job that is still running. A partition keeps the files that others have added to it. Does
+     * nothing if a file of the job's own is gone, since its rows may be in one of those.
+     */
+    void takeBack(List<DataFile> own) throws IOException {
+        for (DataFile file : own) {
+            if (!store.exists(file.name()) && !store.exists(job + JobFolder.RESULT + "/" + file.name())) {
+                return;
+            }
+        }
+        for (int i = folders.size() - 1; i >= 0; i--) {
+            boolean wasAdded = !store.exists(staged(i)) && !store.exists(aside(i));
+            if (wasAdded) {
+                makeIfAbsent("", List.of(aside(i)));
+            }
+            if (!store.exists(staged(i))) {
+                store.rename(folders.get(i), staged(i));
+            }
+            if (putBack(i) && wasAdded) {
+                PartitionFolders.deleteIfWithoutFiles(store, folders.get(i));
+            }
+        }
+    }
+
+    /**
      * Puts back the old partition that a fenced job has set aside and not replaced. Returns false if its name is taken,
      * even by an empty folder, which a truncation leaves.
      */
     boolean putBack() throws IOException {
         boolean done = true;
         for (int i = 0; i < folders.size(); i++) {
-            if (store.exists(staged(i)) && store.exists(aside(i))) {
-                done &= (!store.exists(folders.get(i)) && store.rename(aside(i), folders.get(i)))
-                        || !store.exists(aside(i));
-            }
+            done &= putBack(i);
         }
         force();
         return done;
+    }
+
+    private boolean putBack(int i) throws IOException {
+        return !store.exists(staged(i))
+                || !store.exists(aside(i))
+                || (keepOthersFiles(i) && !store.exists(folders.get(i)) && store.rename(aside(i), folders.get(i)))
+                || !store.exists(aside(i));
+    }
+
+    /** Moves what others have added to a new partition, before that was taken back, to the old one. Returns false if a name is taken. */
+    private boolean keepOthersFiles(int i) throws IOException {
+        Optional<Manifest> manifest = Manifest.in(store, job + JobFolder.RESULT);
+        if (manifest.isEmpty()) {
+            return true;
+        }
+        Set<String> others = new TreeSet<>();
+        filesIn(staged(i), folders.get(i)).forEach(file -> others.add(file.name()));
+        manifest.get().files().forEach(own -> others.remove(own.name()));
+        for (String file : others) {
+            String name = file.substring(folders.get(i).length() + 1);
+            String kept = aside(i) + "/" + name;
+            makeIfAbsent(aside(i) + "/", PartitionFolders.ancestors(name));
+            if (store.exists(kept) || !store.rename(staged(i) + "/" + name, kept)) {
+                return false;
+            }
+            store.force(kept.substring(0, kept.lastIndexOf('/')));
+        }
+        return true;
     }
 
     /** Where an old partition lies that {@link #putBack} cannot put back. */
@@ -183,7 +241,7 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
 
     private void requireOnly(Set<Store.Entry> old, String place, String folder) throws IOException {
         if (!old.containsAll(filesIn(place, folder))) {
-            throw new IOException("another writer has changed " + folder + " meanwhile");
+            throw new ChangedException(folder);
         }
     }
 

@@ -20,8 +20,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.function.FailableRunnable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.junit.jupiter.api.Test;
@@ -157,7 +159,6 @@ class NestedWritersTest {
     }
 
     @Test
-    @KnownBug("bug-04-write-to-a-partitions-path-is-lost")
     void anOverwriteThatMeetsALateFileLeavesNoPartOfItself() throws IOException {
         CommitFixture fixture = fixtureWithOld();
 
@@ -169,6 +170,93 @@ class NestedWritersTest {
                 }));
 
         assertThat(visible(fixture, "out")).containsAll(failure == null ? NEW : OLD);
+    }
+
+    @Test
+    void anOverwriteThatIsTakenBackKeepsWhatItsPartitionsHaveGot() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+
+        Throwable failure = overwriteBeside(fixture, FaultInjector.none(), () -> addLateFiles(fixture));
+
+        assertThat(failure).hasMessageContaining("another writer").hasMessageNotContaining("COMMIT_UNKNOWN");
+        assertThat(visible(fixture, "out"))
+                .containsExactly("day=0 late", "day=1 late", "day=1 old", "day=2 late", "day=2 old");
+    }
+
+    @Test
+    void anOverwriteThatIsTakenBackLeavesNoFolderOfANewPartition() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+
+        assertThat(overwriteBeside(fixture, FaultInjector.none(), () -> fixture.put("out/day=2/late.parquet", "late")))
+                .isNotNull();
+
+        assertThat(fixture.files().exists(new Path(fixture.out(), "day=0"))).isFalse();
+    }
+
+    @Test
+    void aCrashWhileAnOverwriteIsTakenBackLosesNoLateFile() throws IOException {
+        CommitFixture counted = fixtureWithOld();
+        FaultInjector counter = FaultInjector.none();
+        AtomicInteger first = new AtomicInteger();
+        Throwable unused = overwriteBeside(counted, counter, () -> {
+            first.set(counter.calls().size());
+            addLateFiles(counted);
+        });
+        for (int call = first.get(); call < counter.calls().size(); call++) {
+            if (counter.calls().get(call).matches("(rename|makeFolder|delete).*")) {
+                CommitFixture fixture = fixtureWithOld();
+                FaultInjector dying = FaultInjector.failing(call, FaultInjector.Fault.CRASH);
+                unused = overwriteBeside(fixture, dying, () -> addLateFiles(fixture));
+                dying.dropLeases();
+                InPlaceOutput.recover(HADOOP, fixture.out().toString());
+
+                assertThat(visible(fixture, "out"))
+                        .as("%s", dying.calls())
+                        .contains("day=0 late", "day=1 late", "day=2 late", "day=2 old")
+                        .filteredOn(row -> row.matches("day=1 (old|new)"))
+                        .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void anOverwriteIsNotTakenBackOnceItsRowsMayBeInAnotherWritersFile() throws IOException {
+        assertThat(afterACompactionOfItsRows()).contains("day=1 new").doesNotContain("day=1 old");
+    }
+
+    @Test
+    @KnownBug("bug-04-overwrite-stays-half-done")
+    void suchAnOverwriteLeavesNoPartOfItselfEither() throws IOException {
+        assertThat(afterACompactionOfItsRows()).filteredOn(NEW::contains).isIn(NEW, List.of());
+    }
+
+    private List<String> afterACompactionOfItsRows() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        Throwable unused = overwriteBeside(fixture, FaultInjector.none(), () -> {
+            fixture.files().delete(new Path(fixture.out(), "day=1"), true);
+            fixture.put("out/day=1/compacted.parquet", "new");
+            fixture.put("out/day=2/late.parquet", "late");
+        });
+        return visible(fixture, "out");
+    }
+
+    private static void addLateFiles(CommitFixture fixture) throws IOException {
+        for (int day = 0; day <= 2; day++) {
+            fixture.put("out/day=" + day + "/late.parquet", "late");
+        }
+    }
+
+    /** The other writer comes when the overwrite has added day=0 and replaced day=1. Returns the overwrite's failure. */
+    private static Throwable overwriteBeside(
+            CommitFixture fixture, FaultInjector injector, FailableRunnable<IOException> other) {
+        AtomicBoolean hasCome = new AtomicBoolean();
+        injector.telling(call -> {
+            if (call.startsWith("rename[day=2,") && !hasCome.getAndSet(true)) {
+                Failable.run(other);
+            }
+        });
+        return catchThrowable(() -> commit(
+                inPlace(fixture, injector, REPLACING), OVERWRITE, List.of("day=0 new", "day=1 new", "day=2 new")));
     }
 
     private static void dieAfterSettingAside(CommitFixture fixture) {
