@@ -88,8 +88,8 @@ final class FolderTarget private (
       try Some(root.getFileSystem(hadoop).listStatus(root))
       catch { case _: FileNotFoundException => None }
     def isPartitioned = entries.exists(_.exists(entry => entry.isDirectory && entry.getPath.getName.contains("=")))
-    // Other statements of a batch may write into the same missing folder at once.
-    def isAmongOthers = (ofBatch.nonEmpty || runId.nonEmpty) && (write.mode == SaveMode.Append || command.overwritesDynamically)
+    // Others may write into the same missing folder at once, and these writes cannot start over.
+    def isAmongOthers = (ofBatch.nonEmpty || runId.nonEmpty || !hasOurWriter) && (write.mode == SaveMode.Append || command.overwritesDynamically)
     // An object store cannot make a folder appear at once, and a rerun must do as the interrupted run did.
     def mayResumeOnStore = isOnObjectStore && Seq(SaveMode.Append, SaveMode.Overwrite).contains(write.mode)
     def isMissing = entries.isEmpty || (isOnObjectStore && CommitterOutput.isUnfinished(hadoop, root))
@@ -97,6 +97,8 @@ final class FolderTarget private (
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
+      case SaveMode.Overwrite if isOnObjectStore && entries.exists(_.exists(entry => entry.isFile && entry.getPath.depth == root.depth)) =>
+        throw WritePolicy.refusal("its path is one object, and not a folder")
       case SaveMode.Overwrite if command.staticFolder.nonEmpty && !command.overwritesDynamically => ReplaceStatic
       case mode if creates => Create(overwrites = mode == SaveMode.Overwrite && !command.overwritesDynamically)
       case SaveMode.Append => Append
@@ -136,7 +138,7 @@ final class FolderTarget private (
     }
     val plain =
       if (!isAtomic) throughCommitter
-      else if (effect.isInPlace) inPlace
+      else if (effect.isInPlace) ofBatch.fold(inPlace.creatingInOneStep)(_ => inPlace)
       else catalog.map(_.id).fold(folder)(folder.withCatalog)
     run.fold[Output](plain)(_.recording(plain))
   }

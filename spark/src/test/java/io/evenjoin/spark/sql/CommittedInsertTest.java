@@ -10,6 +10,8 @@ import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.io.File;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -87,6 +89,21 @@ class CommittedInsertTest {
         spark.sql("INSERT OVERWRITE " + table + " " + JOIN);
         assertThat(sorted(spark.table(table))).isEqualTo(sessions.sparksRows(JOIN));
         assertThat(sorted(spark.table(table).where("a = 7"))).containsExactly("[7,7,1]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"overwrite, parquet", "overwrite, csv", "append, parquet"})
+    void aLoadGoesOnInAFolderThatAnotherHasCreatedMeanwhile(String mode, String format) {
+        String out = folder + "/out";
+        String first = folder + "/first";
+        spark.sql("SELECT 1L a, 9L day").write().partitionBy("day").format(format).save(first);
+        UDF1<Long, Long> overtaken = a -> a == 14 && !new File(first).renameTo(new File(out)) ? -1 : a;
+        spark.udf().register("overtaken", overtaken, DataTypes.LongType);
+
+        spark.sql("SELECT overtaken(a + b) a, day" + FROM).write().mode(mode).option("partitionOverwriteMode", "dynamic")
+                .partitionBy("day").format(format).save(out);
+
+        assertThat(spark.read().format(format).load(out).count()).isEqualTo(2001);
     }
 
     @Test

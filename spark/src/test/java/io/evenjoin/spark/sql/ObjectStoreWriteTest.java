@@ -104,6 +104,16 @@ class ObjectStoreWriteTest {
         assertThat(spark.read().parquet(out).count()).isZero();
     }
 
+    @Test
+    void anOverwriteReplacesASingleObject() throws IOException {
+        var out = new org.apache.hadoop.fs.Path("s3a://lake/report.parquet");
+        out.getFileSystem(spark.sessionState().newHadoopConf()).create(out).close();
+
+        spark.sql("SELECT a FROM l JOIN r ON a = b").write().mode("overwrite").parquet(out.toString());
+
+        assertThat(spark.read().parquet(out.toString()).count()).isEqualTo(2000);
+    }
+
     @ParameterizedTest
     @CsvSource({"magic", "file"})
     void soDoThoseThatASmallJoinReplaces(String committer) {

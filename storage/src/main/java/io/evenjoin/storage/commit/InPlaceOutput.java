@@ -21,8 +21,14 @@ public final class InPlaceOutput implements Output {
     private final FolderOutput folder;
     private final FolderOutput stagingOutput;
     private final Statement statement;
+    private final boolean createsInOneStep;
 
     InPlaceOutput(FolderOutput folder, FolderOutput stagingOutput, Statement statement) {
+        this(folder, stagingOutput, statement, false);
+    }
+
+    private InPlaceOutput(FolderOutput folder, FolderOutput stagingOutput, Statement statement, boolean createsInOneStep) {
+        this.createsInOneStep = createsInOneStep;
         this.folder = folder;
         this.stagingOutput = stagingOutput;
         this.statement = statement;
@@ -92,6 +98,9 @@ public final class InPlaceOutput implements Output {
         // there.
         folder.recover();
         try {
+            if (createsInOneStep && !folder.store().exists(folder.name())) {
+                return new FirstCommit(this, statement, new FolderCommit(folder, job, Optional.empty()));
+            }
             new DeadJobCleaner(stagingOutput.store()).cleanUp();
             return new InPlaceCommit(this, statement, StagedResult.begin(stagingOutput, job));
         } catch (IOException e) {
@@ -99,17 +108,9 @@ public final class InPlaceOutput implements Output {
         }
     }
 
-    /** The same, except that it creates a missing folder in one step. That leaves no record of an interrupted commit. */
-    BeginResult beginUnderRunId(JobDescription job, IfExists ifExists) {
-        folder.recover();
-        try {
-            if (stagingOutput.table().isPresent() || folder.store().exists(folder.name())) {
-                return begin(job, ifExists);
-            }
-            return new FirstCommit(this, statement, new FolderCommit(folder, job, Optional.empty()));
-        } catch (IOException e) {
-            throw StorageFailure.opening(folder, e);
-        }
+    /** The same output with a {@link FirstCommit}. That leaves no record of moves, which a catalog's step would need after a crash. */
+    public InPlaceOutput creatingInOneStep() {
+        return new InPlaceOutput(folder, stagingOutput, statement, stagingOutput.table().isEmpty());
     }
 
     @Override

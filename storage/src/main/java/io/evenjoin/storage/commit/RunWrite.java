@@ -158,9 +158,7 @@ public final class RunWrite {
                 output,
                 (job, ifExists) -> output.preview(job, IfExists.OVERWRITE),
                 (job, ifExists) -> recording(
-                        output instanceof InPlaceOutput folder
-                                ? folder.beginUnderRunId(job, ifExists)
-                                : output.begin(job, ifExists),
+                        output.begin(job, ifExists),
                         Optional::empty));
     }
 
