@@ -1,6 +1,7 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
+import io.evenjoin.spark.catalog.CatalogPartitions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.statement.RunningStatement
 import io.evenjoin.storage.commit.FolderOutput
@@ -52,8 +53,11 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     if (now.comment != table.comment || ReplacedTable.ownProperties(now) != ReplacedTable.ownProperties(table)) {
       spark.sessionState.catalog.alterTable(now.copy(comment = table.comment, properties = table.properties))
     }
-    // Spark's new table would also get the partitions that were written by path.
-    if (new ParquetCommand(write).overwritesDynamically) listPartitions(spark)
+    // Spark's new table would have just the partitions that its folder has.
+    if (new ParquetCommand(write).overwritesDynamically) {
+      CatalogPartitions.of(spark, now, write.outputPath).foreach(listed => CatalogPartitions.withRetries(listed.dropEmptied(Map.empty, kept = Nil)))
+      listPartitions(spark)
+    }
   }
 
   /**
@@ -62,6 +66,7 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
    */
   private def inSameFolder(spark: SparkSession, old: ReplacedTable): Unit = {
     val isNew = old.definition.orElse(old.leftAside).isEmpty
+    if (old.leftAside.isEmpty && !old.definition.forall(ReplacedTable.ownsItsFiles)) spark.sessionState.catalog.validateTableLocation(table)
     try writeRows(spark)(if (isNew) spark.sessionState.catalog.validateTableLocation(table) else old.setAside())
     catch {
       case failure: EvenJoinException if failure.code != ErrorCode.COMMIT_UNKNOWN =>

@@ -35,14 +35,14 @@ object ReplaceTableStrategy extends SparkStrategy {
         val old = new ReplacedTable(spark, name)
         val ours = for {
           found <- old.definition.orElse(old.leftAside) if found.storage.locationUri.nonEmpty && !reads(query, found)
-          anew <- asNewTable(spark, table.copy(identifier = name), query)
+          anew <- asNewTable(spark, table.copy(identifier = name), query, Some(found))
           command <- old.definition.flatMap(asOverwrite(spark, anew, _)).orElse(Some(anew).filter(mayRedefine(spark, plan, _, found)))
         } yield command
         def joins = LateJoins.mayJoin(query) || WriteFallbackReasons.mayRefuseLater(query)
         if (ours.isEmpty && WholeStatements.mustBeCommitted && old.definition.nonEmpty && joins)
           WriteFallbackReasons.failIfRequired("Spark would drop the old table before it writes the new one.")
         // The files in a new table's folder may be those of the run's earlier try, and Spark would refuse them.
-        def retry = asNewTable(spark, table.copy(identifier = name), query)
+        def retry = asNewTable(spark, table.copy(identifier = name), query, None)
           .filter(anew => Try(spark.sessionState.catalog.validateTableLocation(anew.table)).isFailure && hasOurCommit(spark, anew))
         if (ours.isEmpty && old.definition.isEmpty && CommittedInsert.hasRunId) retry else ours
       case _ => None
@@ -59,7 +59,7 @@ object ReplaceTableStrategy extends SparkStrategy {
   }
 
   /** The definition that Spark would create, and the write of its folder. None unless it is a table of files. */
-  private def asNewTable(spark: SparkSession, asked: CatalogTable, query: LogicalPlan): Option[ReplaceTable] = {
+  private def asNewTable(spark: SparkSession, asked: CatalogTable, query: LogicalPlan, old: Option[CatalogTable]): Option[ReplaceTable] = {
     def analysed(plan: LogicalPlan) = spark.sessionState.executePlan(plan, CommandExecutionMode.SKIP).analyzed
     for {
       // Analysis qualifies the location, and spells the columns of partitions, buckets and clusters as the query does.
@@ -73,7 +73,8 @@ object ReplaceTableStrategy extends SparkStrategy {
       val columns = WriteCommands.asStored(StructType(query.schema.filterNot(partitions.contains) ++ partitions))
       val schema = CharVarcharUtils.getRawSchema(removeInternalMetadata(columns), spark.sessionState.conf)
       // Spark's drop deletes all partitions of a managed table. Those of an external one outlive a dynamic overwrite.
-      val mustBeStatic = table.storage.locationUri.isEmpty && Try(new ParquetCommand(write).overwritesDynamically).getOrElse(false)
+      val startsEmpty = table.storage.locationUri.isEmpty || old.exists(found => ReplacedTable.ownsItsFiles(found) && new Path(found.location) == write.outputPath)
+      val mustBeStatic = startsEmpty && Try(new ParquetCommand(write).overwritesDynamically).getOrElse(false)
       val mode = DataSourceUtils.PARTITION_OVERWRITE_MODE
       ReplaceTable(
         table.copy(storage = table.storage.copy(locationUri = Some(write.outputPath.toUri)), schema = schema),

@@ -39,7 +39,9 @@ private final class ReplacedTable(spark: SparkSession, name: TableIdentifier) {
       // The commit plans the folder's cached queries again, and they would miss the table. One that cannot be read has none.
       Try(RestoreTables.suspended(spark.catalog.uncacheTable(name.quotedString))): Unit
       original = now
-      if (table.tableType != CatalogTableType.EXTERNAL) catalog.alterTable(table.copy(tableType = CatalogTableType.EXTERNAL))
+      if (table.tableType != CatalogTableType.EXTERNAL) {
+        catalog.alterTable(table.copy(tableType = CatalogTableType.EXTERNAL, properties = table.properties + (ReplacedTable.WasManaged -> "true")))
+      }
       dropSetAside()
       rename(name, aside)
     }
@@ -48,7 +50,7 @@ private final class ReplacedTable(spark: SparkSession, name: TableIdentifier) {
   def putBack(): Try[Unit] = Try(original.foreach { table =>
     if (catalog.tableExists(aside)) rename(aside, name)
     for (back <- find(name) if back.createTime == table.createTime && back.tableType != table.tableType) {
-      catalog.alterTable(back.copy(tableType = table.tableType))
+      catalog.alterTable(back.copy(tableType = table.tableType, properties = back.properties - ReplacedTable.WasManaged))
     }
   })
 
@@ -84,6 +86,13 @@ private object ReplacedTable {
   /** The properties that a catalog adds by itself, and that are known not to change what a drop does. */
   private val OfCatalog = Set(
     "EXTERNAL", "bucketing_version", "comment", "last_modified_by", "last_modified_time", "numFilesErasureCoded", "transient_lastDdlTime")
+
+  /** Tells the rerun after a crash that the table is external only because it was being set aside. */
+  private val WasManaged = "evenjoin.wasManaged"
+
+  /** Whether Spark's drop would have deleted the table's folder. */
+  def ownsItsFiles(table: CatalogTable): Boolean =
+    table.tableType != CatalogTableType.EXTERNAL || Seq(WasManaged, "external.table.purge").flatMap(table.properties.get).exists(_.equalsIgnoreCase("true"))
 
   def ownProperties(table: CatalogTable): Map[String, String] = table.properties -- OfCatalog
 }

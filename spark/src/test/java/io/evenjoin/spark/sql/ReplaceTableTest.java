@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
+import java.io.IOException;
+import org.apache.commons.io.FileUtils;
 import java.nio.file.Path;
+import org.apache.spark.sql.catalyst.TableIdentifier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +186,51 @@ class ReplaceTableTest {
         save("SELECT 1L a, 9L day", true).save();
         save("SELECT a, day" + FROM, true).saveAsTable(table);
         assertThat(spark.table(table).count()).isEqualTo(2002);
+    }
+
+    @Test
+    void aDynamicOverwriteForgetsAPartitionWhoseFolderIsGone() throws IOException {
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        for (String mode : List.of("never", "auto")) {
+            spark.conf().set(Setting.MODE.key(), mode);
+            save("SELECT 1L a, 9L day", true).saveAsTable(table);
+            FileUtils.deleteDirectory(folder.resolve(table + "/day=9").toFile());
+            save("SELECT a, day" + FROM, true).saveAsTable(table);
+            assertThat(sorted(spark.sql("SHOW PARTITIONS " + table))).as(mode).containsExactly("[day=0]", "[day=1]", "[day=2]");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " PARTITION (day = 1)"})
+    void theOldTablesStatisticsDoNotCarryOver(String part) {
+        for (String mode : List.of("never", "auto")) {
+            spark.conf().set(Setting.MODE.key(), mode);
+            save("SELECT 1L a, 1L day", false).saveAsTable(table);
+            spark.sql("ANALYZE TABLE " + table + part + " COMPUTE STATISTICS");
+            assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table + part))).anyMatch(row -> row.contains(" 1 rows"));
+            save("SELECT a, day" + FROM, false).saveAsTable(table);
+            assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table + part))).as(mode).noneMatch(row -> row.contains(" 1 rows"));
+        }
+    }
+
+    @Test
+    void aManagedTableLosesAllItsPartitionsToAnExternalOneInItsFolder() {
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        save("SELECT 1L a, 9L day", false).saveAsTable(table);
+        save("SELECT a, day" + FROM, false).option("path", defaultFolder()).saveAsTable(table);
+        assertThat(spark.table(table).count()).isEqualTo(2000);
+    }
+
+    @Test
+    void aManagedTableDoesNotTakeTheFolderOfAnExternalOne() {
+        save("SELECT 1L a, 9L day", false).option("path", defaultFolder()).saveAsTable(table);
+        assertThatThrownBy(() -> save("SELECT a, day" + FROM, false).saveAsTable(table))
+                .hasStackTraceContaining("LOCATION_ALREADY_EXISTS");
+        assertThat(sorted(spark.table(table))).containsExactly("[1,9]");
+    }
+
+    private String defaultFolder() {
+        return spark.sessionState().catalog().defaultTablePath(new TableIdentifier(table)).toString();
     }
 
     @Test
