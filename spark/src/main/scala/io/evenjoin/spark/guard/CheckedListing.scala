@@ -139,8 +139,7 @@ private object CheckedListing {
 
     override protected def listed(): InMemoryFileIndex = index
 
-    /** [[RelistFolders]] has seen to a flat folder. */
-    override protected def isNew(listing: Listing): Boolean = isFirstCheck && index.partitionSchema.nonEmpty && !selections.containsKey(index)
+    override protected def isNew(listing: Listing): Boolean = isFirstCheck && !selections.containsKey(index)
 
     override protected def refreshedGlobs: Seq[Path] =
       if (wholeListingsOf(index).isEmpty || selections.containsKey(index)) Nil else patterns.qualified(hadoop)
