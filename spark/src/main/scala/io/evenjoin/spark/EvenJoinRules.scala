@@ -28,6 +28,7 @@ import org.apache.spark.sql.SparkSessionExtensions
  *   phase        rules, in order                         why here
  *   ----------   -------------------------------------   ------------------------------------------------------------------
  *   analyzer     ResolveHints                            Spark drops unknown hints afterwards.
+ *      |         RestoreTables.InAnalysis                Spark has not yet listed a flat table of Hive's.
  *      |         RestorePaths, RelistFolders             A DataFrame keeps the listing that its analysis has made,
  *      |         ReadWholeCommits.checkNewListings       so that is repaired first, and then checked.
  *      |         PlanSaveAsTable, before Spark 4.1       Spark has not yet made its own command of the statement.

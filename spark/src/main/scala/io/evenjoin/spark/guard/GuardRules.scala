@@ -9,6 +9,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 private[spark] object GuardRules {
   def inject(extensions: SparkSessionExtensions): Unit = {
     GlobExpansions.watch()
+    extensions.injectResolutionRule(new RestoreTables(_).InAnalysis)
     extensions.injectPostHocResolutionRule(new RestorePaths(_))
     extensions.injectPostHocResolutionRule(new RelistFolders(_))
     extensions.injectCheckRule(new ReadWholeCommits(_).checkNewListings)

@@ -1,6 +1,8 @@
 package io.evenjoin.spark.guard
 
+import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.CatalogPartitions
+import io.evenjoin.spark.sql.RestoreOutput
 import io.evenjoin.storage.commit.{FolderOutput, MissingFileSearch, PendingCatalog}
 import io.evenjoin.storage.store.DaemonThreads
 import java.util.Locale
@@ -9,7 +11,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.TableIdentifier
 import org.apache.spark.sql.catalyst.analysis.ResolvedIdentifier
 import org.apache.spark.sql.catalyst.catalog.{CatalogTable, CatalogTableType, HiveTableRelation}
-import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Command, InsertIntoStatement, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.datasources.{
   CatalogFileIndex, FileIndex, HadoopFsRelation, InMemoryFileIndex, InsertIntoHadoopFsRelationCommand, LogicalRelation}
@@ -37,12 +39,33 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
         Some(scan.relation).collect { case files: HadoopFsRelation => restoreScan(files, scan.catalogTable) }
       case scan: HiveTableRelation => restoreTable(scan.tableMeta, _.inPartitionsOf(_))
       // RestoreOutput goes through all the partitions of its folder.
-      case write: InsertIntoHadoopFsRelationCommand => write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
+      case write: InsertIntoHadoopFsRelationCommand =>
+        try write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
+        catch { case displaced: EvenJoinException if displaced.code == ErrorCode.OUTPUT_EXISTS && RestoreOutput.replacesAll(write) => }
       case command: Command if !NeedsNoFiles.exists(command.nodeName.startsWith) =>
         command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreTable(_, _.inPartitionsOf(_)))
       case _ =>
     }
     plan
+  }
+
+  /** Spark lists a flat Hive table of Parquet or ORC at the end of analysis, and fails if its folder is missing. */
+  object InAnalysis extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      val tables = plan.map {
+        case insert: InsertIntoStatement => insert.table
+        case other => other
+      }.collect { case hive: HiveTableRelation if !hive.isPartitioned && !isBusy.get => hive.tableMeta }
+      for (table <- tables if table.storage.serde.exists(_.matches("(?i).*(parquet|orc).*")) && isMissing(table)) {
+        restoreTable(table, _.forWhole(_))
+      }
+      plan
+    }
+
+    private def isMissing(table: CatalogTable): Boolean = unlessItFails {
+      val (folder, hadoop) = (new Path(table.location), spark.sessionState.newHadoopConf())
+      FolderOutput.supports(hadoop, folder) && !folder.getFileSystem(hadoop).exists(folder)
+    }.contains(true)
   }
 
   /** A table's file system may be gone for good, and a command that Spark runs without it must not wait for it. */
@@ -71,6 +94,8 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
   private def restoreScan(files: HadoopFsRelation, table: Option[CatalogTable]): Unit = {
     def search: Search = if (ReadWholeCommits.isOn(spark)) _.inTopsOf(_) else _.inPartitionsOf(_)
     files.location match {
+      // A user who may not write could not put back a partition that his query filters out.
+      case index: CheckedListing.CatalogFileIndex => if (restoreTable(index.table, _.forWhole(_))) index.refresh()
       case index: CatalogFileIndex => if (restoreTable(index.table, search)) index.refresh()
       // It was listed when the query was analysed, and another statement may have restored the files since.
       case index: InMemoryFileIndex if table.nonEmpty => if (restoreTable(table.get, search) || index.allFiles().isEmpty) index.refresh()

@@ -8,10 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.settings.Setting;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.io.File;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write of a join that evenjoin's writer does not take has evenjoin's commit, and is otherwise as in Spark. */
@@ -96,12 +96,21 @@ class CommittedInsertTest {
     void aLoadGoesOnInAFolderThatAnotherHasCreatedMeanwhile(String mode, String format) {
         String out = folder + "/out";
         String first = folder + "/first";
-        spark.sql("SELECT 1L a, 9L day").write().partitionBy("day").format(format).save(first);
+        spark.sql("SELECT 1L a, 9L day")
+                .write()
+                .partitionBy("day")
+                .format(format)
+                .save(first);
         UDF1<Long, Long> overtaken = a -> a == 14 && !new File(first).renameTo(new File(out)) ? -1 : a;
         spark.udf().register("overtaken", overtaken, DataTypes.LongType);
 
-        spark.sql("SELECT overtaken(a + b) a, day" + FROM).write().mode(mode).option("partitionOverwriteMode", "dynamic")
-                .partitionBy("day").format(format).save(out);
+        spark.sql("SELECT overtaken(a + b) a, day" + FROM)
+                .write()
+                .mode(mode)
+                .option("partitionOverwriteMode", "dynamic")
+                .partitionBy("day")
+                .format(format)
+                .save(out);
 
         assertThat(spark.read().format(format).load(out).count()).isEqualTo(2001);
     }

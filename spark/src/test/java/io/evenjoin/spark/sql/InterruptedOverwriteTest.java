@@ -21,6 +21,7 @@ import io.evenjoin.storage.commit.InputDescription;
 import io.evenjoin.storage.commit.JobDescription;
 import io.evenjoin.storage.commit.Manifest;
 import io.evenjoin.storage.commit.PendingCommit;
+import io.evenjoin.storage.table.LocalListing;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -492,14 +493,43 @@ class InterruptedOverwriteTest {
         assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
     }
 
-    /** A reader who may not write there waits in vain. */
     @Test
-    @KnownBug("W15")
     void soDoesAQueryThatFiltersThemOut() throws IOException {
         fill(true);
         setAside("day=1");
 
         assertThat(spark.table(table).where("day = 0").count()).isEqualTo(20);
+        assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a FROM %s WHERE day = 1",
+                "SELECT t.a FROM %1$s t JOIN %1$s u USING (a) WHERE t.day = 1",
+                "SELECT a FROM %s WHERE day = (SELECT max(id) FROM range(2))",
+                "SELECT id FROM range(99) WHERE id < (SELECT count(*) FROM %s WHERE day = 1)"
+            })
+    void aQueryThatKeepsThePartitionPutsItBack(String query) throws IOException {
+        fill(true);
+        setAside("day=1");
+        assertThat(spark.table(table).where("day = 0").count()).isEqualTo(20);
+
+        assertThat(spark.sql(query.formatted(table)).collectAsList()).hasSize(20);
+    }
+
+    /** A reader who may not write there waits in vain. */
+    @Test
+    @KnownBug("W15")
+    void soDoesSuchAQueryOfTheTablesFolder() throws IOException {
+        fill(true);
+        setAside("day=1");
+
+        assertThat(spark.read()
+                        .parquet(warehouse + "/" + table)
+                        .where("day = 0")
+                        .count())
+                .isEqualTo(20);
         assertThat(warehouse.resolve(table + "/day=1")).doesNotExist();
     }
 
@@ -698,6 +728,37 @@ class InterruptedOverwriteTest {
         }
     }
 
+    @Test
+    void aFlatFolderIsListedAgainOnceItsDiskAnswers(@TempDir Path parent) {
+        Path folder = parent.resolve("out");
+        spark.range(0, 40, 1, 2).write().parquet(folder.toString());
+
+        Dataset<Row> read = spark.read()
+                .schema("id BIGINT")
+                .option("fs.file.impl", RollingBackFileSystem.class.getName())
+                .option("fs.file.impl.disable.cache", true)
+                .option(RollingBackFileSystem.SHORT_LISTINGS, LocalListing.ATTEMPTS)
+                .parquet(folder.toString());
+
+        assertThat(read.count()).isEqualTo(40);
+    }
+
+    /** Hive's rules fail in analysis if the folder is missing. These tests lack them, so the insert is never resolved. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM %s", "SELECT (SELECT max(a) FROM %s)", "INSERT OVERWRITE %s " + JOIN})
+    void aFlatTableOfHivesIsPutBackInAnalysis(String statement) throws Exception {
+        fill(false);
+        CatalogTable stored = spark.sharedState().externalCatalog().getTable("default", table);
+        FieldUtils.writeField(stored, "provider", Option.apply("hive"), true);
+        FieldUtils.writeField(stored.storage(), "serde", Option.apply("ParquetHiveSerDe"), true);
+        spark.sessionState().catalog().invalidateAllCachedTables();
+        setAside("");
+
+        Throwable unused = catchThrowable(() -> plan(statement.formatted(table)).assertAnalyzed());
+
+        assertThat(warehouse.resolve(table)).isNotEmptyDirectory();
+    }
+
     /** The overwrite fails and is rolled back when the reader has found one of the two old files. */
     @Test
     void aListingAcrossARolledBackOverwriteIsMadeAgain(@TempDir Path parent) {
@@ -766,6 +827,28 @@ class InterruptedOverwriteTest {
                 .hasMessageContaining("[OUTPUT_EXISTS]");
 
         assertThat(remade).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "'', false", "day=1, true"})
+    void anOverwriteOfTheWholeFolderReplacesThemToo(String partition, boolean byName) throws IOException {
+        fill(true);
+        spark.sql("INSERT OVERWRITE " + table + " " + JOIN + " UNION ALL " + OLD);
+        setAside(partition);
+        Path folder = warehouse.resolve(table);
+        Files.createDirectory(folder.resolve(partition));
+
+        var overwrite = spark.sql(JOIN).write().mode("overwrite");
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
+        assertThatThrownBy(() -> overwrite.insertInto(table)).hasMessageContaining("[OUTPUT_EXISTS]");
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "static");
+        if (byName) {
+            overwrite.insertInto(table);
+        } else {
+            overwrite.partitionBy("day").parquet(folder.toString());
+        }
+
+        assertThat(sorted(spark.read().parquet(folder.toString()))).isEqualTo(sessions.sparksRows(JOIN));
     }
 
     /** The catalog cannot be told, because the table has another name just then. */

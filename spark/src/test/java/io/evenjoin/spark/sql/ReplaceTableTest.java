@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
-import org.apache.commons.io.FileUtils;
 import java.nio.file.Path;
-import org.apache.spark.sql.catalyst.TableIdentifier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +15,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.DataFrameWriter;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.TableIdentifier;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.execution.datasources.PartitioningUtils;
 import org.apache.spark.sql.types.DataTypes;
@@ -196,7 +196,9 @@ class ReplaceTableTest {
             save("SELECT 1L a, 9L day", true).saveAsTable(table);
             FileUtils.deleteDirectory(folder.resolve(table + "/day=9").toFile());
             save("SELECT a, day" + FROM, true).saveAsTable(table);
-            assertThat(sorted(spark.sql("SHOW PARTITIONS " + table))).as(mode).containsExactly("[day=0]", "[day=1]", "[day=2]");
+            assertThat(sorted(spark.sql("SHOW PARTITIONS " + table)))
+                    .as(mode)
+                    .containsExactly("[day=0]", "[day=1]", "[day=2]");
         }
     }
 
@@ -209,7 +211,9 @@ class ReplaceTableTest {
             spark.sql("ANALYZE TABLE " + table + part + " COMPUTE STATISTICS");
             assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table + part))).anyMatch(row -> row.contains(" 1 rows"));
             save("SELECT a, day" + FROM, false).saveAsTable(table);
-            assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table + part))).as(mode).noneMatch(row -> row.contains(" 1 rows"));
+            assertThat(sorted(spark.sql("DESCRIBE EXTENDED " + table + part)))
+                    .as(mode)
+                    .noneMatch(row -> row.contains(" 1 rows"));
         }
     }
 
@@ -230,7 +234,10 @@ class ReplaceTableTest {
     }
 
     private String defaultFolder() {
-        return spark.sessionState().catalog().defaultTablePath(new TableIdentifier(table)).toString();
+        return spark.sessionState()
+                .catalog()
+                .defaultTablePath(new TableIdentifier(table))
+                .toString();
     }
 
     @Test

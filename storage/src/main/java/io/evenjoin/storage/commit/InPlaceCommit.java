@@ -208,15 +208,16 @@ record InPlaceCommit(InPlaceOutput output, Statement statement, StagedResult sta
      * @param lost the files that an earlier run has moved, and that are gone since
      * @param ifChanged runs if a partition cannot be replaced. It runs before the fence, so other jobs still wait for this one.
      */
-    private void moveIntoPlace(Moves moves, Set<Store.Entry> old, List<DataFile> files, Set<DataFile> lost, Step ifChanged)
+    private void moveIntoPlace(
+            Moves moves, Set<Store.Entry> old, List<DataFile> files, Set<DataFile> lost, Step ifChanged)
             throws IOException {
         staged.outcomeUnknown();
         try {
             try {
                 withRetries(() -> move(
-                    moves,
-                    old,
-                    files.stream().filter(file -> !lost.contains(file)).toList()));
+                        moves,
+                        old,
+                        files.stream().filter(file -> !lost.contains(file)).toList()));
             } catch (ReplacedPartitions.ChangedException changed) {
                 withRetries(ifChanged);
                 throw changed;

@@ -27,7 +27,8 @@ public final class InPlaceOutput implements Output {
         this(folder, stagingOutput, statement, false);
     }
 
-    private InPlaceOutput(FolderOutput folder, FolderOutput stagingOutput, Statement statement, boolean createsInOneStep) {
+    private InPlaceOutput(
+            FolderOutput folder, FolderOutput stagingOutput, Statement statement, boolean createsInOneStep) {
         this.createsInOneStep = createsInOneStep;
         this.folder = folder;
         this.stagingOutput = stagingOutput;
@@ -110,7 +111,8 @@ public final class InPlaceOutput implements Output {
 
     /** The same output with a {@link FirstCommit}. That leaves no record of moves, which a catalog's step would need after a crash. */
     public InPlaceOutput creatingInOneStep() {
-        return new InPlaceOutput(folder, stagingOutput, statement, stagingOutput.table().isEmpty());
+        return new InPlaceOutput(
+                folder, stagingOutput, statement, stagingOutput.table().isEmpty());
     }
 
     @Override

@@ -65,6 +65,13 @@ public final class MissingFileSearch {
         return this;
     }
 
+    /** Looks only for the folders themselves, for a reader that looks at each of its partitions later. */
+    public MissingFileSearch forWhole(Set<Path> folders) throws IOException {
+        Set<Path> above = WholeListing.foldersAbove(folders);
+        enter(folders, any -> false, path -> folders.contains(path) || above.contains(path));
+        return this;
+    }
+
     /** Looks at folders that seem flat. Returns those that have partitions after all, or have got them back. */
     public Set<Path> withPartitions(Set<Path> folders) throws IOException {
         return foldersAmong(enter(folders, MissingFileSearch::isPartition, path -> isIn(folders, path.getParent())))

@@ -157,9 +157,7 @@ public final class RunWrite {
         return new RecordedOutput(
                 output,
                 (job, ifExists) -> output.preview(job, IfExists.OVERWRITE),
-                (job, ifExists) -> recording(
-                        output.begin(job, ifExists),
-                        Optional::empty));
+                (job, ifExists) -> recording(output.begin(job, ifExists), Optional::empty));
     }
 
     BeginResult recording(BeginResult result, Supplier<Optional<Committed>> winner) {
