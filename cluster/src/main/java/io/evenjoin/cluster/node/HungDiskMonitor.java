@@ -31,13 +31,15 @@ final class HungDiskMonitor {
     private static final long FULL_BELOW_BYTES = 16 << 20;
 
     private final BooleanSupplier secondCounts;
+    private final Runnable onFailure;
     private final Path store;
     private final DiskProbe storeDisk;
     private final DiskProbe scratchDisk;
     private final Consumer<String> log;
     private boolean hung;
 
-    private HungDiskMonitor(NodeFolder folder, BooleanSupplier secondCounts, Consumer<String> log) {
+    private HungDiskMonitor(NodeFolder folder, BooleanSupplier secondCounts, Runnable onFailure, Consumer<String> log) {
+        this.onFailure = onFailure;
         this.secondCounts = secondCounts;
         this.store = folder.store();
         this.storeDisk = new DiskProbe(List.of(store), SECONDS_UNTIL_HUNG);
@@ -49,12 +51,12 @@ final class HungDiskMonitor {
     static HungDiskMonitor ofWorker(NodeFolder folder, Consumer<String> log) {
         Idleness idleness = new Idleness();
         return new HungDiskMonitor(
-                folder, () -> idleness.sinceLastPoll(ProcessHandle.current().descendants()), log);
+                folder, () -> idleness.sinceLastPoll(ProcessHandle.current().descendants()), () -> {}, log);
     }
 
     /** Every second counts, because a name node stays busy with reads, which need no disk. */
-    static HungDiskMonitor ofCoordinator(NodeFolder folder, Consumer<String> log) {
-        return new HungDiskMonitor(folder, () -> true, log);
+    static HungDiskMonitor ofCoordinator(NodeFolder folder, Runnable onFailure, Consumer<String> log) {
+        return new HungDiskMonitor(folder, () -> true, onFailure, log);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs as long as the node.
@@ -95,6 +97,9 @@ final class HungDiskMonitor {
         boolean before = hung;
         Health health = pollDisk();
         hung = health == Health.HUNG;
+        if (health != Health.HEALTHY) {
+            onFailure.run();
+        }
         if (health == Health.BROKEN) {
             DaemonSupervisor.killDescendants();
             log.accept("The daemons were ended, because " + store + " cannot be written.");

@@ -1,5 +1,6 @@
 package io.evenjoin.cluster.node;
 
+import io.evenjoin.cluster.daemon.Daemon;
 import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -47,16 +48,21 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             store.checkUsableBy(node.cluster());
             prepare();
             store.setAsideTornCheckpoints(this::log);
-            Runnable afterNameNode = () -> {};
-            if (node.cluster().hasStandbys()) {
-                StoreServer.start(node, folder);
-                CatchUp catchUp = new CatchUp(node, folder, peers);
-                catchUp.await(this::log);
-                afterNameNode = () -> catchUp.takeNewestCheckpoint(this::log);
-                HungDiskMonitor.ofCoordinator(folder, this::log).start();
-            }
-            new DaemonSupervisor(this::log).run(new CoordinatorDaemons(node, folder).configure(afterNameNode));
+            CoordinatorDaemons daemons = new CoordinatorDaemons(node, folder);
+            new DaemonSupervisor(this::log).run(node.cluster().hasStandbys() ? caughtUp(daemons, peers) : daemons.configure(() -> {}));
         }
+    }
+
+    private List<Daemon> caughtUp(CoordinatorDaemons daemons, List<String> peers) throws IOException, InterruptedException {
+        StoreServer.start(node, folder);
+        CatchUp catchUp = new CatchUp(node, folder, peers);
+        CatchUpGate gate = new CatchUpGate(() -> {
+            PrivateFiles.folder(folder.store());
+            catchUp.await(this::log);
+        });
+        gate.await();
+        HungDiskMonitor.ofCoordinator(folder, gate::doubtDisk, this::log).start();
+        return daemons.configure(() -> catchUp.takeNewestCheckpoint(this::log)).stream().map(gate::guard).toList();
     }
 
     /** Runs a Spark worker and a data node until this process ends. */

@@ -45,7 +45,7 @@ public final class CatchUp {
         this.peers = peers;
     }
 
-    public void await(Consumer<String> log) throws InterruptedException {
+    public synchronized void await(Consumer<String> log) throws InterruptedException {
         Optional<String> logged = Optional.empty();
         for (Optional<String> blocker = attempt(); blocker.isPresent(); blocker = attempt()) {
             if (!blocker.equals(logged)) {
@@ -80,7 +80,7 @@ public final class CatchUp {
      * For a name node that has ended. After a long pause or cut, the journal no longer reaches back to its last
      * checkpoint. A checkpoint carries no vote, so that of any one peer will do.
      */
-    public void takeNewestCheckpoint(Consumer<String> log) {
+    public synchronized void takeNewestCheckpoint(Consumer<String> log) {
         for (String peer : node.cluster().coordinators()) {
             try {
                 DirectorySync.undoIfUnfinished(StoreDirectory.NAMES.in(folder));

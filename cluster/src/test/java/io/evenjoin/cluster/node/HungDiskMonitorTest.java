@@ -25,7 +25,7 @@ class HungDiskMonitorTest {
         Path pipe = Files.createDirectory(folder.store()).resolve("evenjoin-probe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
                 .isZero();
-        HungDiskMonitor coordinator = HungDiskMonitor.ofCoordinator(folder, line -> {});
+        HungDiskMonitor coordinator = HungDiskMonitor.ofCoordinator(folder, () -> {}, line -> {});
         HungDiskMonitor worker = HungDiskMonitor.ofWorker(folder, line -> {});
 
         Process daemon = new ProcessBuilder("sh", "-c", "while :; do :; done").start();

@@ -1,0 +1,15 @@
+# A coordinator served from a replaced disk without catching up
+
+**How it showed.** The disk of one of three coordinators died and was replaced by an empty one, while its node kept running. Its journal node and ZooKeeper started on the empty disk. After a second disk was replaced, the cluster stayed down.
+
+**Cause.** A coordinator caught up only when its node started.
+
+**Fix.** After a disk has hung or failed, every daemon's start waits for a new catch-up.
+
+**Cost.** After a mere hang too, that coordinator now needs both others before it serves again.
+
+**What is left.** A disk that is swapped between two probes, which are four seconds apart, is not noticed.
+
+**Test.** `CatchUpGateTest`.
+
+**Found by** an independent test of the operator's tools.
