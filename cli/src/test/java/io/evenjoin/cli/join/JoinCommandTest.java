@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -173,6 +174,15 @@ class JoinCommandTest {
                 .isEqualTo(first.get("job_id"));
         work.join("--on=k", "--overwrite", "--run-id=tuesday").succeeded();
         assertResult("1 1");
+    }
+
+    @Test
+    @KnownBug("retry-without-inputs")
+    void aRunIdKeepsItsResultWhenAnInputIsGone() throws Exception {
+        work.tables(LEFT, RIGHT).join("--on=k", "--run-id=monday").succeeded();
+        Files.move(work.path("left"), work.path("archived"));
+
+        work.join("--on=k", "--run-id=monday").succeeded();
     }
 
     @Test

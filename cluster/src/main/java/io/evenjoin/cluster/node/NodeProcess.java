@@ -1,11 +1,11 @@
 package io.evenjoin.cluster.node;
 
-import io.evenjoin.cluster.daemon.Daemon;
 import static io.evenjoin.core.error.ErrorCode.BAD_OPTION;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.evenjoin.cluster.daemon.CoordinatorDaemons;
+import io.evenjoin.cluster.daemon.Daemon;
 import io.evenjoin.cluster.daemon.WorkerDaemons;
 import io.evenjoin.cluster.kerberos.AccessFolder;
 import io.evenjoin.cluster.kerberos.Kdc;
@@ -49,11 +49,13 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             prepare();
             store.setAsideTornCheckpoints(this::log);
             CoordinatorDaemons daemons = new CoordinatorDaemons(node, folder);
-            new DaemonSupervisor(this::log).run(node.cluster().hasStandbys() ? caughtUp(daemons, peers) : daemons.configure(() -> {}));
+            new DaemonSupervisor(this::log)
+                    .run(node.cluster().hasStandbys() ? caughtUp(daemons, peers) : daemons.configure(() -> {}));
         }
     }
 
-    private List<Daemon> caughtUp(CoordinatorDaemons daemons, List<String> peers) throws IOException, InterruptedException {
+    private List<Daemon> caughtUp(CoordinatorDaemons daemons, List<String> peers)
+            throws IOException, InterruptedException {
         StoreServer.start(node, folder);
         CatchUp catchUp = new CatchUp(node, folder, peers);
         CatchUpGate gate = new CatchUpGate(() -> {
@@ -62,7 +64,9 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
         });
         gate.await();
         HungDiskMonitor.ofCoordinator(folder, gate::doubtDisk, this::log).start();
-        return daemons.configure(() -> catchUp.takeNewestCheckpoint(this::log)).stream().map(gate::guard).toList();
+        return daemons.configure(() -> catchUp.takeNewestCheckpoint(this::log)).stream()
+                .map(gate::guard)
+                .toList();
     }
 
     /** Runs a Spark worker and a data node until this process ends. */

@@ -159,13 +159,16 @@ class ObjectStoreWriteTest {
     }
 
     /** A file under another job's magic folder is an upload that is not complete yet. */
-    @Test
-    void aWriteSparesTheUploadsOfOneThatIsCommitting() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"committing", "running"})
+    void aWriteSparesTheUploadsOfAnother(String state) throws IOException {
         spark.conf().set("fs.s3a.committer.name", "magic");
-        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/shared");
+        org.apache.hadoop.fs.Path out = new org.apache.hadoop.fs.Path("s3a://lake/" + state);
         S3AFileSystem files =
                 (S3AFileSystem) out.getFileSystem(spark.sessionState().newHadoopConf());
-        files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
+        if (state.equals("committing")) {
+            files.create(out.suffix("/.evenjoin-append---0123456789abcdef")).close();
+        }
         String magic = SparkLine.isAtLeast("4.0") ? "/__magic_job-other" : "/__magic/job-other";
         try (OutputStream upload = files.create(out.suffix(magic + "/__base/other.parquet"))) {
             upload.write(1);
@@ -173,7 +176,7 @@ class ObjectStoreWriteTest {
 
         spark.sql("SELECT a, b" + FROM).write().mode("append").parquet(out.toString());
 
-        assertThat(files.listMultipartUploads("shared")).hasSize(1);
+        assertThat(files.listMultipartUploads(state)).hasSize(1);
         assertThat(files.exists(out.suffix(magic))).isTrue();
     }
 

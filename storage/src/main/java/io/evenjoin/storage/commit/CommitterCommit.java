@@ -107,12 +107,10 @@ final class CommitterCommit implements PendingCommit {
 
     /**
      * Aborts the files that have not arrived. The magic committer can only abort every upload to the folder. That would fail
-     * another job that is committing, so this one's uploads are then left to that job.
+     * another job, so this one's uploads are then left to that job.
      */
     private void abortUnfinished(boolean evenBesideOthers) throws IOException {
-        boolean all = evenBesideOthers
-                || folder.recordsOfOthers(staging.jobId(), CommitterAppend.RECORD, CommitterOverwrite.RECORD)
-                        .isEmpty();
+        boolean all = evenBesideOthers || !folder.hasJobsBeside(staging.jobId());
         Task task = all ? driver : staging.sparingUploads().task("");
         task.committer().abortJob(task.context(), JobStatus.State.FAILED);
     }

@@ -236,6 +236,12 @@ record CommitterFolder(FileSystem files, Path root) {
                 .toList();
     }
 
+    /** Whether another job may have uploads here. A dead one looks the same. */
+    boolean hasJobsBeside(String jobId) throws IOException {
+        return !recordsOfOthers(jobId, CommitterAppend.RECORD, CommitterOverwrite.RECORD, MAGIC_FOLDER)
+                .isEmpty();
+    }
+
     private Path staged(String jobId, String name) {
         return new Path(PrivateFolderCommitter.jobFolder(root, jobId), name);
     }
