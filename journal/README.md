@@ -588,6 +588,12 @@ One entry for each bug:
 - [Disks that can be written but not read stalled a join](bug-03-new-unreadable-disks.md)
 - [`cluster up` did not start a node that it had just stopped](bug-03-new-up-skips-a-dying-node.md)
 - [A zone's abbreviation shifted declared timestamps](bug-03-new-zone-abbreviations.md)
+- [A batch's statements read CSV and JSON without the checks of `join`](bug-04-batch-reads-text-unchecked.md)
+- [Keys and secrets reached the manifest and the event log](bug-04-secrets-of-the-command-line.md)
+- [A midnight came after its date, the year 99 was 2099, and BST was refused in London](bug-04-times-in-text.md)
+- [K57: some sound inputs were refused](bug-04-sound-inputs-refused.md)
+- [`verify` approved a declared type that changed a value](bug-04-verify-trusts-declared-types.md)
+- [A job was not recognised after a late row or an upgrade](bug-04-options-that-change-a-jobs-identity.md)
 - [O1: the status counted the copies on a disk that was gone](bug-03-o01-copies-on-a-replaced-disk.md)
 - [O2: the only coordinator's old disk undid a commit unnoticed](bug-03-o02-old-disk-lacks-a-rename.md)
 - [O3: a lease took another process for its holder](bug-03-o03-lease-of-another-process.md)
