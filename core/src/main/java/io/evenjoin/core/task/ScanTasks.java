@@ -1,5 +1,7 @@
 package io.evenjoin.core.task;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
@@ -75,6 +77,30 @@ public final class ScanTasks {
         return tasks.stream()
                 .map(task -> task.over(share))
                 .map(shares -> shares > TOLERATED_SHARES ? (int) Math.ceil(PIECES_PER_SHARE * shares) : 1)
+                .toList();
+    }
+
+    /**
+     * Where tasks were cut again for what a filter keeps, the pieces have few rows, but only they read the other columns. So
+     * within their stage, the tasks count with the bytes that they keep.
+     *
+     * @param keptRows those of each task before the cut
+     */
+    public static List<TaskCost> byKeptBytes(List<TaskCost> scans, List<Long> keptRows, Tuning tuning) {
+        List<Integer> pieces = pieces(keptRows.stream().map(rows -> new Volume((double) rows, 0)).toList(), tuning);
+        List<Long> kept = IntStream.range(0, pieces.size())
+                .boxed()
+                .flatMap(task -> Collections.nCopies(pieces.get(task), keptRows.get(task) / pieces.get(task)).stream())
+                .toList();
+        if (kept.size() == keptRows.size() || kept.size() != scans.size()) {
+            return scans;
+        }
+        return IntStream.range(0, scans.size())
+                .mapToObj(task -> {
+                    TaskCost scan = scans.get(task);
+                    double share = (double) kept.get(task) / (double) Math.max(1, scan.rows());
+                    return new TaskCost(scan.rows(), 0, share * scan.bytes(), scan.certain(), scan.locations());
+                })
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.execution;
 
+import java.util.stream.Stream;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.batch.Volume;
@@ -149,7 +150,12 @@ final class ProfiledInputs implements AutoCloseable {
     }
 
     List<TaskCost> costs(InputScan scan) {
-        return scan.costs(rowsByScanTask);
+        Both<List<TaskCost>> scans = scan.bySide(scan.costs(rowsByScanTask));
+        return Stream.of(Side.values())
+                .flatMap(side -> inputs.on(side).isFiltered()
+                        ? ScanTasks.byKeptBytes(scans.on(side), rowsByScanTask.on(side), spec.tuning()).stream()
+                        : scans.on(side).stream())
+                .toList();
     }
 
     static <T> RDD<T> tasksOf(InputScan scan, Both<SideLayout> layouts, ScanPass<T> pass) {

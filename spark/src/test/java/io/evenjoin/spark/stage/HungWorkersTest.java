@@ -1,5 +1,6 @@
 package io.evenjoin.spark.stage;
 
+import io.evenjoin.core.KnownBug;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -221,17 +222,8 @@ class HungWorkersTest {
 
     @Test
     void aLastStageThatMayHaveEffectsGetsNoCopyAndFailsAtTheDeadline() throws InterruptedException {
-        File marks = folder;
-        viewTables("file:");
-        ForeachPartitionFunction<Row> export = rows -> hangAmongFirst(1, marks);
-        Dataset<Row> joined = spark.sql("SELECT a FROM l JOIN r ON a = b").repartition(1);
-        Future<?> query =
-                CompletableFuture.runAsync(() -> joined.foreachPartition(export), work -> new Thread(work).start());
-        while (!mark(marks, 1).exists() && !query.isDone()) {
-            Thread.sleep(50);
-        }
-        RunningStage last =
-                Collections.max(RunningStage.all(spark.sparkContext()), Comparator.comparing(RunningStage::id));
+        Future<?> query = hungExport();
+        RunningStage last = newestStage();
 
         new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(44)).look(List.of(last));
         assertThat(last.isAwaited()).isTrue();
@@ -242,6 +234,17 @@ class HungWorkersTest {
         new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(46)).look(List.of(last));
         assertThatThrownBy(query::get)
                 .satisfies(failure -> assertThat(JobFailures.of(failure).code()).isEqualTo(ErrorCode.TASKS_HUNG));
+    }
+
+    @Test
+    @KnownBug("H1")
+    void suchAStageSurvivesTheHang() throws InterruptedException {
+        Future<?> query = hungExport();
+        RunningStage last = newestStage();
+
+        new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(44)).look(List.of(last));
+
+        assertThat(query).succeedsWithin(Duration.ofSeconds(2));
     }
 
     /** The second run of a DataFrame reads the shuffles of the first. Spark's own time-outs outlast the test. */
@@ -262,6 +265,26 @@ class HungWorkersTest {
                     .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
         } finally {
             signal("-CONT", holder);
+        }
+    }
+
+    @Test
+    @KnownBug("K51")
+    void soDoesOneWithAUdf() throws Exception {
+        viewTables("file:");
+        spark.conf().set(Setting.SILENCE_SECONDS.key(), 1);
+        spark.udf().register("same", udf((UDF2<Long, Long, Boolean>) Long::equals, BooleanType));
+        Dataset<Row> joined = spark.sql("SELECT /*+ NO_EVENJOIN, MERGE(r) */ same(a, b) FROM l JOIN r ON a = b");
+        joined.collectAsList();
+        long holder = processOf(holderOfNewestShuffle());
+
+        signal("-STOP", holder);
+        Future<?> again = CompletableFuture.runAsync(joined::collectAsList, work -> new Thread(work).start());
+        try {
+            assertThat(again).succeedsWithin(Duration.ofSeconds(8));
+        } finally {
+            signal("-CONT", holder);
+            again.get();
         }
     }
 
@@ -323,6 +346,23 @@ class HungWorkersTest {
             }
             return super.open(file, bufferSize);
         }
+    }
+
+    private Future<?> hungExport() throws InterruptedException {
+        File marks = folder;
+        viewTables("file:");
+        ForeachPartitionFunction<Row> export = rows -> hangAmongFirst(1, marks);
+        Dataset<Row> joined = spark.sql("SELECT a FROM l JOIN r ON a = b").repartition(1);
+        Future<?> query =
+                CompletableFuture.runAsync(() -> joined.foreachPartition(export), work -> new Thread(work).start());
+        while (!mark(marks, 1).exists() && !query.isDone()) {
+            Thread.sleep(50);
+        }
+        return query;
+    }
+
+    private RunningStage newestStage() {
+        return Collections.max(RunningStage.all(spark.sparkContext()), Comparator.comparing(RunningStage::id));
     }
 
     private void viewTables(String schemeOfRight) {
