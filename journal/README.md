@@ -617,6 +617,14 @@ One entry for each bug:
 - [`join` filled in a column's default from another file's footer](bug-03-v06-column-default.md)
 - [An append buried the table that an overwrite had set aside, or denied its own part](bug-04-append-beside-an-overwrite.md)
 - [An append without a join read half of an interrupted commit](bug-04-append-copies-half-a-commit.md)
+- [K44: steady losses failed a write without the plugin](bug-04-steady-losses.md)
+- [Each stage waited anew for a machine that hung](bug-04-hung-machine-in-each-stage.md)
+- [A fast worker read most of the stored bytes that a filter keeps](bug-04-bytes-that-a-filter-keeps.md)
+- [K49: streamed joins with underestimated tables overran the heap](bug-04-underestimated-tables.md)
+- [K70, K71 and K74: load that no plan can see](bug-04-load-after-the-join.md)
+- [K72: a fast worker read most of a join that feeds Spark's operators](bug-04-readers-of-a-join.md)
+- [Steady churn, and barely a majority](bug-04-churn-and-bare-majority.md)
+- [The bound by available time cannot hold if fast workers leave](bug-04-bound-by-time.md)
 - [The rerun of an append of what its table lacks did not finish it](bug-04-append-of-what-is-lacking.md)
 - [A restored backup got the newer result deleted](bug-04-backup-passes-for-a-newer-result.md)
 - [A batch's statements ignored the run id](bug-04-batch-ignores-the-run-id.md)

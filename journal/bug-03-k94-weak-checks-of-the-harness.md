@@ -12,4 +12,11 @@
 | Streamed joins (K95) | They had half the seeds, and one guard had no test. | There are 600 seeds again, and `RowAccountingTest`. |
 | Tests without claims (K98) | | `ClaimedBoundedJoinTest`. The test of a lost executor's task already has its twin in `ClaimsTest`. |
 
-**What is left.** The harness still leaves held executors out of a statement's average, since the default goes on without a held majority. `GOES_ON` still covers only kills and notices.
+A second reading found four of those still weak.
+
+- K95: `UnroutedRowsTest` replaces `RowAccountingTest`. It runs a whole simulated join whose scan misses a row, and meets both the task's guard and the driver's.
+- K98: `ClaimedBoundedJoinTest` has two cores, as the original has.
+- K92: the filter's test bounds bytes too.
+- K94: the harness averages the event log's rows over all workers if only a minority was struck or held. With three workers, its check could not fail after a fault before.
+
+**What is left.** The harness still leaves absent workers out of the average of compressed bytes, and does not judge the load under dynamic allocation. `GOES_ON` still covers only kills and notices.

@@ -44,4 +44,4 @@ Three executors of two cores shared three real cores, from SQL at default settin
 
 - A hung task of a JDBC write, of `foreach` or of a write that Spark commits ends only at the deadline. So does any hung task under a local master.
 - A cut between two workers is invisible to the driver, and needs the plugin.
-- Each new stage gives tasks to the free cores of a hung or frozen executor, and pays the wait again.
+- Each new stage gives tasks to the free cores of a hung or frozen executor, and pays [a tenth of the wait](bug-04-hung-machine-in-each-stage.md) again.

@@ -1,11 +1,11 @@
 package io.evenjoin.core.task;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
 import io.evenjoin.core.batch.Volume;
 import io.evenjoin.core.spec.HostShuffle;
 import io.evenjoin.core.spec.Tuning;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** How finely the scan of one side is divided. */
 public final class ScanTasks {
@@ -87,7 +87,8 @@ public final class ScanTasks {
      * @param keptRows those of each task before the cut
      */
     public static List<TaskCost> byKeptBytes(List<TaskCost> scans, List<Long> keptRows, Tuning tuning) {
-        List<Integer> pieces = pieces(keptRows.stream().map(rows -> new Volume((double) rows, 0)).toList(), tuning);
+        List<Integer> pieces = pieces(
+                keptRows.stream().map(rows -> new Volume((double) rows, 0)).toList(), tuning);
         List<Long> kept = IntStream.range(0, pieces.size())
                 .boxed()
                 .flatMap(task -> Collections.nCopies(pieces.get(task), keptRows.get(task) / pieces.get(task)).stream())

@@ -26,7 +26,8 @@ class FilteredScanTest {
         kept.set(0, WHOLE.rows());
 
         assertThat(piecesOfOneWorker(scans)).isEqualTo(PIECES);
-        assertThat(piecesOfOneWorker(ScanTasks.byKeptBytes(scans, kept, TUNING))).isBetween(1, 2 * PIECES / WORKERS);
+        assertThat(piecesOfOneWorker(ScanTasks.byKeptBytes(scans, kept, TUNING)))
+                .isBetween(1, 2 * PIECES / WORKERS);
     }
 
     @Test
@@ -39,7 +40,9 @@ class FilteredScanTest {
     private static int piecesOfOneWorker(List<TaskCost> costs) {
         LoadCap cap = LoadCap.of(costs, List.of(), WORKERS);
         int taken = 0;
-        while (taken < PIECES && cap.admits(new LoadCap.Load(Volume.NONE, TaskCost.sum(costs.subList(0, taken))), costs.get(taken), 1)) {
+        while (taken < PIECES
+                && cap.admits(
+                        new LoadCap.Load(Volume.NONE, TaskCost.sum(costs.subList(0, taken))), costs.get(taken), 1)) {
             taken++;
         }
         return taken;

@@ -35,7 +35,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * </pre>
  *
  * Map tasks that run again for a later stage of the join are placed in the same way. In a job without the join's local
- * property, such as one that reads a lazy join, Spark alone places them.
+ * property, such as one that reads a lazy join, Spark alone places those map tasks.
  */
 final class PlacedRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
