@@ -18,8 +18,11 @@ A bad file or a dangling link fails the statement in its turn, so the other line
 
 Thirty ordinary statements were compared with the earlier build. That found two needless refusals, `year(ts)` and a sum over `1.5` and `3.10`, which were fixed. The only other difference was `ORDER BY` of figures.
 
+An independent test then found two regressions: two views of one partitioned folder got each other's files, and a value in an unused column failed a statement. A scan is now known by all its options, and only used columns' types are checked.
+It also showed that `mode 'FAILFAST'` or any option of Spark's own turned all checks off, and that `inferSchema` joined `007` to `7`. Such a table now keeps the marks of its text if the survey can read it, and that code is an error.
+
 **Test.** `StatementInputsTest`.
 
 **Cost.** The driver reads the files once before the statement. A CSV with quotes or line ends in its fields is one task. A batch that sums 222 MB of CSV on 32 cores took 11.1 s (10.8 to 11.2) instead of 6.7 s (6.5 to 7.2), in three alternate runs with equal answers. The untimed first runs took 57 s before the change, and passed the limit of 60 s after it.
 
-**What is left.** A table with `mode`, or with an option such as `comment` that our reader lacks, keeps Spark's reader. So do zstd files and the legacy parser of times. The declared types of JSON's nested fields are not checked.
+**What is left.** A table with a lenient `mode`, or with an option such as `comment` that our reader lacks, keeps Spark's reader. So do zstd files and the legacy parser of times. The declared types of JSON's nested fields are not checked.

@@ -337,7 +337,8 @@ public final class NumbersAsText {
 
     /** As text a date is less than its midnight. That changes whether a time is after it, but not whether it is before. */
     private void requireNoMidnightAfter(Expression time, Expression bound) {
-        if (sourceOf(time).filter(source -> source.mark().hasMidnight()).isPresent() && isConstantIn("", bound)) {
+        if (sourceOf(time).filter(source -> source.mark().hasMidnight()).isPresent()
+                && isConstantIn("0000-00-00", bound)) {
             requireUnmarked(time, "as text a day's midnight comes after its date");
         }
     }
@@ -345,7 +346,7 @@ public final class NumbersAsText {
     private boolean isConstantIn(String spelling, Expression operand) {
         if (operand instanceof Literal text) {
             String form = TextMark.spellingOf(String.valueOf(text.value()));
-            return form.equals(spelling) || DATES.contains(form);
+            return form.equals(spelling) || (DATES.contains(form) && spelling.contains("-"));
         }
         return operand instanceof CommonExpressionRef
                 && partsOf(operand).stream().anyMatch(part -> isConstantIn(spelling, part));

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.NullType;
@@ -44,6 +45,9 @@ final class CsvColumn {
     private boolean hasEmptyText;
     private boolean hasMidnight;
 
+    /** The number of digits, if each value has only digits and equally many. Otherwise -1, or 0 before the first. */
+    private int width;
+
     /** Up to two forms of its ISO times. */
     private final Set<String> spellings = new HashSet<>();
 
@@ -62,6 +66,7 @@ final class CsvColumn {
     void add(String value) {
         texts.add(value);
         hasEmptyText |= value.isEmpty();
+        includeWidth(width >= 0 && StringUtils.containsOnly(value, "0123456789") ? value.length() : -1);
         if (kind instanceof StringType || value.isEmpty()) {
             return;
         }
@@ -84,6 +89,7 @@ final class CsvColumn {
         include(other.kind);
         texts.add(other.texts);
         other.spellings.stream().filter(any -> spellings.size() < 2).forEach(spellings::add);
+        includeWidth(other.width);
         hasMidnight |= other.hasMidnight;
         hasEmptyText |= other.hasEmptyText;
     }
@@ -100,9 +106,13 @@ final class CsvColumn {
         return mark(TYPES_THAT_KEEP.getOrDefault(kind, Set.of()));
     }
 
-    /** The same in a table all of whose columns are text. Its numbers are plain ones, so Spark may convert those too. */
+    /** The same in a table all of whose columns are text. Its numbers are plain ones, so Spark may convert them, and order those of one width. */
     Optional<TextMark> markWithoutInference() {
-        return kind.equals(DataTypes.DoubleType) ? mark(numbers.exactTypes()) : markAsText();
+        return (kind.equals(DataTypes.DoubleType) ? mark(numbers.exactTypes()) : markAsText())
+                .map(mark -> width > 0
+                        ? new TextMark(
+                                mark.likelyType(), mark.exactTypes(), Optional.of("0".repeat(width)), false, Map.of())
+                        : mark);
     }
 
     private Optional<TextMark> mark(Set<String> exactTypes) {
@@ -118,6 +128,12 @@ final class CsvColumn {
             return numbers.type().filter(any -> !numbers.mayNeedItsZeros()).orElse(DataTypes.StringType);
         }
         return kind instanceof NullType ? DataTypes.StringType : kind;
+    }
+
+    private void includeWidth(int other) {
+        if (other != 0) {
+            width = width == 0 || width == other ? other : -1;
+        }
     }
 
     private void include(DataType other) {

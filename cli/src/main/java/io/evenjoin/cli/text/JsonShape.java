@@ -13,11 +13,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StringType;
 import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
 
 /** What one place in JSON records holds, over all of them. */
 final class JsonShape {
@@ -119,22 +122,23 @@ final class JsonShape {
         if (firstSeen.isEmpty()) {
             return EmptyColumns.field(name);
         }
-        return NumbersAsText.field(name, type(), mark());
+        return NumbersAsText.field(name, type(), markAs(type()));
     }
 
-    /** Its mark under a type that Spark has inferred, which makes text of numbers beside strings. */
+    /** Its mark under a type. One that Spark has inferred may make text of numbers. */
     Optional<TextMark> markAs(DataType type) {
-        return type instanceof StringType && firstSeen.containsKey(Kind.NUMBER)
-                ? Optional.of(TextMark.UNKNOWN)
-                : mark();
-    }
-
-    private Optional<TextMark> mark() {
-        if (firstSeen.containsKey(Kind.ARRAY)) {
-            return child("").mark();
+        if (type instanceof ArrayType array) {
+            return child("").markAs(array.elementType());
+        }
+        if (type instanceof StringType && firstSeen.containsKey(Kind.NUMBER)) {
+            return Optional.of(TextMark.UNKNOWN);
         }
         Map<String, Optional<TextMark>> fields = new LinkedHashMap<>();
-        children.forEach((name, shape) -> fields.put(name, shape.mark()));
+        if (type instanceof StructType struct) {
+            Stream.of(struct.fields())
+                    .forEach(field ->
+                            fields.put(field.name(), child(field.name()).markAs(field.dataType())));
+        }
         return fields.values().stream().anyMatch(Optional::isPresent)
                 ? Optional.of(TextMark.ofFields(fields))
                 : strings.markAsText();

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.conf.Configuration;
@@ -29,7 +30,7 @@ import org.apache.spark.sql.execution.datasources.csv.CSVFileFormat;
 public final class StatementText implements TextReader {
     /** Those that the surveys know, and those that change nothing in how a file is read. */
     private static final Pattern KNOWN_OPTIONS = Pattern.compile(
-            "(?i)inferSchema|header|sep|quote|escape|encoding|nullValue|multiLine|(date|timestamp|timestampNTZ)Format"
+            "(?i)mode|inferSchema|header|sep|quote|escape|encoding|nullValue|multiLine|(date|timestamp|timestampNTZ)Format"
                     + "|path|basePath|pathGlobFilter|recursiveFileLookup|modified(Before|After)|partitionOverwriteMode"
                     + "|compression|codec|quoteAll|ignoreNullFields|maxRecordsPerFile"
                     + "|samplingRatio|preferDate|prefersDecimal|primitivesAsString|inferTimestamp|dropFieldIfAllNull");
@@ -42,26 +43,50 @@ public final class StatementText implements TextReader {
 
     @Override
     public synchronized Optional<HadoopFsRelation> survey(
-            HadoopFsRelation table, List<FileStatus> files, boolean isDeclared) {
+            HadoopFsRelation table, List<FileStatus> files, Set<String> used, boolean isDeclared) {
         ReadOptions options = new ReadOptions(asJava(table.options()));
-        if (files.isEmpty() || needsSparksReader(table, files, options)) {
+        TableColumns columns = new TableColumns(table.dataSchema(), used, isDeclared);
+        if (files.isEmpty()
+                || files.stream().anyMatch(file -> file.getPath().getName().matches("(?i).*\\.(zstd?|gzip)"))) {
             return Optional.empty();
         }
-        TableColumns columns = new TableColumns(table.dataSchema(), isDeclared);
+        if (!needsSparksReader(table, options)) {
+            return Optional.of(readBy(surveyed(table, files, options, columns), table));
+        }
+        // The survey ignores Spark's own options. So its failure proves nothing, but its marks hold.
+        try {
+            TextLayout found = surveyed(table, files, options.with(Map.of("trim", "true")), columns);
+            return Optional.of(readBy(
+                    new TextLayout(
+                            found.columns(),
+                            options,
+                            table.fileFormat(),
+                            options.with(SPARKS_CHECKS).values()),
+                    table));
+        } catch (RuntimeException underOtherOptions) {
+            return Optional.empty();
+        }
+    }
+
+    private TextLayout surveyed(
+            HadoopFsRelation table, List<FileStatus> files, ReadOptions options, TableColumns columns) {
         List<String> versions = files.stream()
                 .map(file -> file.getPath() + " " + file.getLen() + " " + file.getModificationTime())
                 .toList();
-        TextLayout layout = layouts.computeIfAbsent(
+        return layouts.computeIfAbsent(
                 List.of(versions, isCsv(table), options, columns, zoneOf(table)),
                 any -> Uncheck.get(() -> layout(table, files, options, columns)));
-        return Optional.of(new HadoopFsRelation(
+    }
+
+    private static HadoopFsRelation readBy(TextLayout layout, HadoopFsRelation table) {
+        return new HadoopFsRelation(
                 table.location(),
                 table.partitionSchema(),
                 layout.columns(),
                 table.bucketSpec(),
                 layout.format(),
                 scala.collection.immutable.Map.from(asScala(layout.sparkOptions())),
-                table.sparkSession()));
+                table.sparkSession());
     }
 
     @Override
@@ -69,15 +94,14 @@ public final class StatementText implements TextReader {
         UnreadableColumns.requireNoneIn(query);
     }
 
-    private static boolean needsSparksReader(HadoopFsRelation table, List<FileStatus> files, ReadOptions options) {
+    private static boolean needsSparksReader(HadoopFsRelation table, ReadOptions options) {
         return !options.values().keySet().stream().allMatch(KNOWN_OPTIONS.asMatchPredicate())
                 || !options.find("sep").orElse(",").matches("\\\\t|[^\\\\]+")
                 || !(options.find("quote").orElse("\"") + escapeOf(options)).matches("(\\p{Punct}{2})?")
                 || !table.sparkSession()
                         .conf()
                         .get("spark.sql.legacy.timeParserPolicy")
-                        .equalsIgnoreCase("CORRECTED")
-                || files.stream().anyMatch(file -> file.getPath().getName().matches("(?i).*\\.(zstd?|gzip)"));
+                        .equalsIgnoreCase("CORRECTED");
     }
 
     private static TextLayout layout(
@@ -109,7 +133,7 @@ public final class StatementText implements TextReader {
                         .replace("--option", "the option")
                         .replace("the option schema", "the table's columns")
                         .strip()
-                + " Options go in the table's OPTIONS, as in OPTIONS (quote ''). With the option mode, Spark reads it unchecked.";
+                + " Options go in the table's OPTIONS, as in OPTIONS (quote ''). With mode 'PERMISSIVE', Spark reads it unchecked.";
     }
 
     private static String escapeOf(ReadOptions options) {

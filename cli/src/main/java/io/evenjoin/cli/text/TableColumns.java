@@ -3,6 +3,7 @@ package io.evenjoin.cli.text;
 import io.evenjoin.cli.schema.NumbersAsText;
 import io.evenjoin.cli.schema.TextMark;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.spark.sql.types.DataTypes;
@@ -12,12 +13,14 @@ import org.apache.spark.sql.types.StructType;
 /**
  * The columns that a statement's table has before its files are surveyed.
  *
+ * @param used those that the statement reads
  * @param areDeclared false if Spark has inferred them
  */
-record TableColumns(StructType schema, boolean areDeclared) {
+record TableColumns(StructType schema, Set<String> used, boolean areDeclared) {
     /** Those whose type may change a value. */
     StructType converted() {
         return DataTypes.createStructType(Stream.of(schema.fields())
+                .filter(column -> used.contains(column.name()))
                 .filter(column -> !(column.dataType() instanceof StringType) && DeclaredTypes.isAllowed(column))
                 .toList());
     }

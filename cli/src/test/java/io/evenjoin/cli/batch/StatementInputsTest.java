@@ -117,6 +117,42 @@ class StatementInputsTest {
     }
 
     @Test
+    void sparksOptionsDoNotTurnTheChecksOff() throws Exception {
+        Night night = Night.in(folder);
+        save("t/day=1/t.csv", "9,007\n10,7\n");
+        save("t.json", "{\"s\": {\"n\": 9}}\n");
+
+        Run run = night.run("""
+                CREATE TEMPORARY VIEW a USING csv OPTIONS (path 'DIR/t', mode 'FAILFAST');
+                CREATE TEMPORARY VIEW b USING csv OPTIONS (path 'DIR/t', ignoreLeadingWhiteSpace true);
+                CREATE TABLE c USING csv OPTIONS (inferSchema true) LOCATION 'DIR/t';
+                CREATE TEMPORARY VIEW d USING json OPTIONS (path 'DIR/t.json', primitivesAsString true);
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT max(_c0) v FROM a WHERE day = 1;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT max(_c0) v FROM b;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT x._c0 FROM c x JOIN c y USING (_c1) WHERE x.day = 1;
+                INSERT OVERWRITE DIRECTORY 'DIR/4' USING parquet SELECT max(s.n) v FROM d;
+                """);
+
+        assertThat(all(run, "error"))
+                .isEqualTo("UNREADABLE_COLUMN UNREADABLE_COLUMN MALFORMED_INPUT UNREADABLE_COLUMN");
+    }
+
+    @Test
+    void onlyATablesOwnFilesAndItsUsedColumnsCount() throws Exception {
+        Night night = Night.in(folder);
+        save("t/d=1/a.csv", "1,-122.419416\n");
+        save("t/d=1/b.csv", "1,20240101,old\n1,20240301,new\n");
+
+        night.run("""
+                CREATE TEMPORARY VIEW a (k INT, lon FLOAT) USING csv OPTIONS (path 'DIR/t', pathGlobFilter 'a*');
+                CREATE TEMPORARY VIEW b USING csv OPTIONS (path 'DIR/t', pathGlobFilter 'b*');
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT _c2 FROM a JOIN b ON k = _c0 WHERE _c1 >= '20240201';
+                """).succeeded();
+
+        assertThat(night.rows("FROM 'DIR/out/*.parquet'")).isEqualTo("new");
+    }
+
+    @Test
     void whatAStatementHasWrittenIsReadBack() throws Exception {
         Night night = Night.in(folder);
         night.run("""
@@ -135,7 +171,7 @@ class StatementInputsTest {
     @KnownBug("batch-reads-through-spark")
     void aTableWithAnOptionOfSparksOwnIsCheckedToo() throws Exception {
         Night night = Night.in(folder);
-        save("t.csv", "9\n10\n");
+        save("t.csv", "% one, two\n9\n10\n");
         Run run = night.run("""
                 CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', comment '%');
                 INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT max(_c0) v FROM t;

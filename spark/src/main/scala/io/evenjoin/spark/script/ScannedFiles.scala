@@ -3,16 +3,16 @@ package io.evenjoin.spark.script
 import io.evenjoin.storage.table.LocalListing
 import org.apache.hadoop.fs.{FileStatus, GlobFilter}
 import org.apache.spark.sql.catalyst.expressions.{AttributeSet, Expression, PredicateHelper, SubqueryExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import scala.jdk.CollectionConverters._
 
-/** The files that an optimized plan reads. */
+/** The files and columns that an optimized plan reads. */
 private object ScannedFiles extends PredicateHelper {
-  private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression]) {
+  private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression], used: AttributeSet) {
     /** The optimizer changes a table's columns and its index, but not this. */
-    def source: Any = (table.catalogTable.map(_.identifier), CaseInsensitiveMap(relation.options).get("path"))
+    def source: Any = (table.catalogTable.map(_.identifier), relation.fileFormat.toString, relation.options.toSet)
 
     def files: Seq[FileStatus] = {
       val columns = table.output.filter(column => relation.partitionSchema.fieldNames.contains(column.name))
@@ -24,10 +24,10 @@ private object ScannedFiles extends PredicateHelper {
     }
   }
 
-  def of(table: LogicalRelation, plan: LogicalPlan): Seq[FileStatus] = {
-    val source = scans(table).head.source
-    scans(plan).filter(_.source == source).flatMap(_.files).filter(_.getLen > 0).distinct
-  }
+  def of(table: LogicalRelation, plan: LogicalPlan): Seq[FileStatus] = scansOf(table, plan).flatMap(_.files).filter(_.getLen > 0).distinct
+
+  def columnsOf(table: LogicalRelation, plan: LogicalPlan): Set[String] =
+    scansOf(table, plan).flatMap(scan => scan.table.output.filter((scan.used ++ AttributeSet(scan.conditions)).contains)).map(_.name).toSet
 
   /** Throws if a local table has a link that leads nowhere. Until a statement's turn, an earlier line may still write its target. */
   def requireNoDanglingLink(plan: LogicalPlan): Unit =
@@ -37,10 +37,18 @@ private object ScannedFiles extends PredicateHelper {
       LocalListing.lacksFiles(roots.toSet.asJava, listed.toSet.asJava, path => path.getName.contains("=") || names.accept(path))
     }
 
+  private def scansOf(table: LogicalRelation, plan: LogicalPlan): Seq[Scan] = scans(plan).filter(_.source == scans(table).head.source)
+
+  private def isScan(plan: LogicalPlan): Boolean = plan match {
+    case filter: Filter => filter.child.isInstanceOf[LogicalRelation] && filter.subqueries.isEmpty
+    case _ => plan.isInstanceOf[LogicalRelation]
+  }
+
   private def scans(plan: LogicalPlan): Seq[Scan] = plan.subqueries.flatMap(scans) ++ (plan match {
+    case project: Project if isScan(project.child) => scans(project.child).map(_.copy(used = project.references))
     case filter: Filter if filter.child.isInstanceOf[LogicalRelation] =>
       scans(filter.child).map(_.copy(conditions = splitConjunctivePredicates(filter.condition)))
-    case table: LogicalRelation => Seq(table.relation).collect { case files: HadoopFsRelation => Scan(table, files, Nil) }
+    case table: LogicalRelation => Seq(table.relation).collect { case files: HadoopFsRelation => Scan(table, files, Nil, table.outputSet) }
     case _ => plan.children.flatMap(scans)
   })
 }

@@ -2,20 +2,18 @@ package io.evenjoin.spark.script
 
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.sources.DataSourceRegister
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 /**
- * Has a [[TextReader]] read a statement's CSV and JSON, except in a table that names Spark's `mode`.
+ * Has a [[TextReader]] read a statement's CSV and JSON, except in a table whose `mode` allows malformed records.
  *
- * @param optimize gives the statement's optimized plan, which shows the partitions that it reads
+ * @param optimize gives the statement's optimized plan, which shows the partitions and columns that it reads
  */
 private final class StrictReads(reader: TextReader, declared: DeclaredColumns, optimize: () => LogicalPlan) {
-  /** For Spark's own reader. If it prunes a CSV's columns, it does not count a row's fields. */
-  private val SparksChecks: Map[String, String] = Map("mode" -> "FAILFAST", "columnPruning" -> "false")
-
   private lazy val optimized = optimize()
 
   def apply(plan: LogicalPlan): LogicalPlan = {
@@ -37,8 +35,9 @@ private final class StrictReads(reader: TextReader, declared: DeclaredColumns, o
     val read = ScannedFiles.of(table, if (files.partitionSchema.isEmpty) table else optimized)
     val isDeclared = declared.contains(table, files)
     try {
-      reader.survey(files, read.asJava, isDeclared).toScala
-        .getOrElse(if (isDeclared && keepsBadRecords(files)) files else files.copy(options = files.options ++ SparksChecks)(files.sparkSession))
+      reader.survey(files, read.asJava, ScannedFiles.columnsOf(table, optimized).asJava, isDeclared).toScala
+        .getOrElse(if (isDeclared && keepsBadRecords(files)) files
+          else files.copy(options = files.options ++ TextReader.SPARKS_CHECKS.asScala)(files.sparkSession))
     } catch {
       case failure: EvenJoinException if failure.code == ErrorCode.MALFORMED_INPUT && isDeclared && keepsBadRecords(files) => files
     }
@@ -55,7 +54,7 @@ private object StrictReads {
   def concerns(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case table: LogicalRelation => textOf(table) }.exists(_.nonEmpty)
 
   private def textOf(table: LogicalRelation): Option[HadoopFsRelation] = Some(table.relation).collect {
-    case files: HadoopFsRelation if isText(files) && !files.options.keys.exists(_.equalsIgnoreCase("mode")) => files
+    case files: HadoopFsRelation if isText(files) && CaseInsensitiveMap(files.options).get("mode").forall(_.equalsIgnoreCase("FAILFAST")) => files
   }
 
   private def isText(files: HadoopFsRelation): Boolean = files.fileFormat match {
