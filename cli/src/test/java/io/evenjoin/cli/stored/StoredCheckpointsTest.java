@@ -53,6 +53,21 @@ class StoredCheckpointsTest {
         assertThat(stored.records("interrupted/log")).isEmpty();
     }
 
+    @Test
+    void itsRerunDoesNotSucceedOverAPartIfItsInputNowGivesNoRows() throws Exception {
+        stored.unpack("0.3.0");
+        try (Stream<Path> all = Files.walk(ROOT.resolve("interrupted/warehouse/made"))) {
+            for (Path file : all.filter(each -> each.toString().endsWith(".csv")).toList()) {
+                Files.delete(file);
+            }
+        }
+
+        Run run = batch("interrupted", text -> text);
+
+        assertThat(run.exitCode()).isEqualTo(2);
+        assertThat(run.out()).contains("AMBIGUOUS_RERUN", "complete, to finish that run");
+    }
+
     @EachRelease
     void anAppendThatHadChangedNothingRunsAgain(String release) throws Exception {
         stored.unpack(release);

@@ -3,7 +3,8 @@ package io.evenjoin.spark.sql
 import io.evenjoin.spark.metrics.JoinMetrics
 import io.evenjoin.storage.commit.Manifest
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.execution.UnaryExecNode
+import org.apache.spark.sql.execution.{CollectMetricsExec, UnaryExecNode}
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
@@ -23,5 +24,9 @@ trait FileWriteExec extends UnaryExecNode {
     metrics("numOutputRows").set(files.map(_.rows).sum)
     metrics("numParts").set(files.filter(_.isInFolder).map(_.folder).distinct.size.toLong)
     JoinMetrics.post(session.sparkContext, metrics.values)
+    // The metrics of `observe` come only from a run of the query, also if its rows are already written.
+    if ((result eq FolderTarget.NothingWritten.manifest) && isObserved) child.execute().count(): Unit
   }
+
+  private def isObserved: Boolean = new AdaptiveSparkPlanHelper {}.find(child)(_.isInstanceOf[CollectMetricsExec]).nonEmpty
 }

@@ -13,7 +13,7 @@ import io.evenjoin.spark.statement.{AppendComparison, RunningStatement, RunState
 import io.evenjoin.spark.write.{FixedTime, Partitioning}
 import io.evenjoin.storage.commit.{
   Committed, CommitterOutput, FolderOutput, InPlaceOutput, InputDescription, JobDescription, Manifest, Output, PendingCatalog, RerunPolicy,
-  RunRecord, RunWrite, Statement}
+  RunRecord, RunWrite, Statement, StorageFailure}
 import io.evenjoin.storage.parquet.{DataFile, FileOptions}
 import io.evenjoin.storage.store.Location
 import java.io.FileNotFoundException
@@ -30,6 +30,7 @@ import org.apache.spark.sql.execution.command.CommandUtils
 import org.apache.spark.sql.execution.datasources.{FileIndex, InsertIntoHadoopFsRelationCommand}
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
+import scala.util.control.NonFatal
 
 /**
  * A folder of Parquet files, which may be a table of Spark's or Hive's. Spark's own command deletes
@@ -96,6 +97,7 @@ final class FolderTarget private (
     def creates = catalog.isEmpty && !isAmongOthers && !mayResumeOnStore && isMissing
     write.mode match {
       case _ if write.ifPartitionNotExists && catalog.forall(_.has(write.staticPartitions)) =>
+        run.foreach(_.passOver())
         throw WritePolicy.refusal("it is conditional on a partition's absence, and the catalog does not show that")
       case SaveMode.Overwrite if isOnObjectStore && entries.exists(_.exists(entry => entry.isFile && entry.getPath.depth == root.depth)) =>
         throw WritePolicy.refusal("its path is one object, and not a folder")
@@ -105,7 +107,9 @@ final class FolderTarget private (
       case SaveMode.Overwrite if command.overwritesDynamically => ReplaceDynamic
       case SaveMode.Overwrite => if (catalog.nonEmpty || isPartitioned) ReplacePartitioned else ReplaceFlat
       case SaveMode.ErrorIfExists if run.exists(_.mayHaveHappened) => Create(overwrites = false)
-      case _ => throw WritePolicy.refusal(WritesNothing)
+      case _ =>
+        run.foreach(_.passOver())
+        throw WritePolicy.refusal(WritesNothing)
     }
   }
 
@@ -210,9 +214,11 @@ final class FolderTarget private (
   }
 
   override def afterCommit(spark: SparkSession, manifest: Manifest): Unit = if (!hasManySteps && manifest != NothingWritten.manifest) {
-    tellSpark(updateCatalog(manifest.files))
-    RestoreTables.suspended(ofBatch.foreach(_.record()))
-    catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
+    try {
+      tellSpark(updateCatalog(manifest.files))
+      RestoreTables.suspended(ofBatch.foreach(_.record()))
+      catalog.foreach(table => new PendingCatalog(hadoop, root.toString, table.hasId(_)).delete(manifest))
+    } catch { case NonFatal(failure: Exception) if !failure.isInstanceOf[EvenJoinException] => throw StorageFailure.unknown(root, failure) }
   }
 
   override def unknownOutcome(failure: EvenJoinException): EvenJoinException =
@@ -358,7 +364,7 @@ object FolderTarget extends SQLConfHelper {
   private[sql] val WritesNothing = "its folder exists, and its mode is neither overwrite nor append"
 
   /** The outcome of a statement whose run has already taken effect. */
-  private lazy val NothingWritten: Committed = {
+  private[sql] lazy val NothingWritten: Committed = {
     val none = new InputDescription("", 0, 0, "")
     val job = new JobDescription(none, none, Collections.emptyMap[String, String])
     new Committed(Manifest.of("", job, Collections.emptyList[DataFile], JoinOutcome.reportWithoutJoin(0)), true)

@@ -23,7 +23,18 @@ object ReplaceTableStrategy extends SparkStrategy {
   /** The catalogs that are known to keep an external table's files where they are, when they rename or drop it. */
   private val Catalogs = Set("org.apache.spark.sql.catalyst.catalog.InMemoryCatalog", "org.apache.spark.sql.hive.HiveExternalCatalog")
 
-  override def apply(plan: LogicalPlan): Seq[SparkPlan] = commandFor(plan).map(ExecutedCommandExec(_)).toSeq
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = commandFor(plan).orElse(retryOfCreation(plan)).map(ExecutedCommandExec(_)).toSeq
+
+  /** The earlier try may have died between its commit and the catalog's step. Spark would refuse the files in the new table's folder. */
+  private def retryOfCreation(plan: LogicalPlan): Option[ReplaceTable] = plan match {
+    case create: CreateDataSourceTableAsSelectCommand if CommittedInsert.hasRunId =>
+      val spark = SparkSession.active
+      val catalog = spark.sessionState.catalog
+      Some(create.table.copy(identifier = catalog.qualifyIdentifier(create.table.identifier)))
+        .filter(table => !catalog.tableExists(table.identifier) && Try(catalog.validateTableLocation(table)).isFailure)
+        .flatMap(asNewTable(spark, _, create.query)).filter(hasOurCommit(spark, _))
+    case _ => None
+  }
 
   /** Recognises the command by its name, because it is Spark's only since Spark 4.1. */
   private[spark] def commandFor(plan: LogicalPlan): Option[ReplaceTable] =

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,10 +23,12 @@ import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.Trigger;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
@@ -476,6 +479,62 @@ class RetriedJobTest {
         }
 
         assertThat(total()).isEqualTo(200);
+    }
+
+    @Test
+    void aWriteThatFindsItsTargetThereStandsForItsEarlierTry() {
+        for (int i = 0; i < 2; i++) {
+            SparkSession spark = session("monday");
+            spark.range(3).write().mode("ignore").parquet(folder + "/plain");
+            spark.range(3).write().mode("append").parquet(folder + "/plain");
+            run(spark, BY_DAY, "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN, "INSERT INTO $t VALUES (1, 7, 1)");
+        }
+
+        assertThat(total()).isEqualTo(107);
+        assertThat(session("").read().parquet(folder + "/plain").count()).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"AS" + WITHOUT_JOIN, "PARTITIONED BY (v) AS" + ROWS})
+    void theRetryOfACreationThatDiedAfterItsCommitDefinesItsTable(String rows) throws IllegalAccessException {
+        String create = "CREATE TABLE $t USING parquet " + rows;
+        try (CatalogFaults faults = new CatalogFaults(session(""))) {
+            faults.beforeFirst("createTable", () -> {
+                throw new LinkageError("the driver dies");
+            });
+            assertThatThrownBy(() -> run("monday", create)).hasStackTraceContaining("the driver dies");
+        }
+        assertThatThrownBy(() -> run("tuesday", create)).hasMessageContaining("LOCATION_ALREADY_EXISTS");
+
+        run("monday", create);
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WITHOUT_JOIN, ROWS})
+    void aSkippedWriteIsObserved(String rows) {
+        for (int i = 0; i < 2; i++) {
+            Observation seen = new Observation();
+            session("monday").sql(rows).observe(seen, functions.count("*").as("rows")).write().mode("append").parquet(folder + "/t");
+
+            assertThat(seen.getAsJava()).containsEntry("rows", 100L);
+        }
+
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(100);
+    }
+
+    @Test
+    void aFailureJustAfterTheCommitHasACode() throws IllegalAccessException {
+        run("", CREATE);
+        try (CatalogFaults faults = new CatalogFaults(session(""))) {
+            faults.beforeFirst("alterTableStats", () -> {
+                throw new UncheckedIOException(new IOException("the disk fails"));
+            });
+
+            assertThatThrownBy(() -> run("monday", "SET spark.sql.statistics.size.autoUpdate.enabled=true", "INSERT OVERWRITE $t" + WITHOUT_JOIN))
+                    .hasMessageContainingAll("[COMMIT_UNKNOWN]", "the disk fails");
+        }
     }
 
     @Test

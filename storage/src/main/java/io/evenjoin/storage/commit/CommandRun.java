@@ -28,11 +28,27 @@ public record CommandRun(Configuration hadoop, String out, Choice choice) {
                 new StatementKey(identity, identity, SHAPE, SHAPE, inputs),
                 new RunWrite.Effect(false, files -> List.of(""), () -> false, "", Optional.empty(), choice));
         // A folder that the command may not replace gets that error, and not a question about the run.
-        folder.preview(job, ifExists);
-        Optional<Committed> earlier = earlierResult(record, run);
+        boolean isThere = folder.preview(job, ifExists).isPresent();
+        Optional<Committed> earlier =
+                earlierResult(record, run).or(() -> isThere ? Optional.empty() : resultOfVersion03(record, job));
         return earlier.isPresent()
                 ? earlier.get()
                 : run.recording(folder.begin(job, ifExists), () -> earlierResult(record, run));
+    }
+
+    /** That version has left no record. Its result may be that of this job, described otherwise. */
+    private Optional<Committed> resultOfVersion03(RunRecord record, JobDescription job) {
+        String runId = job.options().get(JobDescription.RUN_ID);
+        Optional<Manifest> result = Manifest.find(hadoop, new Path(out))
+                .filter(old -> old.revision() <= 2 && choice != Choice.KEEP)
+                .filter(old -> runId.equals(old.options().get(JobDescription.RUN_ID)));
+        if (result.isPresent() && choice != Choice.COMPLETE) {
+            throw record.ambiguous(
+                    "with an earlier version of evenjoin, which has recorded other options or tables",
+                    "If this is its retry, run it once with " + RerunPolicy.SETTING
+                            + " set to complete. To replace that result, give it a run id of its own.");
+        }
+        return result.map(old -> new Committed(old, true));
     }
 
     /** A command reports its result's manifest, so it cannot succeed once that is gone. */

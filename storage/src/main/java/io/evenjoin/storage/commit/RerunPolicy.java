@@ -198,7 +198,8 @@ public record RerunPolicy(
                     "If this is a new load, run it once with " + SETTING + " set to keep, or delete that list. "
                             + "If it is the rerun, append only the rows that the folder lacks.");
         }
-        return mayRepeat ? Action.AMBIGUOUS : Action.LEAVE;
+        // A line of a batch, or a statement under a run id, is known to be the rerun, and so is no repair.
+        return mayRepeat || !Digest.describesAPlan(own.shape()) ? Action.AMBIGUOUS : Action.LEAVE;
     }
 
     private boolean mayReplace(Interrupted run) {

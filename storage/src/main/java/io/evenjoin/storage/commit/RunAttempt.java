@@ -14,6 +14,9 @@ public final class RunAttempt {
     /** Shared by all targets of the try, since a folder that is moved takes its entries along. */
     private final Map<String, String> rowsByWrite;
 
+    /** Likewise, the files that it has seen in a {@link CommandNote}. */
+    private final Set<String> notedFiles;
+
     private final String id;
     private final Set<String> undoneJobs = ConcurrentHashMap.newKeySet();
     private final Lock turn = new ReentrantLock();
@@ -26,16 +29,17 @@ public final class RunAttempt {
     private volatile boolean hasBuiltOnTarget;
 
     public RunAttempt() {
-        this(JobFolder.newJobId(), new ConcurrentHashMap<>());
+        this(JobFolder.newJobId(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     }
 
-    private RunAttempt(String id, Map<String, String> rowsByWrite) {
+    private RunAttempt(String id, Map<String, String> rowsByWrite, Set<String> notedFiles) {
         this.id = id;
+        this.notedFiles = notedFiles;
         this.rowsByWrite = rowsByWrite;
     }
 
     public RunAttempt onAnotherTarget() {
-        return new RunAttempt(id, rowsByWrite);
+        return new RunAttempt(id, rowsByWrite, notedFiles);
     }
 
     /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
@@ -115,6 +119,14 @@ public final class RunAttempt {
         deletions.add(isDeleted);
         List<Predicate<String>> all = List.copyOf(deletions);
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
+    }
+
+    void learnFilesOf(CommandNote note) {
+        notedFiles.addAll(note.files());
+    }
+
+    boolean knows(String file) {
+        return notedFiles.contains(file);
     }
 
     String id() {

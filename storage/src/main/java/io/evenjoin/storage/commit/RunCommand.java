@@ -57,6 +57,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     public void requireNoLoss(Loads loads) {
         try {
             List<CommandNote> notes = record.notes();
+            notes.forEach(attempt::learnFilesOf);
             List<RunEntry> entries = record.entries();
             boolean isRetry = !notes.stream().allMatch(note -> note.isOf(attempt))
                     || !entries.stream().allMatch(attempt::hasClaimed);
@@ -97,10 +98,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     private void requireNoLoss(Loads loads, List<CommandNote> notes, List<RunEntry> entries) throws IOException {
         List<CommandNote> earlier =
                 notes.stream().filter(note -> !note.isOf(attempt)).toList();
-        Set<String> own = Stream.<Collection<String>>concat(
-                        notes.stream().map(CommandNote::files), entries.stream().map(RunEntry::files))
-                .flatMap(Collection::stream)
-                .collect(Collectors.toSet());
+        Set<String> own = entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
         Map<String, List<Loads.File>> since = new HashMap<>();
         if (!entries.isEmpty()) {
             since.put("", loads.since(""));
@@ -112,7 +110,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                 since.put(note.position(), loads.since(note.position()));
             }
             for (Loads.File file : since.get(note.position())) {
-                if (knowsItsFiles && !own.contains(file.name()) && file.isIn(note.replaced())) {
+                if (knowsItsFiles && !own.contains(file.name()) && !attempt.knows(file.name()) && file.isIn(note.replaced())) {
                     throw record.ambiguous(
                             "and this statement may delete " + file.name() + ", which another writer has added since",
                             REMEDY);

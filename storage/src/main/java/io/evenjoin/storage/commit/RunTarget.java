@@ -144,6 +144,14 @@ record RunTarget(Configuration hadoop, Path root) {
         }
     }
 
+    /** Does for a skipped write what any other job does at its start. */
+    void removeDeadJobs() throws IOException {
+        if (!isOnObjectStore()) {
+            new DeadJobCleaner(output().store()).cleanUp();
+            new DeadJobCleaner(inside().store()).cleanUp();
+        }
+    }
+
     /** A job may have died after it renamed its result into place, and before it forced that to disk. */
     void force() throws IOException {
         if (!isOnObjectStore()) {

@@ -133,6 +133,20 @@ public final class RunWrite {
         }
     }
 
+    /** For a statement that writes nothing because its target exists. An earlier try of it may have made that target. */
+    public void passOver() {
+        try {
+            List<RunEntry> same = record.entries().stream()
+                    .filter(entry -> entry.isDone() && key.isSame(entry.statement()))
+                    .toList();
+            if (!same.isEmpty() && same.stream().noneMatch(attempt::hasClaimed)) {
+                attempt.claim(same.get(0), effect.rows());
+            }
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
+    }
+
     /**
      * Returns the files that the statement has written if it has taken effect, and is empty if it must run.
      *
@@ -300,6 +314,11 @@ public final class RunWrite {
             return Optional.empty();
         }
         decision().skip(entry);
+        try {
+            target.removeDeadJobs();
+        } catch (IOException e) {
+            LoggerFactory.getLogger(RunWrite.class).info("Could not look for dead jobs beside {}", this, e);
+        }
         return earlier;
     }
 

@@ -59,6 +59,11 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Test
+    void anAppendUnderARunIdCreatesItsFolderInOneStepAndItsRetryCleansUp() throws IOException {
+        RandomRuns.checkFirstAppend(this::newFixture);
+    }
+
+    @Test
     @KnownBug("run-decision")
     void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
         RandomRuns.check(-3, 2, this::newFixture, false);

@@ -91,6 +91,25 @@ final class RandomRuns {
         }
     }
 
+    /** Kills an append to a missing folder at each call. The folder has all its rows or is missing, and the retry leaves no staged file. */
+    static void checkFirstAppend(Supplier<CommitFixture> fixtures) throws IOException {
+        List<Write> program = List.of(new Write("first", Kind.APPEND, List.of("day=0", "day=1", "day=2")));
+        boolean wasKilled = true;
+        for (int call = 0; wasKilled; call++) {
+            RandomRuns runs = new RandomRuns(fixtures.get(), false);
+            Path out = runs.fixture.out();
+            wasKilled = runs.runUntil(call, program) == 0;
+            if (runs.fixture.files().exists(out)) {
+                assertThat(runs.fixture.files().globStatus(new Path(out, "day=*/*.parquet"))).as("call " + call).hasSize(3);
+            }
+
+            runs.run("monday", new RunAttempt(), program.get(0), "");
+
+            assertThat(runs.fixture.files().globStatus(new Path(out.getParent(), "*.staging"))).as("call " + call).isEmpty();
+            assertThat(runs.rows()).isEqualTo(model(program));
+        }
+    }
+
     private boolean killAndRetry(boolean exists, List<Write> program, int call, Meanwhile meanwhile, String trial)
             throws IOException {
         Write first = new Write("old", Kind.WHOLE, exists ? List.of("day=0", "day=1") : List.of());
