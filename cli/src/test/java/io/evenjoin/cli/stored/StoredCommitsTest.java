@@ -2,7 +2,9 @@ package io.evenjoin.cli.stored;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,6 +144,26 @@ class StoredCommitsTest {
         spark.sql("INSERT INTO run_done" + ROWS);
 
         assertThat(stored.totals("run_done/table/day=*")).isEqualTo("202 9898");
+    }
+
+    /** The first is another job's rewrite of the folder, and the second an overwrite that the run had made before its append. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "night"})
+    @KnownBug("runs-of-0.3")
+    void soItDoesAfterAnOverwriteWithoutAJoin(String ofOverwrite) throws Exception {
+        open("0.3.0", "run_killed/table", 52);
+        spark.sql("MSCK REPAIR TABLE run_done");
+        spark.sql("CREATE TABLE copied USING parquet AS SELECT * FROM run_done" + (ofOverwrite.isEmpty() ? "" : " WHERE v < 0"));
+        spark.conf().set("spark.evenjoin.runId", ofOverwrite);
+        spark.conf().set("spark.sql.sources.partitionOverwriteMode", ofOverwrite.isEmpty() ? "static" : "dynamic");
+
+        Throwable unused = catchThrowable(() -> {
+            spark.sql("INSERT OVERWRITE run_done TABLE copied");
+            spark.conf().set("spark.evenjoin.runId", "night");
+            spark.sql("INSERT INTO run_done" + ROWS);
+        });
+
+        assertThat(stored.totals("run_done/table/day=*")).isEqualTo("102 4948");
     }
 
     private void open(String release, String table, int rows) throws Exception {

@@ -18,7 +18,8 @@ import scala.jdk.CollectionConverters._
  * @param history that of its table format, if it has one
  */
 private final case class CommandTarget(
-    root: Path, options: Map[String, String] = Map.empty, history: Option[() => Loads] = None, isExternal: Boolean = false) {
+    root: Path, options: Map[String, String] = Map.empty, history: Option[() => Loads] = None, isExternal: Boolean = false,
+    partitionColumns: Seq[String] = Nil) {
 
   lazy val hadoop: Configuration = SparkSession.active.sessionState.newHadoopConfWithOptions(options)
 
@@ -39,7 +40,7 @@ private object CommandTarget {
 
   def of(table: CatalogTable): Option[CommandTarget] = table.storage.locationUri.map(new Path(_)).map { root =>
     val found = if (table.provider.exists(_.equalsIgnoreCase("delta"))) ofDelta(root) else CommandTarget(root, table.storage.properties)
-    found.copy(isExternal = table.tableType != CatalogTableType.MANAGED)
+    found.copy(isExternal = table.tableType != CatalogTableType.MANAGED, partitionColumns = table.partitionColumnNames)
   }
 
   /** A missing table has the folder that it would get. */
@@ -62,5 +63,5 @@ private object CommandTarget {
     }
   }
 
-  private def isIcebergs(part: AnyRef): Boolean = part.getClass.getName.startsWith("org.apache.iceberg.")
+  def isIcebergs(part: AnyRef): Boolean = part.getClass.getName.startsWith("org.apache.iceberg.")
 }

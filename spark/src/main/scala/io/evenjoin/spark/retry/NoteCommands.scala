@@ -6,11 +6,14 @@ import io.evenjoin.spark.sql.{FolderTarget, ReplaceTableStrategy, SessionInputs,
 import io.evenjoin.spark.statement.{RunningStatement, RunStatement}
 import io.evenjoin.storage.commit.{FolderLoads, RerunPolicy, RunCommand, RunRecord}
 import java.util.Collections
+import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.analysis.ResolvedNamespace
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{Command, LogicalPlan, ReturnAnswer}
+import org.apache.spark.sql.catalyst.plans.logical.{Command, DropNamespace, LogicalPlan, ReturnAnswer}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.connector.catalog.SupportsNamespaces
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import scala.jdk.CollectionConverters._
@@ -27,7 +30,21 @@ object NoteCommands extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case ReturnAnswer(optimized: Command) if !isWithin.get =>
       SparkSession.getActiveSession.flatMap(spark => unlessUnknown(planned(spark, optimized))).flatten.toList
+    case drop: DropNamespace =>
+      unlessUnknown(removeRecordsOfDroppedTables(drop.namespace)): Unit
+      Nil
     case _ => Nil
+  }
+
+  /** Iceberg's Hadoop catalog drops only a namespace whose folder is empty. */
+  private def removeRecordsOfDroppedTables(namespace: LogicalPlan): Unit = for {
+    name <- Some(namespace).collect { case name: ResolvedNamespace if CommandTarget.isIcebergs(name.catalog) => name }
+    catalog <- Some(name.catalog).collect { case catalog: SupportsNamespaces if catalog.namespaceExists(name.namespace.toArray) => catalog }
+    folder <- Option(catalog.loadNamespaceMetadata(name.namespace.toArray).get(SupportsNamespaces.PROP_LOCATION)).map(new Path(_))
+  } {
+    val files = folder.getFileSystem(SparkSession.active.sessionState.newHadoopConf())
+    val left = if (files.exists(folder)) files.listStatus(folder).map(_.getPath).toSeq else Nil
+    if (left.forall(path => RunRecord.isFolderOfRuns(path.getName))) left.foreach(files.delete(_, true))
   }
 
   private def planned(spark: SparkSession, optimized: LogicalPlan): Option[SparkPlan] = {
@@ -78,6 +95,12 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
   }
 
   def around[T](run: => T): T = {
+    val running = unlessUnknown(command.query.flatMap(_ => command.target()).map(on(_).record.noteRunningWrite())).flatten
+    try runAndNote(run)
+    finally unlessUnknown(running.foreach(_.close())): Unit
+  }
+
+  private def runAndNote[T](run: => T): T = {
     val start = unlessUnknown {
       val target = command.target()
       target -> target.fold(RunCommand.Before.MISSING)(found => RunCommand.Before.of(found.loads(command.partitions)))

@@ -69,6 +69,7 @@ private object TableCommand extends SQLConfHelper {
     case create: CreateTableAsSelect => on(create.name, new NoRows, Some(create.query))
     case replace: ReplaceTable => on(replace.name, All)
     case truncate: TruncateTable => on(truncate.table, All)
+    case truncate if truncate.nodeName == "TruncateDeltaTableCommand" => on(truncate, All)
     case delete: DeleteFromTable => on(delete.table, if (delete.condition == Literal.TrueLiteral) All else new SomeRows)
     case delta if delta.getClass.getName.matches("org\\.apache\\.spark\\.sql\\.delta\\.commands\\.(Delete|Update|MergeInto)Command") =>
       val deletesAll = delta.nodeName == "DeleteCommand" && field[Option[Expression]](delta, "condition").forall(_ == Literal.TrueLiteral)
@@ -84,7 +85,9 @@ private object TableCommand extends SQLConfHelper {
   /** The files of an external table stay. */
   private def deletion(target: => Option[CommandTarget], named: Seq[TablePartitionSpec]) = {
     val managed = target.filterNot(_.isExternal)
-    TableCommand(() => target.filter(_ => managed.nonEmpty), new Partitions(named.map(folderOf).asJava), None, named.map(folderOf))
+    def stored(column: String) = managed.flatMap(_.partitionColumns.find(conf.resolver(_, column))).getOrElse(column)
+    val folders = named.map(partition => folderOf(partition.map { case (column, value) => stored(column) -> value }))
+    TableCommand(() => target.filter(_ => managed.nonEmpty), new Partitions(folders.asJava), None, folders)
   }
 
   private def on(table: LogicalPlan, removal: Removal, query: Option[LogicalPlan] = None) = TableCommand(() => targetIn(table), removal, query)

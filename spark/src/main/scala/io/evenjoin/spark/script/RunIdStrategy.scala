@@ -42,7 +42,9 @@ object RunIdStrategy extends SparkStrategy with SQLConfHelper {
         if create.mode == SaveMode.Append && !SparkSession.active.sessionState.catalog.tableExists(create.table.identifier) =>
       throw refusal(s"it appends to ${create.table.identifier}, which must be created first")
     case _ if changesRowsAgain(plan) && !RunningStatement.outermost(SparkSession.active).exists(makesNewTable) =>
-      throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format")
+      // Spark plans an append to a missing table of a table format as CREATE TABLE AS, and does not say so.
+      val ifCreated = if (plan.isInstanceOf[AppendData]) ". If an earlier try of it has created the table, that try's rows are there" else ""
+      throw refusal(s"${plan.nodeName} is committed by Spark or by the table's format$ifCreated")
     case _ =>
       val spark = SparkSession.active
       def isTooLate = RunningStatement.outermost(spark).exists(hasBegun(_, plan))

@@ -1,9 +1,10 @@
 package io.evenjoin.spark.sql
 
 import io.evenjoin.spark.metrics.JoinMetrics
+import io.evenjoin.spark.statement.MicroBatch
 import io.evenjoin.storage.commit.Manifest
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.execution.{CollectMetricsExec, UnaryExecNode}
+import org.apache.spark.sql.execution.{CollectMetricsExec, RDDScanExec, UnaryExecNode}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
@@ -24,9 +25,13 @@ trait FileWriteExec extends UnaryExecNode {
     metrics("numOutputRows").set(files.map(_.rows).sum)
     metrics("numParts").set(files.filter(_.isInFolder).map(_.folder).distinct.size.toLong)
     JoinMetrics.post(session.sparkContext, metrics.values)
-    // The metrics of `observe` come only from a run of the query, also if its rows are already written.
-    if ((result eq FolderTarget.NothingWritten.manifest) && isObserved) child.execute().count(): Unit
+    if (result eq FolderTarget.NothingWritten.manifest) runForItsEffects()
   }
 
-  private def isObserved: Boolean = new AdaptiveSparkPlanHelper {}.find(child)(_.isInstanceOf[CollectMetricsExec]).nonEmpty
+  /** A skipped write still owes Spark the metrics of `observe`, and the state that a stream commits when its micro-batch is read. */
+  private def runForItsEffects(): Unit = {
+    val operators = new AdaptiveSparkPlanHelper {}.collect(child) { case operator => operator }
+    if (operators.exists(_.isInstanceOf[CollectMetricsExec])) child.execute().count(): Unit
+    else if (MicroBatch.runningStream(session).nonEmpty) operators.collect { case batch: RDDScanExec => batch.rdd }.foreach(_.count())
+  }
 }

@@ -3,8 +3,9 @@ package io.evenjoin.spark.sql
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.CatalogPartitions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
-import io.evenjoin.spark.statement.RunningStatement
-import io.evenjoin.storage.commit.FolderOutput
+import io.evenjoin.spark.settings.Setting
+import io.evenjoin.spark.statement.{RunStatement, RunningStatement}
+import io.evenjoin.storage.commit.{FolderOutput, RerunPolicy, RunRecord}
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicBoolean
 import org.apache.hadoop.fs.Path
@@ -88,7 +89,7 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     }
     spark.sessionState.catalog.validateTableLocation(table)
     val hasWritten = new AtomicBoolean
-    writeRows(spark) {
+    if (!wasWrittenByEarlierTry(spark)) writeRows(spark) {
       requireUnchanged()
       hasWritten.set(true)
     }
@@ -102,6 +103,13 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
     requireUnchanged()
     spark.sessionState.catalog.dropTable(table.identifier, ignoreIfNotExists = true, purge = false)
     create(spark)
+  }
+
+  /** The write would run again if its folder is gone. */
+  private def wasWrittenByEarlierTry(spark: SparkSession): Boolean = CommittedInsert.hasRunId && FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP && {
+    val runId = Setting.RUN_ID.text(spark.sessionState.conf)
+    val record = new RunRecord(spark.sessionState.newHadoopConfWithOptions(write.options), write.outputPath, runId)
+    record.isAheadOf(RunStatement.attemptOf(spark, runId, write.outputPath, record))
   }
 
   private def writeRows(spark: SparkSession)(beforeCommit: => Unit): Unit = {

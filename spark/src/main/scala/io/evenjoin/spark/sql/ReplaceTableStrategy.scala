@@ -32,7 +32,7 @@ object ReplaceTableStrategy extends SparkStrategy {
       val catalog = spark.sessionState.catalog
       Some(create.table.copy(identifier = catalog.qualifyIdentifier(create.table.identifier)))
         .filter(table => !catalog.tableExists(table.identifier) && Try(catalog.validateTableLocation(table)).isFailure)
-        .flatMap(asNewTable(spark, _, create.query)).filter(hasOurCommit(spark, _))
+        .flatMap(asNewTable(spark, _, create.query, None)).filter(hasOurCommit(spark, _))
     case _ => None
   }
 

@@ -402,6 +402,40 @@ class RetriedJobTest {
     }
 
     @Test
+    @KnownBug("run-decision")
+    void aLoopMayFeedAnOverwriteWithItsOwnResult() {
+        run("", CREATE, CREATE.replace("$t", "$t_next"), "INSERT INTO $t VALUES (1, 1)");
+        String raise = "INSERT OVERWRITE $t_next SELECT k, v + 1 FROM $t";
+        String copy = "INSERT OVERWRITE $t TABLE $t_next";
+
+        assertThat(catchThrowable(() -> run("monday", raise, copy, raise, copy))).isNull();
+    }
+
+    @Test
+    @KnownBug("long-seed")
+    void aRetryWithAnotherLongSeedIsNotSkipped() {
+        String append = "INSERT INTO $t" + WITHOUT_JOIN + " WHERE rand(20270109000%d) < 0.5";
+        run("monday", CREATE, append.formatted(1));
+
+        assertAsks(append.formatted(2));
+    }
+
+    /** A driver that dies just after its commit has not yet written the receipt. */
+    @Test
+    @KnownBug("moved-before-its-receipt")
+    void aFolderThatIsMovedWithoutItsReceiptKeepsItsRun() throws IOException {
+        session("monday").range(3).write().mode("append").parquet(folder + "/old");
+        for (String name : folder.resolve("old").toFile().list((parent, each) -> each.startsWith(".evenjoin-write-"))) {
+            Files.delete(folder.resolve("old").resolve(name));
+        }
+        Files.move(folder.resolve("old"), folder.resolve("t"));
+
+        session("monday").range(3).write().mode("append").parquet(folder + "/t");
+
+        assertThat(session("").read().parquet(folder + "/t").count()).isEqualTo(3);
+    }
+
+    @Test
     @KnownBug("changed-retry-in-one-session")
     void aRetryWithinItsSessionIsKnownAfterAViewWasRedefined() {
         String view = "CREATE OR REPLACE TEMPORARY VIEW source AS" + ROWS;
@@ -447,6 +481,48 @@ class RetriedJobTest {
     }
 
     @Test
+    void aStreamWithStateGoesOnAfterASkippedWrite() throws Exception {
+        session("").range(0, 5, 1, 1).write().parquet(folder + "/in");
+        String out = folder + "/t";
+        AtomicBoolean fails = new AtomicBoolean(true);
+        VoidFunction2<Dataset<Row>, Long> sink = (rows, batch) -> {
+            rows.write().mode("append").parquet(out);
+            if (fails.getAndSet(false)) {
+                throw new IllegalStateException("a later step fails");
+            }
+        };
+        ThrowingCallable stream = () -> session("monday").readStream().schema("id LONG").parquet(folder + "/in").dropDuplicates()
+                .writeStream().option("checkpointLocation", folder + "/checkpoint").trigger(Trigger.AvailableNow())
+                .foreachBatch(sink).start().awaitTermination();
+        assertThatThrownBy(stream).hasStackTraceContaining("a later step fails");
+
+        assertThat(catchThrowable(stream)).isNull();
+
+        assertThat(session("").read().parquet(out).count()).isEqualTo(5);
+    }
+
+    @Test
+    void anInputThatARetryHasOnlyTrimmedIsStillEmptied() {
+        run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 7, 1)");
+        String[] job = {"ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)", "TRUNCATE TABLE $t", "INSERT INTO $t SELECT k, v FROM $t_in", "TRUNCATE TABLE $t_in"};
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(total()).isEqualTo(7);
+    }
+
+    @Test
+    void aLaterTaskOfARunMayDropWhatAnEarlierOneHasMade() {
+        run("", CREATE, "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        run("monday", "CREATE TABLE $t_step USING parquet AS TABLE $t_in", "TRUNCATE TABLE $t_in");
+
+        run("monday", "INSERT INTO $t TABLE $t_step", "DROP TABLE $t_step");
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
     void aRenamedTableKeepsItsRuns() {
         run("monday", CREATE.replace("$t", "$t_old"), "INSERT INTO $t_old" + ROWS);
         run("", "ALTER TABLE $t_old RENAME TO $t");
@@ -486,8 +562,11 @@ class RetriedJobTest {
         for (int i = 0; i < 2; i++) {
             SparkSession spark = session("monday");
             spark.range(3).write().mode("ignore").parquet(folder + "/plain");
-            spark.range(3).write().mode("append").parquet(folder + "/plain");
-            run(spark, BY_DAY, "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN, "INSERT INTO $t VALUES (1, 7, 1)");
+            run(spark, BY_DAY, "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN);
+            if (i == 1) {
+                spark.range(3).write().mode("append").parquet(folder + "/plain");
+                run(spark, "INSERT INTO $t VALUES (1, 7, 1)");
+            }
         }
 
         assertThat(total()).isEqualTo(107);
@@ -513,9 +592,9 @@ class RetriedJobTest {
 
     @ParameterizedTest
     @ValueSource(strings = {WITHOUT_JOIN, ROWS})
-    void aSkippedWriteIsObserved(String rows) {
+    void aSkippedWriteIsObserved(String rows) throws InterruptedException {
         for (int i = 0; i < 2; i++) {
-            Observation seen = new Observation();
+            Observation seen = new Observation("seen");
             session("monday").sql(rows).observe(seen, functions.count("*").as("rows")).write().mode("append").parquet(folder + "/t");
 
             assertThat(seen.getAsJava()).containsEntry("rows", 100L);
@@ -754,7 +833,7 @@ class RetriedJobTest {
             strings = {
                 "DROP TABLE IF EXISTS $t",
                 "TRUNCATE TABLE $t",
-                "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)"
+                "ALTER TABLE $t DROP IF EXISTS PARTITION (DAY = 1)"
             })
     void aRetryDoesNotDeleteALaterLoad(String deletion) {
         String[] job = {deletion, BY_DAY, "INSERT INTO $t PARTITION (day = 1)" + WITHOUT_JOIN};

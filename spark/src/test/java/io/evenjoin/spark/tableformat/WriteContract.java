@@ -6,6 +6,7 @@ import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.spark.SparkLine;
@@ -132,10 +133,37 @@ abstract class WriteContract extends CommitContract {
         }
     }
 
-    private void runUnder(String runId, Lake.Table table, String statement) {
+    @Test
+    @KnownBug("append-creates-its-table")
+    void aRunIdRefusesAnAppendToAMissingTable() {
+        SparkSession session = lake.newSession();
+        session.conf().set(Setting.RUN_ID.key(), "monday");
+
+        assertThatThrownBy(() -> session.range(3).write().format(format().name().toLowerCase(Locale.ROOT)).mode("append")
+                        .saveAsTable(lake.table("made_by_an_append").name))
+                .hasMessageContaining("[UNSUPPORTED_WRITE]");
+    }
+
+    @Test
+    void aRunIdStopsTheRetryOfAnOverwriteWhoseStageHasLostItsInput() {
+        Lake.Table table = lake.table("staged");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
+        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
+        String job = "CREATE TABLE $t_step $using AS TABLE $t_in; INSERT OVERWRITE $t TABLE $t_step; DROP TABLE $t_step; "
+                + (SparkLine.isAtLeast("4.3") ? "TRUNCATE TABLE $t_in" : "DELETE FROM $t_in");
+        runUnder("monday", table, job);
+
+        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(lake.newSession().table(table.name).count()).isOne();
+    }
+
+    private void runUnder(String runId, Lake.Table table, String statements) {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), runId);
-        session.sql(table.text(statement));
+        for (String statement : statements.split(";", -1)) {
+            session.sql(table.text(statement));
+        }
     }
 
     @Test

@@ -20,7 +20,8 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
                     .filter(other -> other.isBefore(write))
                     .max(Comparator.comparingLong(RunSources::millis));
             if (filler.isPresent() && notes.stream().anyMatch(CommandNote::removes)) {
-                return !hasReached(notes, entries)
+                // This try may have filled it again from what the earlier one has left of that write's input.
+                return entries.stream().noneMatch(attempt::hasClaimed)
                         && new ChangedInputs(input, attempt).of(filler.get()).isPresent();
             }
             return wasEmptied(write, notes, entries) || wasWritten(write, input, entries);
@@ -33,7 +34,7 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
     }
 
     private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
-        return !hasReached(notes, entries)
+        return !hasRefilled(notes, entries)
                 && notes.stream().anyMatch(note -> note.removes() && write.isBefore(note.sources()));
     }
 
@@ -48,8 +49,8 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
         return false;
     }
 
-    private boolean hasReached(List<CommandNote> notes, List<RunEntry> entries) {
-        return notes.stream().anyMatch(note -> note.isOf(attempt))
+    private boolean hasRefilled(List<CommandNote> notes, List<RunEntry> entries) {
+        return notes.stream().anyMatch(note -> note.isOf(attempt) && (!note.files().isEmpty() || note.replaced().contains("")))
                 || entries.stream().anyMatch(attempt::hasClaimed);
     }
 

@@ -58,11 +58,9 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
         try {
             List<CommandNote> notes = record.notes();
             notes.forEach(attempt::learnFilesOf);
-            List<RunEntry> entries = record.entries();
-            boolean isRetry = !notes.stream().allMatch(note -> note.isOf(attempt))
-                    || !entries.stream().allMatch(attempt::hasClaimed);
+            boolean isRetry = notes.stream().anyMatch(note -> note.removes() && !note.isOf(attempt));
             if (isRetry && (removal instanceof Partitions || removal instanceof WrittenPartitions)) {
-                requireNoLoss(loads, notes, entries);
+                requireNoLoss(loads, notes, record.entries());
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);

@@ -93,6 +93,11 @@ record RunDecision(
 
     /** Claims the entry, or throws if the statement may not be skipped for it. */
     void skip(RunEntry entry) throws IOException {
+        if (entry.files().isEmpty() && !entry.isDone() && effect.choice() != Choice.COMPLETE) {
+            throw record.ambiguous(
+                    "unless it died just before. It had no rows, and what it was to empty has been written since",
+                    "To leave those rows, " + WITH + "complete; or to keep, to delete them.");
+        }
         List<RunEntry> later = all(other -> other.sequence() > entry.sequence() && !attempt.hasClaimed(other));
         List<String> missing = record.target().missingFiles(entry);
         Set<String> trimmed = missing.isEmpty() || attempt.hasClaimed(entry) ? Set.of() : record.trimmedFiles(entry);

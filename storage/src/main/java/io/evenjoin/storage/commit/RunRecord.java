@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.Location;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
@@ -79,7 +80,7 @@ public final class RunRecord {
     }
 
     /** Whether a folder of this name holds such records. */
-    static boolean isFolderOfRuns(String name) {
+    public static boolean isFolderOfRuns(String name) {
         return name.startsWith(".") && name.endsWith(SUFFIX);
     }
 
@@ -123,9 +124,16 @@ public final class RunRecord {
 
     /** Call it before the run's session writes without the id. Its retry will do so again, so unknown files may be its own. */
     public void noteUnrecordedWrite() throws IOException {
-        if (!namesIn(beside).isEmpty() && !hasUnrecordedWrite()) {
+        if (!namesIn(beside).isEmpty() && !namesIn(beside).contains(UNRECORDED)) {
             beside.write(UNRECORDED, new byte[0]);
         }
+    }
+
+    /** The same for as long as a command runs, since its driver may die before it can note its files. */
+    public Closeable noteRunningWrite() throws IOException {
+        String name = UNRECORDED + "-" + JobFolder.newJobId();
+        beside.write(name, new byte[0]);
+        return () -> beside.delete(name);
     }
 
     /** Whether an earlier try has finished a write that this one has yet to reach. */
@@ -191,7 +199,7 @@ public final class RunRecord {
     }
 
     boolean hasUnrecordedWrite() throws IOException {
-        return namesIn(beside).contains(UNRECORDED);
+        return namesIn(beside).stream().anyMatch(name -> name.startsWith(UNRECORDED));
     }
 
     RunReceipts receipts() {

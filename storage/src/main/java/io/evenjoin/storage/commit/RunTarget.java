@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -64,9 +65,13 @@ record RunTarget(Configuration hadoop, Path root) {
         return Optional.empty();
     }
 
-    /** See {@link RunEntry#witness}. */
-    String witness() throws IOException {
-        Optional<String> file = folder().firstFile("", name -> true);
+    /**
+     * See {@link RunEntry#witness}.
+     *
+     * @param emptied the folders that a write without files replaces. Only a file in them shows whether it has happened.
+     */
+    String witness(List<String> emptied) throws IOException {
+        Optional<String> file = otherFileIn(Stream.concat(emptied.stream(), Stream.of("")).toList(), Set.of());
         return file.isPresent() ? describe(file.get()) : "";
     }
 
@@ -78,7 +83,7 @@ record RunTarget(Configuration hadoop, Path root) {
         String witness = entry.witness();
         return (!witness.isEmpty()
                         && describe(witness.substring(witness.indexOf(' ') + 1)).equals(witness))
-                || witness().isEmpty();
+                || witness(List.of()).isEmpty();
     }
 
     /** Whether the entry's commit of many steps has begun to change the folder, and has not ended. */

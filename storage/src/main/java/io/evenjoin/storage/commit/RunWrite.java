@@ -225,7 +225,7 @@ public final class RunWrite {
                         ofOtherThreads.stream())
                 .toList();
         while (true) {
-            RunEntry entry = entryFor(job, files, target.witness());
+            RunEntry entry = entryFor(job, files, target.witness(files.isEmpty() ? effect.replaced().apply(files) : List.of()));
             writtenFolders = Optional.of(entry.folders());
             if (resumed.isEmpty() && !refills()) {
                 if (effect.choice() == Choice.COMPLETE
@@ -378,7 +378,7 @@ public final class RunWrite {
             dropped.add(entry);
             return Optional.empty();
         }
-        if (missing == 0 && isOver) {
+        if (missing == 0 && isOver && (!entry.files().isEmpty() || target.holdsOnly(entry))) {
             target.force();
             markDone(entry);
             return Optional.of(entry.done());

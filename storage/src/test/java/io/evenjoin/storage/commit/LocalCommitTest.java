@@ -64,6 +64,11 @@ class LocalCommitTest extends CommitContract {
     }
 
     @Test
+    void theRetryOfAnOverwriteWithoutRowsEmptiesItsPartition() throws IOException {
+        RandomRuns.checkEmptyOverwrite(this::newFixture);
+    }
+
+    @Test
     @KnownBug("run-decision")
     void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
         RandomRuns.check(-3, 2, this::newFixture, false);

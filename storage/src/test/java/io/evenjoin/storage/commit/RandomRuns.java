@@ -43,7 +43,12 @@ final class RandomRuns {
 
     private record Write(String word, Kind kind, List<String> days) {
         List<String> replaced() {
-            return kind == Kind.APPEND ? List.of() : kind == Kind.WHOLE ? List.of("") : days;
+            return kind == Kind.APPEND ? List.of() : kind == Kind.WHOLE ? List.of("") : partitions();
+        }
+
+        /** A write without rows has named its partition. */
+        private List<String> partitions() {
+            return days.isEmpty() ? List.of("day=2") : days;
         }
     }
 
@@ -107,6 +112,23 @@ final class RandomRuns {
 
             assertThat(runs.fixture.files().globStatus(new Path(out.getParent(), "*.staging"))).as("call " + call).isEmpty();
             assertThat(runs.rows()).isEqualTo(model(program));
+        }
+    }
+
+    /** Kills an overwrite without rows at each call, and replaces all other partitions before its retry. */
+    static void checkEmptyOverwrite(Supplier<CommitFixture> fixtures) throws IOException {
+        Write empty = new Write("none", Kind.PARTITIONS, List.of());
+        Write others = new Write("later", Kind.PARTITIONS, List.of("day=0", "day=1", "day=3"));
+        boolean wasKilled = true;
+        for (int call = 0; wasKilled; call++) {
+            RandomRuns runs = new RandomRuns(fixtures.get(), false);
+            runs.run("sunday", new RunAttempt(), new Write("old", Kind.WHOLE, List.of("day=0", "day=1", "day=2", "day=3")), "");
+            wasKilled = runs.runUntil(call, List.of(empty)) == 0;
+            runs.run("tuesday", new RunAttempt(), others, "");
+
+            runs.run("monday", new RunAttempt(), empty, "");
+
+            assertThat(runs.rows()).as("call " + call).isEqualTo(model(List.of(others)));
         }
     }
 
@@ -236,7 +258,7 @@ final class RandomRuns {
         FolderOutput inside = FolderOutput.of(fixture.hadoop(), fixture.out() + "/" + InPlaceOutput.NAME);
         return write.kind == Kind.WHOLE
                 ? whole.asInSpark()
-                : new InPlaceOutput(whole, inside.withStore(injector::around), statement);
+                : new InPlaceOutput(whole, inside.withStore(injector::around), statement).creatingInOneStep();
     }
 
     private static void finish(RunWrite run, List<DataFile> files) {
