@@ -1,6 +1,6 @@
 # K1, C5 and C7: a retry repeats what Spark or a table format has committed
 
-This is open. One fix was built, and was undone because it was worse than the bug.
+One fix was built, and was undone because it was worse than the bug. [A later one](bug-04-retry-loses-rows-by-a-command.md) only asks.
 
 **Found by** independent tests of retries. K1 was a known issue.
 

@@ -12,7 +12,7 @@ import org.apache.commons.lang3.reflect.{FieldUtils, MethodUtils}
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.sql.catalyst.catalog.HiveTableRelation
 import org.apache.spark.sql.catalyst.expressions.{Expression, LeafExpression, Literal, PythonUDF, ScalaUDF, UserDefinedExpression}
-import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, LocalRelation, LogicalPlan, SubqueryAlias, View}
+import org.apache.spark.sql.catalyst.plans.logical.{CollectMetrics, CTERelationDef, CTERelationRef, LocalRelation, LogicalPlan, SubqueryAlias, View}
 import org.apache.spark.sql.connector.catalog.Table
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.jdbc.JDBCOptions
@@ -91,8 +91,9 @@ private[spark] object StatementIdentity {
       (DigestUtils.sha256Hex(pickle), modules, udf.evalType, udf.dataType, udf.children)
   }
 
-  /** Tables without their columns. */
+  /** Tables without their columns, and rows without their observers, which have other ids in each try. */
   private def tables: PartialFunction[Any, Any] = {
+    case observed: CollectMetrics => observed.child
     case table: LogicalRelation => Seq(sourceOf(table.relation))
     case table: HiveTableRelation =>
       val storage = table.tableMeta.storage

@@ -594,7 +594,7 @@ class RetriedJobTest {
     @ValueSource(strings = {WITHOUT_JOIN, ROWS})
     void aSkippedWriteIsObserved(String rows) throws InterruptedException {
         for (int i = 0; i < 2; i++) {
-            Observation seen = new Observation("seen");
+            Observation seen = new Observation();
             session("monday").sql(rows).observe(seen, functions.count("*").as("rows")).write().mode("append").parquet(folder + "/t");
 
             assertThat(seen.getAsJava()).containsEntry("rows", 100L);
