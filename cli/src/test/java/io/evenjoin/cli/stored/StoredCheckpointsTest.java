@@ -57,7 +57,8 @@ class StoredCheckpointsTest {
     void itsRerunDoesNotSucceedOverAPartIfItsInputNowGivesNoRows() throws Exception {
         stored.unpack("0.3.0");
         try (Stream<Path> all = Files.walk(ROOT.resolve("interrupted/warehouse/made"))) {
-            for (Path file : all.filter(each -> each.toString().endsWith(".csv")).toList()) {
+            for (Path file :
+                    all.filter(each -> each.toString().endsWith(".csv")).toList()) {
                 Files.delete(file);
             }
         }

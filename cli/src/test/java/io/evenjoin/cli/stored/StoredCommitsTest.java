@@ -153,7 +153,8 @@ class StoredCommitsTest {
     void soItDoesAfterAnOverwriteWithoutAJoin(String ofOverwrite) throws Exception {
         open("0.3.0", "run_killed/table", 52);
         spark.sql("MSCK REPAIR TABLE run_done");
-        spark.sql("CREATE TABLE copied USING parquet AS SELECT * FROM run_done" + (ofOverwrite.isEmpty() ? "" : " WHERE v < 0"));
+        spark.sql("CREATE TABLE copied USING parquet AS SELECT * FROM run_done"
+                + (ofOverwrite.isEmpty() ? "" : " WHERE v < 0"));
         spark.conf().set("spark.evenjoin.runId", ofOverwrite);
         spark.conf().set("spark.sql.sources.partitionOverwriteMode", ofOverwrite.isEmpty() ? "static" : "dynamic");
 

@@ -408,7 +408,8 @@ class RetriedJobTest {
         String raise = "INSERT OVERWRITE $t_next SELECT k, v + 1 FROM $t";
         String copy = "INSERT OVERWRITE $t TABLE $t_next";
 
-        assertThat(catchThrowable(() -> run("monday", raise, copy, raise, copy))).isNull();
+        assertThat(catchThrowable(() -> run("monday", raise, copy, raise, copy)))
+                .isNull();
     }
 
     @Test
@@ -491,9 +492,17 @@ class RetriedJobTest {
                 throw new IllegalStateException("a later step fails");
             }
         };
-        ThrowingCallable stream = () -> session("monday").readStream().schema("id LONG").parquet(folder + "/in").dropDuplicates()
-                .writeStream().option("checkpointLocation", folder + "/checkpoint").trigger(Trigger.AvailableNow())
-                .foreachBatch(sink).start().awaitTermination();
+        ThrowingCallable stream = () -> session("monday")
+                .readStream()
+                .schema("id LONG")
+                .parquet(folder + "/in")
+                .dropDuplicates()
+                .writeStream()
+                .option("checkpointLocation", folder + "/checkpoint")
+                .trigger(Trigger.AvailableNow())
+                .foreachBatch(sink)
+                .start()
+                .awaitTermination();
         assertThatThrownBy(stream).hasStackTraceContaining("a later step fails");
 
         assertThat(catchThrowable(stream)).isNull();
@@ -504,7 +513,12 @@ class RetriedJobTest {
     @Test
     void anInputThatARetryHasOnlyTrimmedIsStillEmptied() {
         run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 7, 1)");
-        String[] job = {"ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)", "TRUNCATE TABLE $t", "INSERT INTO $t SELECT k, v FROM $t_in", "TRUNCATE TABLE $t_in"};
+        String[] job = {
+            "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)",
+            "TRUNCATE TABLE $t",
+            "INSERT INTO $t SELECT k, v FROM $t_in",
+            "TRUNCATE TABLE $t_in"
+        };
         run("monday", job);
 
         assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -595,7 +609,12 @@ class RetriedJobTest {
     void aSkippedWriteIsObserved(String rows) throws InterruptedException {
         for (int i = 0; i < 2; i++) {
             Observation seen = new Observation();
-            session("monday").sql(rows).observe(seen, functions.count("*").as("rows")).write().mode("append").parquet(folder + "/t");
+            session("monday")
+                    .sql(rows)
+                    .observe(seen, functions.count("*").as("rows"))
+                    .write()
+                    .mode("append")
+                    .parquet(folder + "/t");
 
             assertThat(seen.getAsJava()).containsEntry("rows", 100L);
         }
@@ -611,7 +630,10 @@ class RetriedJobTest {
                 throw new UncheckedIOException(new IOException("the disk fails"));
             });
 
-            assertThatThrownBy(() -> run("monday", "SET spark.sql.statistics.size.autoUpdate.enabled=true", "INSERT OVERWRITE $t" + WITHOUT_JOIN))
+            assertThatThrownBy(() -> run(
+                            "monday",
+                            "SET spark.sql.statistics.size.autoUpdate.enabled=true",
+                            "INSERT OVERWRITE $t" + WITHOUT_JOIN))
                     .hasMessageContainingAll("[COMMIT_UNKNOWN]", "the disk fails");
         }
     }

@@ -139,7 +139,10 @@ abstract class WriteContract extends CommitContract {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), "monday");
 
-        assertThatThrownBy(() -> session.range(3).write().format(format().name().toLowerCase(Locale.ROOT)).mode("append")
+        assertThatThrownBy(() -> session.range(3)
+                        .write()
+                        .format(format().name().toLowerCase(Locale.ROOT))
+                        .mode("append")
                         .saveAsTable(lake.table("made_by_an_append").name))
                 .hasMessageContaining("[UNSUPPORTED_WRITE]");
     }
@@ -149,8 +152,9 @@ abstract class WriteContract extends CommitContract {
         Lake.Table table = lake.table("staged");
         lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
         lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        String job = "CREATE TABLE $t_step $using AS TABLE $t_in; INSERT OVERWRITE $t TABLE $t_step; DROP TABLE $t_step; "
-                + (SparkLine.isAtLeast("4.3") ? "TRUNCATE TABLE $t_in" : "DELETE FROM $t_in");
+        String job =
+                "CREATE TABLE $t_step $using AS TABLE $t_in; INSERT OVERWRITE $t TABLE $t_step; DROP TABLE $t_step; "
+                        + (SparkLine.isAtLeast("4.3") ? "TRUNCATE TABLE $t_in" : "DELETE FROM $t_in");
         runUnder("monday", table, job);
 
         assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");

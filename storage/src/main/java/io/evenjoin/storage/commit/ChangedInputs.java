@@ -50,7 +50,9 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
     }
 
     private boolean hasRefilled(List<CommandNote> notes, List<RunEntry> entries) {
-        return notes.stream().anyMatch(note -> note.isOf(attempt) && (!note.files().isEmpty() || note.replaced().contains("")))
+        return notes.stream()
+                        .anyMatch(note -> note.isOf(attempt)
+                                && (!note.files().isEmpty() || note.replaced().contains("")))
                 || entries.stream().anyMatch(attempt::hasClaimed);
     }
 

@@ -1,7 +1,6 @@
 package io.evenjoin.storage.commit;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -80,7 +79,9 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
         Set<String> files = namesOf(added.stream());
         // A step of the command may have had our commit.
         if (record.entries().stream().allMatch(entry -> Collections.disjoint(files, entry.files()))) {
-            boolean removes = !(removal instanceof NoRows);
+            boolean removes = removal instanceof SomeRows
+                    ? !before.position().equals(loads.position())
+                    : !(removal instanceof NoRows);
             record.add(new CommandNote(
                     attempt.id(), RunSources.now(sources), removes, before.position(), replaced(loads, added), files));
         }
@@ -96,7 +97,8 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     private void requireNoLoss(Loads loads, List<CommandNote> notes, List<RunEntry> entries) throws IOException {
         List<CommandNote> earlier =
                 notes.stream().filter(note -> !note.isOf(attempt)).toList();
-        Set<String> own = entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
+        Set<String> own =
+                entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
         Map<String, List<Loads.File>> since = new HashMap<>();
         if (!entries.isEmpty()) {
             since.put("", loads.since(""));
@@ -108,7 +110,10 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                 since.put(note.position(), loads.since(note.position()));
             }
             for (Loads.File file : since.get(note.position())) {
-                if (knowsItsFiles && !own.contains(file.name()) && !attempt.knows(file.name()) && file.isIn(note.replaced())) {
+                if (knowsItsFiles
+                        && !own.contains(file.name())
+                        && !attempt.knows(file.name())
+                        && file.isIn(note.replaced())) {
                     throw record.ambiguous(
                             "and this statement may delete " + file.name() + ", which another writer has added since",
                             REMEDY);

@@ -71,7 +71,8 @@ record RunTarget(Configuration hadoop, Path root) {
      * @param emptied the folders that a write without files replaces. Only a file in them shows whether it has happened.
      */
     String witness(List<String> emptied) throws IOException {
-        Optional<String> file = otherFileIn(Stream.concat(emptied.stream(), Stream.of("")).toList(), Set.of());
+        Optional<String> file =
+                otherFileIn(Stream.concat(emptied.stream(), Stream.of("")).toList(), Set.of());
         return file.isPresent() ? describe(file.get()) : "";
     }
 

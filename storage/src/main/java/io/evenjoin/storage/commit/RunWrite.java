@@ -225,7 +225,10 @@ public final class RunWrite {
                         ofOtherThreads.stream())
                 .toList();
         while (true) {
-            RunEntry entry = entryFor(job, files, target.witness(files.isEmpty() ? effect.replaced().apply(files) : List.of()));
+            RunEntry entry = entryFor(
+                    job,
+                    files,
+                    target.witness(files.isEmpty() ? effect.replaced().apply(files) : List.of()));
             writtenFolders = Optional.of(entry.folders());
             if (resumed.isEmpty() && !refills()) {
                 if (effect.choice() == Choice.COMPLETE

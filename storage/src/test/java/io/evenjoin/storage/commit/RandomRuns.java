@@ -105,12 +105,16 @@ final class RandomRuns {
             Path out = runs.fixture.out();
             wasKilled = runs.runUntil(call, program) == 0;
             if (runs.fixture.files().exists(out)) {
-                assertThat(runs.fixture.files().globStatus(new Path(out, "day=*/*.parquet"))).as("call " + call).hasSize(3);
+                assertThat(runs.fixture.files().globStatus(new Path(out, "day=*/*.parquet")))
+                        .as("call " + call)
+                        .hasSize(3);
             }
 
             runs.run("monday", new RunAttempt(), program.get(0), "");
 
-            assertThat(runs.fixture.files().globStatus(new Path(out.getParent(), "*.staging"))).as("call " + call).isEmpty();
+            assertThat(runs.fixture.files().globStatus(new Path(out.getParent(), "*.staging")))
+                    .as("call " + call)
+                    .isEmpty();
             assertThat(runs.rows()).isEqualTo(model(program));
         }
     }
@@ -122,7 +126,11 @@ final class RandomRuns {
         boolean wasKilled = true;
         for (int call = 0; wasKilled; call++) {
             RandomRuns runs = new RandomRuns(fixtures.get(), false);
-            runs.run("sunday", new RunAttempt(), new Write("old", Kind.WHOLE, List.of("day=0", "day=1", "day=2", "day=3")), "");
+            runs.run(
+                    "sunday",
+                    new RunAttempt(),
+                    new Write("old", Kind.WHOLE, List.of("day=0", "day=1", "day=2", "day=3")),
+                    "");
             wasKilled = runs.runUntil(call, List.of(empty)) == 0;
             runs.run("tuesday", new RunAttempt(), others, "");
 
