@@ -1,4 +1,4 @@
-# An overwrite of a whole folder was refused for old files that it would have replaced
+# An overwrite of a whole folder is refused for old files that it would have replaced
 
 **Found by** an independent test of [an earlier fix](bug-04-append-beside-an-overwrite.md), which had caused it.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Every write looks for missing files as a reader does, and a reader must fail there.
 
-**Fix.** An overwrite of all of a folder that it does not read goes on, since its result is the same with the old files or without. They are deleted once the folder has a later result of ours. `saveAsTable` still asks.
+**Still open.** We let an overwrite of all of a folder go on if it did not read it. An independent test showed that this is wrong under Spark's commit: nothing discards the old files, and a reader puts them back between Spark's deletion and its first file. The table then had 4 rows for 1, so the change was undone.
+A fix would have to wait until the write is known to have our commit.
 
-**Test.** `InterruptedOverwriteTest.anOverwriteOfTheWholeFolderReplacesThemToo`, which failed without the fix.
+**Test.** `InterruptedOverwriteTest.anOverwriteOfTheWholeFolderReplacesThemToo` is an expected failure.

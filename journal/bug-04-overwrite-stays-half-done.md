@@ -15,8 +15,10 @@
 **Fix.** `ReplacedPartitions.takeBack` makes each swap's renames in reverse order, before the job fences itself, so other jobs still wait for it. The job then fails as one that has committed nothing.
 It passes only through states that a swap has too. The carrying is part of `putBack`, so whoever cleans up after a crash does it as well.
 
+**A mistake of the first fix.** It looked for its own new files only once, before the way back. An independent test compacted a partition after that look, and got its rows twice. It now looks again after each partition's first rename (`oldRowsDoNotReturnToAPartitionThatIsReplacedJustBeforeItIsTakenBack`).
+
 **What is left.** If the other program has deleted one of the overwrite's new files, their rows may be in its own. Nothing is then taken back. Nor is it by a rerun that completes a dead job, whose partitions readers may have used for hours.
 
-**Tests.** `NestedWritersTest.anOverwriteThatMeetsALateFileLeavesNoPartOfItself` and the two after it failed without the fix. The next kills the job before each change of the way back.
+**Tests.** `NestedWritersTest.anOverwriteThatMeetsALateFileLeavesNoPartOfItself` and the two after it failed without the fix. `aCrashWhileAnOverwriteIsTakenBackLosesNoLateFile` kills the job before each change of the way back.
 
 **Cost.** A reader without the jar can see new rows that then go away. A commit that meets no such file makes no further call.

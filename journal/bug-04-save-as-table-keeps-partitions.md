@@ -9,6 +9,8 @@ And the catalog kept a partition whose folder was gone.
 
 **Fix.** The overwrite is static if the old table owns that folder. If it does not, Spark's check of a new table's location runs first. A managed table that is set aside gets a property, so that a rerun knows what it was. A dynamic overwrite drops the catalog's partitions that have no files, and then lists the folder's.
 
+**A wrong guess.** We first let `external.table.purge` count as owning the folder. An independent test showed that Spark's bundled metastore ignores it, so we deleted partitions that Spark keeps.
+
 **Tests.** In `ReplaceTableTest`, `aManagedTableLosesAllItsPartitionsToAnExternalOneInItsFolder`, `aManagedTableDoesNotTakeTheFolderOfAnExternalOne` and `aDynamicOverwriteForgetsAPartitionWhoseFolderIsGone` failed without the fix.
 
 **Cost.** A dynamic `saveAsTable` of an external table lists each partition once more.

@@ -12,6 +12,9 @@ A reader cannot always tell whether the job is dead, so it may take the step bes
 
 Adding the partitions before the swap would need no record, but a scheduler that waits for a partition would start on an empty one. So a reader without the jar still gets only some partitions until a statement with the jar comes.
 
+We later built that order: just before its swap, the commit made the new partitions' folders and listed them. The catalog then had all partitions after a crash behind the swap. But after a crash ahead of it, `INSERT OVERWRITE ... PARTITION (day = 2) IF NOT EXISTS` found that day listed, succeeded and wrote nothing, with the jar too.
+A load that is silently skipped is worse than the bug, so the change was not kept.
+
 **Test.** `InterruptedOverwriteTest.theNextStatementTellsTheCatalogWhatADeadOverwriteHasCommitted`, `aDeadSaveAsTableLeavesAllOfItsRowsInTheOldTablesFolder` and `theNextStatementTellsTheCatalogOnceOfThePartitionsInAReplacedOne`. For two tables, `aReaderOfAnotherTableInTheSameFolderLeavesTheRecord` and the two after it; for the clash, `aClashInTheCatalogFailsNeitherTheWriterNorAReader`.
 
 **Cost.** A hidden folder in the result for a moment. Each query of a partitioned table of the catalog makes two more listings for this, on a local disk or HDFS.

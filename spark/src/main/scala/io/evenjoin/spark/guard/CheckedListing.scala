@@ -97,7 +97,7 @@ private object CheckedListing {
   final class OfFolders(spark: SparkSession, scan: LogicalPlan, index: InMemoryFileIndex, options: Map[String, String], outputs: Seq[Path])
       extends CheckedListing(spark, scan, index, options, outputs) {
     private var isRefreshed = false
-    private val isFirstCheck: Boolean = !wholeListings.containsKey(index)
+    private val isFirstCheck: Boolean = Option(wholeListings.get(index)).forall(_.isEmpty)
 
     /** A statement that does not read the files, such as DESCRIBE, must neither fail on them nor restore a table. */
     def settleIfNew(): Unit = if (!wholeListings.containsKey(index) && !isEmptyTable) {

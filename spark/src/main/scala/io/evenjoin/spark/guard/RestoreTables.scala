@@ -1,8 +1,6 @@
 package io.evenjoin.spark.guard
 
-import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.catalog.CatalogPartitions
-import io.evenjoin.spark.sql.RestoreOutput
 import io.evenjoin.storage.commit.{FolderOutput, MissingFileSearch, PendingCatalog}
 import io.evenjoin.storage.store.DaemonThreads
 import java.util.Locale
@@ -39,9 +37,7 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
         Some(scan.relation).collect { case files: HadoopFsRelation => restoreScan(files, scan.catalogTable) }
       case scan: HiveTableRelation => restoreTable(scan.tableMeta, _.inPartitionsOf(_))
       // RestoreOutput goes through all the partitions of its folder.
-      case write: InsertIntoHadoopFsRelationCommand =>
-        try write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
-        catch { case displaced: EvenJoinException if displaced.code == ErrorCode.OUTPUT_EXISTS && RestoreOutput.replacesAll(write) => }
+      case write: InsertIntoHadoopFsRelationCommand => write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
       case command: Command if !NeedsNoFiles.exists(command.nodeName.startsWith) =>
         command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreTable(_, _.inPartitionsOf(_)))
       case _ =>

@@ -5,7 +5,7 @@ import io.evenjoin.spark.catalog.CatalogPartitions
 import io.evenjoin.spark.shim.SinceSpark40.classicSession
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.statement.{RunStatement, RunningStatement}
-import io.evenjoin.storage.commit.{FolderOutput, RerunPolicy, RunRecord}
+import io.evenjoin.storage.commit.{CommitterOutput, FolderOutput, RerunPolicy, RunRecord}
 import java.util.UUID
 import java.util.concurrent.atomic.AtomicBoolean
 import org.apache.hadoop.fs.Path
@@ -68,7 +68,9 @@ final case class ReplaceTable(table: CatalogTable, write: InsertIntoHadoopFsRela
   private def inSameFolder(spark: SparkSession, old: ReplacedTable): Unit = {
     val isNew = old.definition.orElse(old.leftAside).isEmpty
     if (old.leftAside.isEmpty && !old.definition.forall(ReplacedTable.ownsItsFiles)) spark.sessionState.catalog.validateTableLocation(table)
-    try writeRows(spark)(if (isNew) spark.sessionState.catalog.validateTableLocation(table) else old.setAside())
+    // On an object store, the work of the run's earlier try lies inside the folder.
+    val isFree = isNew && CommitterOutput.isUnfinished(spark.sessionState.newHadoopConf(), write.outputPath)
+    try writeRows(spark)(if (!isNew) old.setAside() else if (!isFree) spark.sessionState.catalog.validateTableLocation(table))
     catch {
       case failure: EvenJoinException if failure.code != ErrorCode.COMMIT_UNKNOWN =>
         old.putBack().failed.foreach(failure.addSuppressed)

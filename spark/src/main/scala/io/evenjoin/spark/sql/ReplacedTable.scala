@@ -90,9 +90,9 @@ private object ReplacedTable {
   /** Tells the rerun after a crash that the table is external only because it was being set aside. */
   private val WasManaged = "evenjoin.wasManaged"
 
-  /** Whether Spark's drop would have deleted the table's folder. */
+  /** Whether Spark's drop would surely have deleted the table's folder. Only some metastores heed `external.table.purge`. */
   def ownsItsFiles(table: CatalogTable): Boolean =
-    table.tableType != CatalogTableType.EXTERNAL || Seq(WasManaged, "external.table.purge").flatMap(table.properties.get).exists(_.equalsIgnoreCase("true"))
+    table.tableType != CatalogTableType.EXTERNAL || table.properties.contains(WasManaged)
 
   def ownProperties(table: CatalogTable): Map[String, String] = table.properties -- OfCatalog
 }

@@ -6,7 +6,7 @@ import io.evenjoin.storage.commit.{FolderOutput, InPlaceOutput, MissingFiles}
 import java.nio.file.InvalidPathException
 import org.apache.hadoop.conf.Configuration
 import org.apache.hadoop.fs.Path
-import org.apache.spark.sql.{SaveMode, SparkSession}
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.catalog.CatalogTable
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -32,7 +32,6 @@ final class RestoreOutput(spark: SparkSession) extends Rule[LogicalPlan] {
         try FolderOutput.supports(hadoop, root) && recover(hadoop, root)
         catch {
           case refusal: EvenJoinException if refusal.code.kind == USER && refusal.code != ErrorCode.OUTPUT_EXISTS => false
-          case displaced: EvenJoinException if displaced.code == ErrorCode.OUTPUT_EXISTS && RestoreOutput.replacesAll(plan) => false
           case _: InvalidPathException => false
         }
       if (restored) FolderTarget.listingsOf(root, plan).foreach(_.refresh())
@@ -53,16 +52,5 @@ final class RestoreOutput(spark: SparkSession) extends Rule[LogicalPlan] {
     case write: DataWritingCommand =>
       write.productIterator.collectFirst { case table: CatalogTable => table.storage.locationUri }.flatten.map(new Path(_) -> Map.empty)
     case _ => None
-  }
-}
-
-private[spark] object RestoreOutput {
-
-  /** Whether the write leaves the same rows in its folder, with or without old files that cannot go back. */
-  def replacesAll(plan: LogicalPlan): Boolean = plan match {
-    case write: InsertIntoHadoopFsRelationCommand =>
-      write.mode == SaveMode.Overwrite && write.staticPartitions.isEmpty && !new ParquetCommand(write).overwritesDynamically &&
-        FolderTarget.listingsOf(write.outputPath, write).isEmpty
-    case _ => false
   }
 }

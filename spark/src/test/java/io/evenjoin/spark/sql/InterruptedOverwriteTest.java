@@ -728,6 +728,32 @@ class InterruptedOverwriteTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "parquet.`%2$s`"})
+    void aReaderDoesNotTakeAnotherProgramsFilesForAPartitionThatIsSetAside(String source, @TempDir Path other)
+            throws IOException {
+        fill(true);
+        spark.sql("SELECT 7L a").write().parquet(other + "/day");
+        setAside("day=1");
+        Files.move(other.resolve("day"), warehouse.resolve(table + "/day=1"));
+
+        assertThatThrownBy(() -> spark.sql("SELECT * FROM " + source.formatted(table, warehouse.resolve(table)))
+                        .collect())
+                .hasStackTraceContaining("lacks the files in");
+    }
+
+    @Test
+    void aFlatFolderIsListedAgainIfItsFirstCheckFailed(@TempDir Path parent) throws IOException {
+        Path folder = parent.resolve("out");
+        spark.range(0, 20, 1, 1).write().parquet(folder.toString());
+        Path file = Path.of(URI.create(spark.read().parquet(folder.toString()).inputFiles()[0]));
+        Files.createSymbolicLink(folder.resolve("link.parquet"), parent.resolve("away"));
+        Dataset<Row> read = spark.read().parquet(folder.toString());
+        Files.copy(file, parent.resolve("away"));
+
+        assertThat(read.count()).isEqualTo(40);
+    }
+
     @Test
     void aFlatFolderIsListedAgainOnceItsDiskAnswers(@TempDir Path parent) {
         Path folder = parent.resolve("out");
@@ -829,26 +855,15 @@ class InterruptedOverwriteTest {
         assertThat(remade).isEmptyDirectory();
     }
 
-    @ParameterizedTest
-    @CsvSource({"'', true", "'', false", "day=1, true"})
-    void anOverwriteOfTheWholeFolderReplacesThemToo(String partition, boolean byName) throws IOException {
+    @Test
+    @KnownBug("bug-04-overwrite-of-a-displaced-folder")
+    void anOverwriteOfTheWholeFolderReplacesThemToo() throws IOException {
         fill(true);
-        spark.sql("INSERT OVERWRITE " + table + " " + JOIN + " UNION ALL " + OLD);
-        setAside(partition);
-        Path folder = warehouse.resolve(table);
-        Files.createDirectory(folder.resolve(partition));
+        setAside("");
+        Files.createDirectory(warehouse.resolve(table));
 
-        var overwrite = spark.sql(JOIN).write().mode("overwrite");
-        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "dynamic");
-        assertThatThrownBy(() -> overwrite.insertInto(table)).hasMessageContaining("[OUTPUT_EXISTS]");
-        spark.conf().set("spark.sql.sources.partitionOverwriteMode", "static");
-        if (byName) {
-            overwrite.insertInto(table);
-        } else {
-            overwrite.partitionBy("day").parquet(folder.toString());
-        }
-
-        assertThat(sorted(spark.read().parquet(folder.toString()))).isEqualTo(sessions.sparksRows(JOIN));
+        assertThat(catchThrowable(() -> spark.sql("INSERT OVERWRITE " + table + " " + JOIN)))
+                .isNull();
     }
 
     /** The catalog cannot be told, because the table has another name just then. */

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
@@ -102,6 +103,33 @@ class ObjectStoreWriteTest {
                 .parquet(out);
         assertThat(spark.read().parquet(out).columns()).containsExactly("a");
         assertThat(spark.read().parquet(out).count()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_temporary-0123456789abcdef/part-0, true", "foreign.parquet, false"})
+    void aRetryCreatesItsTableInAFolderThatHasOnlyUnfinishedWork(String file, boolean isFree) throws Exception {
+        String database = "free_" + isFree;
+        spark.sql("CREATE DATABASE " + database);
+        // The catalog has copied Hadoop's settings before they named the store.
+        FieldUtils.writeField(
+                spark.sharedState().externalCatalog().getDatabase(database),
+                "locationUri",
+                URI.create("s3a://lake/" + database),
+                true);
+        var left = new org.apache.hadoop.fs.Path("s3a://lake/" + database + "/t/" + file);
+        left.getFileSystem(spark.sessionState().newHadoopConf()).create(left).close();
+        spark.conf().set(Setting.RUN_ID.key(), "monday");
+        Runnable retry = () -> spark.sql("SELECT a FROM l JOIN r ON a = b")
+                .write()
+                .mode("overwrite")
+                .saveAsTable(database + ".t");
+
+        if (isFree) {
+            retry.run();
+            assertThat(spark.table(database + ".t").count()).isEqualTo(2000);
+        } else {
+            assertThatThrownBy(retry::run).hasStackTraceContaining("LOCATION_ALREADY_EXISTS");
+        }
     }
 
     @Test

@@ -105,8 +105,14 @@ public final class MissingFiles {
 
     private boolean hasPartitionAside(JobFolder job) throws IOException {
         List<String> replaced = job.moves().map(Moves::replaced).orElse(List.of());
-        return replaced.stream().anyMatch(isRead)
-                && (new ReplacedPartitions(job.store(), job.staging(), replaced).anyIsMissing()
-                        || new ReplacedPartitions(job.store(), job.fenced(), replaced).anyIsMissing());
+        for (String state : List.of(job.staging(), job.fenced())) {
+            ReplacedPartitions partitions = new ReplacedPartitions(job.store(), state, replaced);
+            // A partition that another program has made anew looks whole to any later check.
+            if ((replaced.stream().anyMatch(isRead) && partitions.anyIsMissing())
+                    || partitions.displaced().isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -78,8 +78,8 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
     }
 
     /**
-     * Undoes {@link #swap} for a job that is still running. A partition keeps the files that others have added to it. Does
-     * nothing if a file of the job's own is gone, since its rows may be in one of those.
+     * Undoes {@link #swap} for a job that is still running. A partition keeps the files that others have added to it. Stops
+     * if a file of the job's own is gone, since its rows may be in one of those.
      */
     void takeBack(List<DataFile> own) throws IOException {
         for (DataFile file : own) {
@@ -94,6 +94,10 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
             }
             if (!store.exists(staged(i))) {
                 store.rename(folders.get(i), staged(i));
+            }
+            if (lacksAnyOf(own, i)) {
+                store.rename(staged(i), folders.get(i));
+                return;
             }
             if (putBack(i) && wasAdded) {
                 PartitionFolders.deleteIfWithoutFiles(store, folders.get(i));
@@ -121,7 +125,7 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
                 || !store.exists(aside(i));
     }
 
-    /** Moves what others have added to a new partition, before that was taken back, to the old one. Returns false if a name is taken. */
+    /** Moves what others have added to a new partition, before that was taken back, to the old one. Returns false if they have replaced any file. */
     private boolean keepOthersFiles(int i) throws IOException {
         Optional<Manifest> manifest = Manifest.in(store, job + JobFolder.RESULT);
         if (manifest.isEmpty()) {
@@ -130,6 +134,9 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
         Set<String> others = new TreeSet<>();
         filesIn(staged(i), folders.get(i)).forEach(file -> others.add(file.name()));
         manifest.get().files().forEach(own -> others.remove(own.name()));
+        if (!others.isEmpty() && lacksAnyOf(manifest.get().files(), i)) {
+            return false;
+        }
         for (String file : others) {
             String name = file.substring(folders.get(i).length() + 1);
             String kept = aside(i) + "/" + name;
@@ -140,6 +147,16 @@ record ReplacedPartitions(Store store, String job, List<String> folders) {
             store.force(kept.substring(0, kept.lastIndexOf('/')));
         }
         return true;
+    }
+
+    private boolean lacksAnyOf(List<DataFile> own, int i) throws IOException {
+        for (DataFile file : own) {
+            if (file.name().startsWith(folders.get(i) + "/")
+                    && !store.exists(job + JobFolder.RESULT + "/" + file.name())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Where an old partition lies that {@link #putBack} cannot put back. */

@@ -194,6 +194,24 @@ class NestedWritersTest {
     }
 
     @Test
+    void oldRowsDoNotReturnToAPartitionThatIsReplacedJustBeforeItIsTakenBack() throws IOException {
+        CommitFixture fixture = fixtureWithOld();
+        FaultInjector injector = FaultInjector.none();
+
+        Throwable unused = overwriteBeside(fixture, injector, () -> {
+            fixture.put("out/day=2/late.parquet", "late");
+            injector.telling(call -> Failable.run(() -> {
+                if (call.startsWith("rename[day=1,")) {
+                    fixture.files().delete(new Path(fixture.out(), "day=1"), true);
+                    fixture.put("out/day=1/other.parquet", "other");
+                }
+            }));
+        });
+
+        assertThat(visible(fixture, "out")).contains("day=1 other").doesNotContain("day=1 old");
+    }
+
+    @Test
     void aCrashWhileAnOverwriteIsTakenBackLosesNoLateFile() throws IOException {
         CommitFixture counted = fixtureWithOld();
         FaultInjector counter = FaultInjector.none();
@@ -228,6 +246,34 @@ class NestedWritersTest {
     @KnownBug("bug-04-overwrite-stays-half-done")
     void suchAnOverwriteLeavesNoPartOfItselfEither() throws IOException {
         assertThat(afterACompactionOfItsRows()).filteredOn(NEW::contains).isIn(NEW, List.of());
+    }
+
+    @Test
+    @KnownBug("K24")
+    void aReaderFindsFilesBetweenAnOverwritesRenames() {
+        CommitFixture fixture = fixtureWithOld();
+        List<List<String>> seen = new ArrayList<>();
+
+        commit(
+                fixture.output().asInSpark(),
+                OVERWRITE,
+                NEW,
+                step -> seen.add(Failable.get(() -> visible(fixture, "out"))));
+
+        assertThat(seen).isSubsetOf(List.of(OLD, NEW));
+    }
+
+    @Test
+    @KnownBug("D7")
+    void anAppendCreatesTheFolderOfACatalogsTableInOneStep() {
+        CommitFixture fixture = new CommitFixture(HADOOP, new Path(scratch.toString()));
+        List<List<String>> seen = new ArrayList<>();
+        FaultInjector reader =
+                FaultInjector.none().telling(call -> seen.add(Failable.get(() -> visible(fixture, "out"))));
+
+        commit(inPlace(fixture, reader, appending(NEW)).withCatalog("table").creatingInOneStep(), KEEP, NEW);
+
+        assertThat(seen).isSubsetOf(List.of(List.of(), NEW));
     }
 
     private List<String> afterACompactionOfItsRows() throws IOException {
