@@ -114,6 +114,7 @@ class RulesFuzzTest {
     private static String usedTwice(Dice dice) {
         String picked = dice.pick(
                 "SELECT g, first(id) f, max(x) x, sum(n) n FROM v GROUP BY g",
+                "SELECT g, min_by(id, n) f, sum(x) x, last(nullif(n, 1), true) n FROM v GROUP BY g",
                 "SELECT g, max_by(id, id) f, sum(y) x, count(*) n FROM v JOIN u USING (g) WHERE id < 99 GROUP BY g",
                 "SELECT g, id f, x, n FROM (SELECT *, row_number() OVER (PARTITION BY g ORDER BY n) r FROM v) WHERE r = 1",
                 "SELECT g, lag(id) OVER (PARTITION BY g ORDER BY id) f, x, row_number() OVER (ORDER BY id) n FROM v WHERE id < 99",
@@ -130,6 +131,7 @@ class RulesFuzzTest {
                         "false"));
         String query = dice.pick(
                 "SELECT a.g, a.x, b.n FROM %s a JOIN %s b USING (f)",
+                "SELECT a.f, b.n FROM %s a JOIN %s b USING (g, x)",
                 "SELECT a.f, b.x FROM %s a FULL JOIN %s b USING (g)",
                 "SELECT g FROM %s a LEFT JOIN %s b USING (g)",
                 "SELECT x FROM %s WHERE g = 2 OR f IN (SELECT f FROM %s)",

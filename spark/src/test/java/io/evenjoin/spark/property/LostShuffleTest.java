@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -62,6 +64,7 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 class LostShuffleTest {
     private static final int KEYS = 120;
+    private static final Set<Long> STRUCK_ATTEMPTS = ConcurrentHashMap.newKeySet();
     private static final String JOIN = """
             (SELECT k, count(*) n, max(m) m FROM (
                SELECT at('shuffle', k) k, count(*) OVER (PARTITION BY salt) m
@@ -1028,6 +1031,21 @@ class LostShuffleTest {
         LOSS.set("join");
 
         assertThatCode(() -> assertExact(spark.sql("SELECT k, n FROM " + JOIN))).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug("K44")
+    void aWriteOutlastsSteadyLossesUnderItsSide() {
+        UDF1<Long, Long> steadily = value -> {
+            if (TaskContext.getPartitionId() == 2 && STRUCK_ATTEMPTS.size() < 99 && STRUCK_ATTEMPTS.add(TaskContext.get().taskAttemptId())) {
+                loseEveryOtherMapOutput();
+            }
+            return value;
+        };
+        spark.udf().register("steadily", udf(steadily, LongType));
+        spark.sql(SALTED.replace("at('window', ", "steadily(")).createOrReplaceTempView("cached");
+
+        assertThatCode(() -> assertExact(counts(written(null, OVER_CACHE)))).doesNotThrowAnyException();
     }
 
     @Test
