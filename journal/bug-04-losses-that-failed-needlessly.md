@@ -13,6 +13,7 @@
 
 **What is left.** A checkpoint that was completed during a loss has no lineage to compute it from, and a user's RDD has no query to plan anew.
 Rows that Spark's operators have read [cannot be taken back](bug-r13-resource-profiles-and-reruns.md), so a side that then differs still fails a query that is not written.
+An independent test without adaptive execution saw Spark 4.3 abort the broadcast itself, in 9 of 11 kills. The cache keeps that failure, as in stock Spark. By our reading, it is marked only if its build returns. No fix for that has been tried.
 
 **Test.** In `LostShuffleTest`: `noJoinReadsACacheWhoseBroadcastMayBeAMixture`, `aLazyJoinSurvivesALossUnderABroadcastInACache`, `aWriteSurvivesALossUnderASecondShuffleInACacheUnderTheOldFetchProtocol` and `aLossAfterALazyCheckpointWasFilledFailsNothing`.
 The last two of `LostOffloadedShuffleTest` use a stand-in for the other engine. The tests that had demanded the error now demand the exact rows.

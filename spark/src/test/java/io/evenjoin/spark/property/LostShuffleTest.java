@@ -24,9 +24,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -1037,7 +1037,9 @@ class LostShuffleTest {
     @KnownBug("K44")
     void aWriteOutlastsSteadyLossesUnderItsSide() {
         UDF1<Long, Long> steadily = value -> {
-            if (TaskContext.getPartitionId() == 2 && STRUCK_ATTEMPTS.size() < 99 && STRUCK_ATTEMPTS.add(TaskContext.get().taskAttemptId())) {
+            if (TaskContext.getPartitionId() == 2
+                    && STRUCK_ATTEMPTS.size() < 99
+                    && STRUCK_ATTEMPTS.add(TaskContext.get().taskAttemptId())) {
                 loseEveryOtherMapOutput();
             }
             return value;
