@@ -8,6 +8,6 @@
 
 **Cost.** A name node restarts some seconds later if a peer is frozen.
 
-**Test.** `CatchUpTest.aNameNodeThatHasEndedGetsTheCheckpointOfOnePeerAndTheRunningJournalIsLeftAlone`.
+**Test.** `CatchUpTest.aNameNodeThatHasEndedGetsTheCheckpointOfOnePeerAndTheRunningJournalIsLeftAlone`. On a real cluster, a coordinator was paused for 42 minutes, until the journal had a gap. Its name node ended once, got a checkpoint, and followed the journal again.
 
 **Found by** an independent test of the operator's tools.

@@ -1,6 +1,7 @@
 # A coordinator served from a replaced disk without catching up
 
 **How it showed.** The disk of one of three coordinators died and was replaced by an empty one, while its node kept running. Its journal node and ZooKeeper started on the empty disk. After a second disk was replaced, the cluster stayed down.
+With an old disk, one peer paused and one killed, a confirmed `put` was lost in two of two runs. 0.3 kept it in one run.
 
 **Cause.** A coordinator caught up only when its node started.
 
@@ -10,6 +11,6 @@
 
 **What is left.** A disk that is swapped between two probes, which are four seconds apart, is not noticed.
 
-**Test.** `CatchUpGateTest`.
+**Test.** `CatchUpGateTest`. The case with the old disk was run again on a real cluster, and kept the file.
 
 **Found by** an independent test of the operator's tools.
