@@ -7,7 +7,7 @@ With an old disk, one peer paused and one killed, a confirmed `put` was lost in 
 
 **Fix.** After a disk has hung or failed, every daemon's start waits for a new catch-up.
 
-**Cost.** After a mere hang too, that coordinator now needs both others before it serves again.
+**Cost.** After a mere hang too, that coordinator now needs both others before it serves again. With one peer down, one failed probe stopped HDFS until that peer returned. It used to take 22 s.
 
 **What is left.** A disk that is swapped between two probes, which are four seconds apart, is not noticed.
 

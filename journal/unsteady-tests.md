@@ -24,4 +24,4 @@ We tried it with three tests, of which one failed, one halted its JVM and one sl
 ## A result that just fits, where tasks claim their units
 
 `ClaimedBoundedJoinTest` wrote a result, and then the same into a disk of exactly that size. It failed in CI on two lines of Spark, because the second result was larger: the size depends on which units share a file.
-The test was wrong, since that disk really was full. It now checks only the refusal. The exact fit is still tested with `claimUnits=false`.
+The test was wrong, since that disk really was full. It now checks the refusal, and, as a review asked, that a result which fits amply is written. The exact fit is still tested with `claimUnits=false`.

@@ -59,8 +59,9 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
         StoreServer.start(node, folder);
         CatchUp catchUp = new CatchUp(node, folder, peers);
         CatchUpGate gate = new CatchUpGate(() -> {
-            PrivateFiles.folder(folder.store());
+            layOutFolder();
             catchUp.await(this::log);
+            daemons.writeSettings();
         });
         gate.await();
         HungDiskMonitor.ofCoordinator(folder, gate::doubtDisk, this::log).start();
@@ -90,13 +91,17 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
 
     private void prepare() throws IOException, InterruptedException {
         PortCheck.awaitFree(node);
+        layOutFolder();
+        Kdc.start(node);
+        new ClassArchive(Installation.current()).ensure(this::log);
+    }
+
+    private void layOutFolder() throws IOException {
         AtomicFiles.writeJson(folder.description(), node);
         for (Path part : List.of(folder.conf(), folder.logs(), folder.scratch(), folder.store())) {
             PrivateFiles.folder(part);
         }
         new AccessFolder(folder).write(node);
-        Kdc.start(node);
-        new ClassArchive(Installation.current()).ensure(this::log);
     }
 
     private void log(String message) {

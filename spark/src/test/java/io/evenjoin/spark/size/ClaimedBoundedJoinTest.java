@@ -1,5 +1,6 @@
 package io.evenjoin.spark.size;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.size.ResultLimit;
@@ -20,6 +21,8 @@ class ClaimedBoundedJoinTest extends BoundedJoinTest {
     @Override
     void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        long ample = 10 * write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), Long.MAX_VALUE, Long.MAX_VALUE);
+        assertThat(write(sql, ResultLimit.ofFreeSpace(ample), ample, ample)).isPositive();
 
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), 10_000, 10_000))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
