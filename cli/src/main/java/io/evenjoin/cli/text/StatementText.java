@@ -95,7 +95,11 @@ public final class StatementText implements TextReader {
     }
 
     private static boolean needsSparksReader(HadoopFsRelation table, ReadOptions options) {
-        return !options.values().keySet().stream().allMatch(KNOWN_OPTIONS.asMatchPredicate())
+        boolean hasSessionsZone =
+                options.find("timeZone").equals(Optional.of(zoneOf(table).getId()));
+        return !options.values().keySet().stream()
+                        .filter(name -> !(hasSessionsZone && name.equals("timezone")))
+                        .allMatch(KNOWN_OPTIONS.asMatchPredicate())
                 || !options.find("sep").orElse(",").matches("\\\\t|[^\\\\]+")
                 || !(options.find("quote").orElse("\"") + escapeOf(options)).matches("(\\p{Punct}{2})?")
                 || !table.sparkSession()

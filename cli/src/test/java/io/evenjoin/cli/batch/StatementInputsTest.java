@@ -74,7 +74,7 @@ class StatementInputsTest {
         Run run = night.run("""
                 CREATE TABLE figures USING csv LOCATION 'DIR/figures.csv';
                 CREATE TABLE price (p DECIMAL(9, 2)) USING csv LOCATION 'DIR/price.csv';
-                CREATE TABLE swapped (x INT, y INT) USING csv OPTIONS (header true) LOCATION 'DIR/swapped';
+                CREATE TABLE swapped (x INT, y INT) USING csv OPTIONS (header true, timeZone 'UTC') LOCATION 'DIR/swapped';
                 CREATE TEMPORARY VIEW quotes USING csv OPTIONS (path 'DIR/quotes.tsv', sep '\\t');
                 CREATE TEMPORARY VIEW mixed USING json OPTIONS (path 'DIR/figures.json');
                 INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT max(_c0) v FROM csv.`DIR/figures.csv`;
