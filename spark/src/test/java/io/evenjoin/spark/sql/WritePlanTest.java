@@ -166,8 +166,11 @@ class WritePlanTest {
 
     @Test
     void explainSaysWhenAWriteIsNotPlannedYet() {
-        assertThat(TestSessions.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN))
-                .contains("planned when the command runs");
+        String plan = TestSessions.explain(spark, "CREATE TABLE later USING parquet AS " + JOIN);
+        assertThat(plan).containsSubsequence("The table's write", "EvenJoinWrite");
+        if (SparkLine.isAtLeast("4.0")) {
+            assertThat(plan).contains("planned when the command runs");
+        }
         assertThat(TestSessions.explain(spark, "CREATE TABLE later USING parquet AS SELECT * FROM l"))
                 .doesNotContain("planned when the command runs");
     }
