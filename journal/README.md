@@ -650,6 +650,31 @@ One entry for each bug:
 - [A stream failed after Spark had been stopped and started again](bug-04-stream-after-a-stopped-spark.md)
 - [A power cut in the write of a record blocked every retry](bug-04-unclosed-record.md)
 - [An overwrite of partitions deleted what was committed to a partition's path](bug-04-write-to-a-partitions-path-is-lost.md)
+- [A damaged copy of a block was never replaced](bug-04-damaged-copy-stays.md)
+- [A reader with the jar lacked a partition's old rows, without an error](bug-04-displaced-partition-is-read.md)
+- [The retry of an overwrite without rows left the old rows](bug-04-empty-overwrite-is-skipped.md)
+- [A15: `EXPLAIN` of `CREATE TABLE AS` did not say whose write it is](bug-04-explain-of-create-table-as.md)
+- [On an object store, the retry of a first `saveAsTable` always failed](bug-04-first-save-as-table-on-a-store.md)
+- [A disk that failed for a moment took a file from a flat input](bug-04-flat-listing-loses-a-file.md)
+- [A flat Hive table stayed unreadable after a crash between two renames](bug-04-hive-table-is-not-put-back.md)
+- [K47: with the plugin, a short pause failed an ordinary job](bug-04-k47-pause-fails-a-job.md)
+- [K58: the plugin of the wrong jar gave a linkage error](bug-04-k58-plugin-of-the-wrong-jar.md)
+- [A coordinator that was paused for long did not get its name node back](bug-04-long-paused-coordinator.md)
+- [K43 and K55: one loss failed joins that could have started over](bug-04-losses-that-failed-needlessly.md)
+- [With the magic committer, a commit failed the writer of another partition](bug-04-magic-commit-aborts-a-neighbour.md)
+- [An overwrite of a whole folder is refused for old files that it would have replaced](bug-04-overwrite-of-a-displaced-folder.md)
+- [An overwrite of a path that is one object failed](bug-04-overwrite-of-one-object.md)
+- [An overwrite of partitions stayed half done after another program's write](bug-04-overwrite-stays-half-done.md)
+- [Of several small loads into a new folder, all but one failed](bug-04-parallel-first-loads.md)
+- [A repeated overwrite of a join ran, where 0.3 promises an error](bug-04-repeated-overwrite-of-a-join.md)
+- [K1: a retry lost rows by a command that Spark or a table format commits](bug-04-retry-loses-rows-by-a-command.md)
+- [`saveAsTable` kept partitions that Spark's drop removes](bug-04-save-as-table-keeps-partitions.md)
+- [The second version of Spark's file sources escaped two guards](bug-04-second-version-of-file-sources.md)
+- [A query failed on a file that stock Spark skips](bug-04-skipped-file-was-read.md)
+- [Small bugs of retries](bug-04-small-bugs-of-retries.md)
+- [A compared sum beside `first` was not exact, or changed the `first`](bug-04-sum-beside-first-was-not-exact.md)
+- [A coordinator served from a replaced disk without catching up](bug-04-swapped-disk-votes.md)
+- [After an upgrade, a batch succeeded over a part of its append](bug-04-upgraded-rerun-over-a-part.md)
 - [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
 - [A late drop of an emptied partition hid a committed append](bug-new-late-drop-of-a-partition.md)
 - [A small write lost its commit, or its second attempt, once it was planned again](bug-new-replanned-insert.md)

@@ -33,4 +33,6 @@ Its retry fails first if another writer's file lies in those partitions, or if t
 
 - A job that also writes a table without its id turns the check of that table off. Noting those writes' files would close that; there was no time.
 - Within one session, the check would stop a loop that empties a table which another program fills.
+- A driver that dies in such a command also turns the check of its table off, since its files are not noted.
+- Independent tests saw a retry empty its target after the job had renamed its Delta input, and in a statement with several inserts into Hive SerDe tables. Neither is fixed.
 - The rows of a `DELETE`, or of a filter on other columns, cannot be told from files. For the same reason, a job that deletes old rows of its input is asked needlessly.
