@@ -30,7 +30,7 @@ overtaken says so at its top. They use the words of [ARCHITECTURE.md](../ARCHITE
 - [The load bound for any input](load-bound.md): a task hands back what is over its budget, and every size is in bytes too.
 - [Task placement in 0.1](placement.md): tasks were pinned to workers. The load cap has replaced most of this.
 - [From 16 workers to 400](scale.md): each shuffle block has a fixed cost, and some machine is always failing.
-- [The customer's job, on 250 machines](full-size.md): the run at five eighths of the size, calm and under faults; its rehearsal, and what would have broken.
+- [The full-size job, on 250 machines](full-size.md): the run at five eighths of the size, calm and under faults; its rehearsal, and what would have broken.
 - [Many hot keys on many workers](many-hot-keys.md): how shuffle bytes and shuffle blocks are bounded, and where they cannot be.
 - [Workers claim units](workers-claim-units.md): tasks ask the driver for each unit, which helps beside a slow executor and not under churn.
 - [Scan tasks that take long](slow-scan-tasks.md): a side that computes text gets shorter tasks, for the sake of other jobs and slow workers.
@@ -701,7 +701,7 @@ These are records and not decisions: every figure behind the docs, with its comm
 - [TPC-H and TPC-DS with whole statements](runs/tpc-with-whole-statements.md)
 - [Logs on separate machines](runs/logs-on-clusters.md)
 - [All 25 statements of the night](runs/the-whole-night.md)
-- [Version 0.3 on clusters, and the customer's job on 400 machines](runs/the-full-size.md)
+- [Version 0.3 on clusters, and the full-size job on 400 machines](runs/the-full-size.md)
 - [Version 0.2 in summary: speed and faults](runs/summary-0.2.md)
 - [Streamed joins and copied chunks, each by itself and against 4dc6c761 and the peers](runs/streamed-joins-and-copied-chunks.md)
 - [The benchmarks of 0.3 on one machine](runs/benchmarks-0.3.md): logs, narrow tables and the night, with each goal beside its figure.

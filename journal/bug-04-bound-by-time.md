@@ -13,7 +13,7 @@
 | always | 0 | 1.67 | 510 s | 1.61, 5.50 |
 
 **Why no rule can do it.** The last two columns are the same job until 48 s, so a rule must treat them alike. To keep the bound in the second, it must hold five workers to the pace of one in the first.
-One slow worker then makes an 80 s job take 510 s, where twice the time plus 60 s is promised. It also makes the plain ratio worse, which is the customer's own promise. So we kept the present rule.
+One slow worker then makes an 80 s job take 510 s, where twice the time plus 60 s is promised. It also makes the plain ratio worse, which is the promise itself. So we kept the present rule.
 
 **What does hold.** In all 150 cases, each worker is within 1.69 times either its share by time or the plain average. Those that miss the first have done no more than their part of the job.
 

@@ -17,4 +17,4 @@
 
 **Cost.** None. Comments may nest eight deep.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

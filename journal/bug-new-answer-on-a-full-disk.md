@@ -1,6 +1,6 @@
 # `sql` exited with 0 though its answer was not written
 
-**How it showed.** `evenjoin sql "SELECT 1" > /dev/full` exited with 0. On a disk that fills, it would leave a part of the rows. A tester found it.
+**How it showed.** `evenjoin sql "SELECT 1" > /dev/full` exited with 0. On a disk that fills, it would leave a part of the rows. An independent test found it.
 
 **Cause.** Java's `PrintWriter` throws nothing. It only notes an error, and nobody asked.
 

@@ -1,6 +1,6 @@
 # Overwrites of different partitions failed each other if their folder was new
 
-**How it showed.** A tester of Spark's clients wrote four days at once, each as an overwrite of dynamic partitions, into a folder that did not exist yet. Stock Spark finished all four. With the jar, three failed with `OUTPUT_EXISTS`.
+**How it showed.** An independent test of Spark's clients wrote four days at once, each as an overwrite of dynamic partitions, into a folder that did not exist yet. Stock Spark finished all four. With the jar, three failed with `OUTPUT_EXISTS`.
 
 **Cause.** A write to a missing folder creates it by one rename, so that it is all or nothing, and only one rename can win.
 

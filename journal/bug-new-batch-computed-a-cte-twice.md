@@ -13,4 +13,4 @@ By reading, the other callers are safe: the options of `join` can hold no subque
 
 **Cost.** Such a statement's rows are encoded by Spark, and its join is ours only where it would be in any other query. That includes a statement that uses one window or one limit twice.
 
-**Found by** a tester.
+**Found by** an independent test.

@@ -1,6 +1,6 @@
 # A batch read the table that a temporary view hides
 
-**How it showed.** A tester gave a view the name of a table, and read it as `IDENTIFIER('clicks_' || '2027')`. The batch committed the table's 100 rows in place of the view's 10.
+**How it showed.** An independent test gave a view the name of a table, and read it as `IDENTIFIER('clicks_' || '2027')`. The batch committed the table's 100 rows in place of the view's 10.
 By reading, the same happened to two views whose names differ only in case, under `spark.sql.caseSensitive`.
 
 **Cause.** A statement's session is given only the views that its text names. A computed name named none, and of two spellings only the later counted.
@@ -9,9 +9,9 @@ By reading, the same happened to two views whose names differ only in case, unde
 
 **Test.** `OrderTest.aTemporaryViewHidesItsTableHoweverItIsNamed`.
 
-**A bug of that fix.** A tester found that such a statement then failed if any earlier view could no longer be defined, as after its table was dropped. That view is now replaced by one that fails
+**A bug of that fix.** An independent test found that such a statement then failed if any earlier view could no longer be defined, as after its table was dropped. That view is now replaced by one that fails
 whatever reads it (`OrderTest.aViewWhoseTableIsGoneFailsOnlyAComputedNameThatMeansIt`).
 
 **Cost.** A second run refuses a done statement with a computed name if any view before it has been edited. Under `spark.sql.legacy.storeAnalyzedPlanForView`, it still fails on any view that can no longer be defined.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

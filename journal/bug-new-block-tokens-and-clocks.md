@@ -1,6 +1,6 @@
 # A data node whose clock was ten hours ahead would refuse every block
 
-**How it showed.** The author of the fix found it by reading Hadoop's source, while looking for ways in which a long-lived process could lose its access. No clock was moved.
+**How it showed.** We found it by reading Hadoop's source, while looking for ways in which a long-lived process could lose its access. No clock was moved.
 
 **Cause.** Kerberos had brought block tokens. The name node lets them expire after ten hours by its own clock, and a data node checks that by its own.
 
@@ -8,4 +8,4 @@
 
 **Test.** `SecuredClusterIT` checks when a token ends.
 
-**Cost.** Whoever once held the secret can use a token that he kept, until the name nodes and data nodes restart, as they do when the secret is changed.
+**Cost.** Whoever once held the secret can use a token that they kept, until the name nodes and data nodes restart, as they do when the secret is changed.

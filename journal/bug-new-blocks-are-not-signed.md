@@ -17,4 +17,4 @@ Each side learns that the other is ours from a field that the login's hash cover
 
 **Tests.** `AlteredBlockIT`, which was an expected failure, and `SealedFramesTest`.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -15,4 +15,4 @@ until it is unpersisted and cached again. A loss after that moment does no harm,
 **Still open.** The job fails where it could start over, as `LostShuffleTest.aWriteSurvivesALossUnderABroadcastInACache` shows. A cache keeps its plan, and the plan its broadcast. So the cache would have to be replaced, in Spark's
 list and in a query that has begun. We have not tried that.
 
-**Found by** a tester.
+**Found by** an independent test.

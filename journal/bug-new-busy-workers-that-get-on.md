@@ -2,7 +2,7 @@
 
 **Overtaken in part.** By default, a join now [goes on with the workers that are there](workers-are-places.md). It waits as described here under `acceptUnevenLoad=false`.
 
-**How it showed.** A tester of the fix of [R12](bug-r12-cap-lifted-beside-other-jobs.md) saw three queries fail that stock Spark finishes. In one, another branch of the same query had two tasks of 100 s on four workers.
+**How it showed.** An independent test of the fix of [R12](bug-r12-cap-lifted-beside-other-jobs.md) saw three queries fail that stock Spark finishes. In one, another branch of the same query had two tasks of 100 s on four workers.
 In the second, the fair scheduler kept two workers for a job of many short tasks, and the join had a side whose stages cannot be cancelled.
 In the third, one worker crashed, and the long tasks of the join's own abandoned stage counted as another job's. No release had this bug.
 

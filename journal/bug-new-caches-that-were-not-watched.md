@@ -11,4 +11,4 @@ and what has read them is stale. A cache that is complete when we first see it i
 
 **Cost.** None without a loss. After one, all of such a cache is computed again. We cannot tell whether an RDD repeats its rows, so that holds for any persisted RDD over a shuffle.
 
-**Found by** a tester.
+**Found by** an independent test.

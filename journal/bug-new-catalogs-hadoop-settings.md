@@ -1,7 +1,7 @@
 # An Iceberg catalog's own Hadoop settings did not reach our scan and our writer
 
 **How it showed.** In Spark SQL, a join of a table whose file system only the catalog knew, through `spark.sql.catalog.NAME.hadoop.*`, failed where Spark finishes.
-The author of the fix of T3 found it.
+We found it while fixing T3.
 
 **Cause.** We asked the table's `FileIO` for its configuration by Hadoop's interface `Configurable`. Iceberg has one of its own by that name, so we always fell back on the session's.
 

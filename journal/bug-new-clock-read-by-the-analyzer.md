@@ -6,10 +6,10 @@ So was `IDENTIFIER('clicks_' || ...)`, which after midnight would name another d
 **Cause.** `FixedTime` changes the analysed plan, and the analyzer has by then evaluated defaults and the arguments of `range` and `IDENTIFIER`. `to_timestamp` is not yet a cast.
 
 **Fix.** Those arguments get the time in their text, as literals did. A target's defaults get it before the statement is analysed; the catalog keeps them as they were.
-A tester of this fix found four more: the values of a `PIVOT`, a literal that a variable spells, a computed word such as `lower('NOW')`, and a comment after `range`.
+An independent test of this fix found four more: the values of a `PIVOT`, a literal that a variable spells, a computed word such as `lower('NOW')`, and a comment after `range`.
 
 **Test.** `SecondRunTest.soDoTheSpellingsThatSparkEvaluatesEarly`.
 
 **Cost.** An insert asks the catalog for its table once more.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

@@ -12,11 +12,11 @@ And it replaced the word `current_date` in the whole text of a pivot, though the
 
 **Cost.** None.
 
-**Still open.** An alias `current_date` without `AS`, after a value that ends in a word such as `true`, is a syntax error in a batch. A developer found that by reading.
+**Still open.** An alias `current_date` without `AS`, after a value that ends in a word such as `true`, is a syntax error in a batch. We found that by reading.
 `SecondRunTest.thatNameNeedsNoAsAfterAKeyword` is an expected failure. No fix was tried. A value can also end in a unit, a type or a collation, so a list of words would not be complete,
 and a call that is wrongly taken for an alias would silently read the real clock.
 
-**Found by** a tester.
+**Found by** an independent test.
 
 **Spark's lexer.** `FixedTime` now takes its tokens from Spark's lexer, in place of a regular expression. It thus knows the whole token before a word, so an alias after `true`, `null`, `END` or an interval's unit needs no `AS`.
 `thatNameNeedsNoAsAfterAKeyword` was an expected failure, and passes.

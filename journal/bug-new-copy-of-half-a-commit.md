@@ -11,4 +11,4 @@ In safe mode nothing can be mended, and `get` is how files are rescued from an o
 
 **Cost.** The source is listed up to three times. A copy of many tables fails if one has an interrupted commit, and the error names it.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

@@ -1,6 +1,6 @@
 # A truncated file of groups made an aggregate over a join answer wrongly
 
-**How it showed.** A tester of the core truncated one worker's `rdd_*` files between the join and the stage that merges its groups. Six queries of eight returned too small counts and sums, without an error.
+**How it showed.** An independent test of the core truncated one worker's `rdd_*` files between the join and the stage that merges its groups. Six queries of eight returned too small counts and sums, without an error.
 With one flipped bit, two of three failed.
 
 **Cause.** The groups wait in Spark's cache on disk. Spark takes the end of a truncated block for the end of the partition, and keeps offering a block that cannot be read.

@@ -1,6 +1,6 @@
 # One flipped bit in a spill file was committed as a wrong value
 
-**How it showed.** A tester of the core flipped one bit of a worker's spill file while a join ran. Three writes of three committed a row with a wrong value. The counts agreed, so nothing noticed.
+**How it showed.** An independent test of the core flipped one bit of a worker's spill file while a join ran. Three writes of three committed a row with a wrong value. The counts agreed, so nothing noticed.
 Spark's own join is exact under the same fault.
 
 **Cause.** A record of `SpillFile` was its length and its bytes. A frame was checked when it was fetched, and not when it came back from the disk. Partitioned writes spill rows and finished files through the same class.

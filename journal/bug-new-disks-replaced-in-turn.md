@@ -1,6 +1,6 @@
 # Replacing the workers' disks one at a time lost files
 
-**How it showed.** A tester of cluster operations emptied each of three workers in turn, each time after `cluster up` had said "ready". Most of 300 files were then lost.
+**How it showed.** An independent test of cluster operations emptied each of three workers in turn, each time after `cluster up` had said "ready". Most of 300 files were then lost.
 
 **Cause.** `up` returned as soon as the new data node had registered. HDFS had only begun to fill it, and `status` did not say so.
 

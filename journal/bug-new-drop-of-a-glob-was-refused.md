@@ -10,4 +10,4 @@
 
 **Cost.** None. The drop of an external table whose own folder holds the checkpoint is still refused, since a metastore may be set to purge it.
 
-**Found by** a tester, who attacked that fix.
+**Found by** an independent test of that fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by** a tester of the command line.
+**Found by** an independent test of the command line.

@@ -10,4 +10,4 @@
 
 **Cost.** None. As after the loss of most workers, a change that is given up may still be made. The next run settles that.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -11,4 +11,4 @@ TLS in Spark would have opened a second port on each daemon. An impostor can sti
 
 **Cost.** The protocol changes, so commands and nodes must be of the same version.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -1,6 +1,6 @@
 # A node ran in another user's folder, and three smaller ways around the secret
 
-**How it showed.** These were suspected from reading, in the follow-up of S2 and S3, and the author of the fix confirmed them with tests. `cluster up` and `node` took a `--dir` that belonged to another user, or that anyone could write to. That user could replace the daemons' settings and classes.
+**How it showed.** These were suspected from reading, in the follow-up of S2 and S3, and we confirmed them with tests. `cluster up` and `node` took a `--dir` that belonged to another user, or that anyone could write to. That user could replace the daemons' settings and classes.
 A copy of a cluster's folder by hard links passed for the running original. A driver's web page, once turned on, and the ports of `--master local-cluster[...]` asked for no secret.
 
 **Cause.** Only the secret's owner was checked. The copy shared `node.pid`, and so its lock. Nothing set a filter for the page, and Spark makes up a secret only for `local[N]`.
@@ -12,4 +12,4 @@ A driver on our cluster has the daemons' filter. `local-cluster` gets a random s
 
 **Cost.** A node no longer starts in a folder that its user may write to but does not own, such as a container's volume. Name a new folder inside it.
 
-**Found by** a developer, by reading, in the follow-up of S2 and S3; the record does not say who.
+**Found by** reading the code, in the follow-up of S2 and S3.

@@ -1,6 +1,6 @@
 # `cluster down` left the frozen daemons of a dead node
 
-**How it showed.** A tester froze a node's daemons with SIGSTOP, and killed the node's own process. `cluster down` said "down" and left them. They kept their ports, so `cluster up` blamed a copy of the folder.
+**How it showed.** An independent test froze a node's daemons with SIGSTOP, and killed the node's own process. `cluster down` said "down" and left them. They kept their ports, so `cluster up` blamed a copy of the folder.
 
 **Cause.** `down` found a node's processes through the one that has locked its folder. A daemon ends by itself when that one does, but a frozen daemon cannot.
 

@@ -1,6 +1,6 @@
 # A glob got half of a commit
 
-**How it showed.** A tester who attacked the fix of W21 read `t/day=*` while another driver was appending four new days. The reader waited for the commit, and then read two of the days without an error.
+**How it showed.** An independent test of the fix of W21 read `t/day=*` while another driver was appending four new days. The reader waited for the commit, and then read two of the days without an error.
 
 **Cause.** Spark expands a glob once, and its index keeps only the matches. `WholeListing` looked for the commit's other files only under those.
 

@@ -1,6 +1,6 @@
 # A glob missed a partition that a dead overwrite had set aside
 
-**How it showed.** A tester who attacked the fix of W15 killed a driver between the two renames of `t/y=1/day=1`. A join then lacked that partition, without an error, if it read `t` by a glob, by several paths,
+**How it showed.** An independent test of the fix of W15 killed a driver between the two renames of `t/y=1/day=1`. A join then lacked that partition, without an error, if it read `t` by a glob, by several paths,
 with `recursiveFileLookup` or through a V2 source.
 
 **Cause.** `RestoreTables` knew only a table of the catalog, and one path with partition columns.

@@ -1,6 +1,6 @@
 # A glob read the part that `cluster put` had copied
 
-**How it showed.** A tester of cluster operations stopped a `put` of `/clicks/2027-01-02`. A batch that joined `/clicks/*` then committed 26,700 of that day's 30,000 rows, although the day's folder did not exist.
+**How it showed.** An independent test of cluster operations stopped a `put` of `/clicks/2027-01-02`. A batch that joined `/clicks/*` then committed 26,700 of that day's 30,000 rows, although the day's folder did not exist.
 
 **Cause.** The same as [W17](bug-w17-glob-reads-staged-files.md)'s: Hadoop's globs match hidden names, and Spark reads all below a matched folder. `put` and `get` staged their copy at the depth of its target.
 

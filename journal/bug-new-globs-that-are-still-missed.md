@@ -1,6 +1,6 @@
 # Some readers still missed a folder that was set aside, or read part of an append
 
-**How it showed.** A tester of the fixes [for globs](bug-new-glob-misses-a-partition.md) killed a driver between the two renames of an overwrite of `d/eu/day=1`. A join of `d/*/day=1` then committed 250 rows of 500.
+**How it showed.** An independent test of the fixes [for globs](bug-new-glob-misses-a-partition.md) killed a driver between the two renames of an overwrite of `d/eu/day=1`. A join of `d/*/day=1` then committed 250 rows of 500.
 A recursive read of `d`, and a table whose path is a glob of files, lacked the partition too. After a kill in an append, a glob of files that was named by `spark.table` or `IDENTIFIER` gave 540 rows, where 40 or 1,040 are right.
 Also missed were a folder that is no partition, as in `logs/2027-*`, and a deeper partition whose job had left no marker above it: one of 0.2.0, or of a user who may not write there.
 

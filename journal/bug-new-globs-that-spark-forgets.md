@@ -1,6 +1,6 @@
 # Globs that Spark forgets, and folders that come back during a listing
 
-**How it showed.** Developers found these by reading, after [the search for missing folders](bug-new-globs-that-are-still-missed.md). Each gave too few rows without an error.
+**How it showed.** We found these by reading, after [the search for missing folders](bug-new-globs-that-are-still-missed.md). Each gave too few rows without an error.
 
 - On Spark 3.5, a glob that was one of several paths, or was named by `spark.table` or a computed `IDENTIFIER`, missed a folder that was set aside in a table where it matched nothing else.
   It also missed the rest of a commit that ended just after its expansion.

@@ -10,4 +10,4 @@
 
 **Cost.** A coordinator with standbys, busy or idle, forces two bytes to its disk every few seconds. One whose disk takes over 20 s for that is restarted, also if the disk is only overloaded, as by a worker on the same machine.
 
-**Found by** the check of the promises; the busy coordinator by a tester.
+**Found by** the check of the promises; the busy coordinator by an independent test.

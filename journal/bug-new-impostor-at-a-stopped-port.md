@@ -1,6 +1,6 @@
 # An impostor at a stopped daemon's port was taken for the daemon
 
-**How it showed.** The author of the fix of S2 found it by reading, and listed it as a known issue. A test then stopped one of three coordinators and listened on its ports, without the secret. A standby name node began to upload its checkpoint there, which holds the keys of HDFS's delegation tokens.
+**How it showed.** While fixing S2, we found it by reading, and listed it as a known issue. A test then stopped one of three coordinators and listened on its ports, without the secret. A standby name node began to upload its checkpoint there, which holds the keys of HDFS's delegation tokens.
 ZooKeeper's clients and voters began their sessions. A relay in front of a data node read a block in clear.
 
 **Cause.** HTTP's digest proves only who the client is. The logins of ZooKeeper and of HDFS's blocks prove both sides, but protect nothing that follows. So an impostor could pass the login on to a daemon that runs, and then use the connection himself.

@@ -17,4 +17,4 @@ and `alsoUnderAShuffleManagerThatIsNotSparks` commits wrong rows on Spark 3.5 wi
 
 **Cost.** Such a side is copied once more if the loss came before any of its rows were copied. In return it is again read where it lies, and a later loss reruns only the lost tasks.
 
-**Found by** a tester.
+**Found by** an independent test.

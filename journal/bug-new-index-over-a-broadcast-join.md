@@ -13,4 +13,4 @@ from `zipWithIndex`, from `monotonically_increasing_id` after `sortWithinPartiti
 
 **What stays.** Over a join that Spark would shuffle, or after `orderBy` with ties, such ids may depend on the columns read. They may in Spark too, which fetches the rows of one key in no fixed order.
 
-**Found by** a tester. A second one found two windows that the first fix had missed.
+**Found by** an independent test. A second one found two windows that the first fix had missed.

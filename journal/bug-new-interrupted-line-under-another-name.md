@@ -1,7 +1,7 @@
 # A batch's interrupted append was doubled by a run with another checkpoint or text
 
-**How it showed.** A tester of the command line killed a batch in the commit of an `INSERT`. The second run had another setting, and was told to use a new checkpoint. That run succeeded, and the rows
-that had arrived were there twice. So they were if the line had gained a comment. The same tester found that the new jar did not recognise an append that 0.2 had left, if its query had a timestamp and the zone was not UTC.
+**How it showed.** An independent test of the command line killed a batch in the commit of an `INSERT`. The second run had another setting, and was told to use a new checkpoint. That run succeeded, and the rows
+that had arrived were there twice. So they were if the line had gained a comment. The same test found that the new jar did not recognise an append that 0.2 had left, if its query had a timestamp and the zone was not UTC.
 
 **Cause.** A line is known by a hash of its checkpoint and its text, and 0.2 hashed plans in another way. A hash that differed was taken as proof of another statement, and the warning went to a log that the command line silences.
 

@@ -21,4 +21,4 @@ For (5) in writes to Iceberg, `IcebergWriteSuite.anInputThatChangesUnderASubquer
 **Cost.** These joins now have the costs of the earlier fixes. An as-of join without a key stays Spark's if its side may differ and is used twice. A write with `rand` or generated ids over a semi join is Spark's
 if Spark moves that join below a union or a window. An `ASOF JOIN` takes no hint, so a rerun of it that would be Spark's fails with `AMBIGUOUS_RERUN`, until the mode is `always`.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -1,6 +1,6 @@
 # A join failed under `spark.kryo.registrationRequired`
 
-**How it showed.** With Kryo and that setting, a join that Spark writes failed with `Class is not registered`. A tester of the jar found it.
+**How it showed.** With Kryo and that setting, a join that Spark writes failed with `Class is not registered`. An independent test of the jar found it.
 
 **Cause.** Our partitions, task results, broadcasts and cached pieces pass through the application's serializer, which is made before an extension could register a class.
 

@@ -14,4 +14,4 @@ Our first fix discarded only that shuffle's readers, and the case still failed o
 
 **Cost.** None without a loss. After one, the stages above it are computed once more, even if no task ran twice. If the copy is among them, the join starts over.
 
-**Found by** a tester.
+**Found by** an independent test.

@@ -1,6 +1,6 @@
 # A reader behind a link to a partition missed a deeper one
 
-**How it showed.** A tester killed an overwrite of some partitions of `t` while `y=1/day=1` was aside. Reads through a symbolic link to `t/y=1` lacked that day, without an error: by the link, by a folder of links, by a glob and by a table.
+**How it showed.** An independent test killed an overwrite of some partitions of `t` while `y=1/day=1` was aside. Reads through a symbolic link to `t/y=1` lacked that day, without an error: by the link, by a folder of links, by a glob and by a table.
 
 **Cause.** `MissingFileSearch` followed only links that dangle. This link's target was there, and the job's folder lay above the target, off the reader's way.
 

@@ -17,4 +17,4 @@ A shuffle that adaptive execution has made in a job of its own has had no late a
 **Cost.** Planning walks the lineage of each RDD, and after a loss may discard its caches. Spark completes a lazy checkpoint when it collects a broadcast over it. After a loss during that, no join can read the checkpoint:
 it fails with `NOT_REPEATABLE` until the checkpoint is made again, since the lineage is gone.
 
-**Found by** a tester.
+**Found by** an independent test.

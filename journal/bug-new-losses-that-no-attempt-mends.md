@@ -17,4 +17,4 @@
 **Still open.** In (1) the query fails where Spark 4.3 finishes, as `LostShuffleTest.aSideThatIsUsedTwiceSurvivesALoss` shows: we cannot take back what another operator has read. More forms of [(1)](bug-new-two-uses-after-a-loss.md)
 and of [(2)](bug-new-losses-without-ages.md) were mended later.
 
-**Found by** a tester (1), and from the record of Q1 (2).
+**Found by** an independent test (1), and from the record of Q1 (2).

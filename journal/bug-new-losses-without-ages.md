@@ -14,4 +14,4 @@ It does nothing where outputs have ages.
 
 **Cost.** That error, also for an RDD that repeats its rows, since nothing says so. A cache whose query is known to repeat is not watched.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

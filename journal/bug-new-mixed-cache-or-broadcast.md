@@ -1,7 +1,7 @@
 # A cache or a broadcast under a side could still mix two computations
 
 **How it showed.** As in [Q1](bug-q01-mixed-copy.md), a side had a shuffle by a random salt, but a cache or a broadcast of Spark's read that shuffle. After a loss, a committed result lacked some rows and had others twice.
-The author of the fix of Q1 found it by reading. A tester of the core showed it on real executors: one was killed, and five writes of six over a cached side lost up to 7% of their rows.
+While fixing Q1, we found it by reading. An independent test of the core showed it on real executors: one was killed, and five writes of six over a cached side lost up to 7% of their rows.
 
 **Cause.** Some partitions of the cache, or some of the tasks that collected the broadcast, had read the old salts and others the new. `StaleShuffles` looked only at shuffles.
 

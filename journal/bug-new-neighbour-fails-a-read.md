@@ -2,7 +2,7 @@
 
 **Open for a query that filters the partitions of a path.** No row is wrong.
 
-**How it showed.** A tester killed overwrites between their renames, and read other folders as a user who may not write. On Spark 3.5, `parquet("d/a", "d/b")` failed with `JOB_FAILED` after about 65 s while `d/other` was aside.
+**How it showed.** An independent test killed overwrites between their renames, and read other folders as a user who may not write. On Spark 3.5, `parquet("d/a", "d/b")` failed with `JOB_FAILED` after about 65 s while `d/other` was aside.
 That was new with [the search for missing folders](bug-new-globs-that-are-still-missed.md). Beside a dead overwrite of some partitions, a glob of other partitions gave no answer in 150 s, as before that search.
 Spark answers both. It lasts until a user who may write there reads the folder.
 

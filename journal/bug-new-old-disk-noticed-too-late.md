@@ -1,7 +1,7 @@
 # The only coordinator, restored from a backup, could destroy newer blocks
 
-**How it showed.** A tester of cluster operations restored the only coordinator from a backup that had no files, or started it with a worker that had missed the last result. It took writes.
-When the newest disk was put back, confirmed files were damaged. The same tester crashed a cluster's coordinator and started a copy of its folder, whose coordinator the original's workers then joined.
+**How it showed.** An independent test of cluster operations restored the only coordinator from a backup that had no files, or started it with a worker that had missed the last result. It took writes.
+When the newest disk was put back, confirmed files were damaged. The same test crashed a cluster's coordinator and started a copy of its folder, whose coordinator the original's workers then joined.
 
 **Cause.** HDFS looks for blocks that are newer than its disk only while it is in the safe mode of its start, and the first data node can end that. It then gives new blocks the ids of those that it does not know,
 and deletes the rest at their next report. The refusal of [a copied folder](bug-s09-copied-folder.md) looked only at the coordinators' addresses.

@@ -16,4 +16,4 @@ The lineage is gone then, so the error is `NOT_REPEATABLE`.
 
 **Cost.** The needless error for a loss that came after the checkpoint was complete now arises in these forms too. An eager checkpoint avoids it.
 
-**Found by** a developer, by reading (1, 3), and a tester (2).
+**Found by** reading the code (1, 3), and an independent test (2).

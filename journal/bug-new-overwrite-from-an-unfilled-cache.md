@@ -1,7 +1,7 @@
 # An overwrite from a cache that was not yet filled destroyed the table
 
-**How it showed.** A tester of [an earlier fix](bug-new-adaptive-plan-took-the-write.md) overwrote a table with a cached union of its own rows, one branch of which had our join. Stock Spark succeeds. With the jar the write failed, and no files were left.
-The same tester lost a table when a join with a bad value and an empty side was behind a lazy checkpoint.
+**How it showed.** An independent test of [an earlier fix](bug-new-adaptive-plan-took-the-write.md) overwrote a table with a cached union of its own rows, one branch of which had our join. Stock Spark succeeds. With the jar the write failed, and no files were left.
+The same test lost a table when a join with a bad value and an empty side was behind a lazy checkpoint.
 
 **Cause.** Adaptive execution fills caches before an overwrite deletes anything, but Spark uses it only for a plan that has an exchange, and our join has none. And behind a checkpoint,
 [Spark's second run](bug-q14-fails-where-spark-finishes.md) did not know of the overwrite, and stayed a mere scan. Nor did the overwrite know of a join that had already failed, and whose error waits for the first reader.

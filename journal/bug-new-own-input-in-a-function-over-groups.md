@@ -10,4 +10,4 @@
 
 **Cost.** After an interrupted commit, the rerun of an overwrite of partitions with such a function asks, even if the function reads nothing.
 
-**Found by** a tester.
+**Found by** an independent test.

@@ -12,12 +12,12 @@ It also added 2 if the first run had found none of the partitions that it read, 
 
 **Fix.** `OwnInput` resolves mount tables, asks the catalog where a table's partitions lie, and looks at the query before the optimizer too. Those reruns complete the first run.
 It takes local rows for possible rows of the folder, unless they stand in a `VALUES` clause. So it does those of a Python data source, a Python table function and the functions that map whole partitions,
-in which a tester read the folder with pyarrow. Such a rerun asks.
-At first it completed the first run if the local rows were the same. The tester showed that an overwrite which had never read its folder then kept the rows that were appended in between, and that the rows' digest took 7 s for 600,000.
+in which an independent test read the folder with pyarrow. Such a rerun asks.
+At first it completed the first run if the local rows were the same. The test showed that an overwrite which had never read its folder then kept the rows that were appended in between, and that the rows' digest took 7 s for 600,000.
 
 No plan shows every way: a constant may come from `max` of the folder. But a Spark with the jar reads an interrupted commit only in the statement that writes it, or under `readIncomplete`.
 So under that setting an overwrite fails with `AMBIGUOUS_RERUN` if its folder has an interrupted overwrite that it has not completed, whatever its inputs. `keep` lets it run.
-At first only one without a digest counted, and the tester got past that with a plan whose shape depended on the rows.
+At first only one without a digest counted, and the test got past that with a plan whose shape depended on the rows.
 
 **Still open.** A program may read the folder without the jar, or turn the setting off again before it writes, and make constants of what it found. Its rerun is the very statement of a program that was given those constants,
 and that one must simply run. So no fix can exist. Nor is an ordinary UDF or another program's connector taken for a reader of the folder, since every rerun with one would then have to ask. `HiddenOwnInputTest.soDoesOneWhoseConstantAnotherReaderHasTakenFromThePart` is an expected failure.
@@ -32,4 +32,4 @@ The only safe rule asks whenever an interrupted overwrite comes again with any o
 **Cost.** After an interrupted commit, the rerun of an overwrite of partitions asks if it has such rows, or if `readIncomplete` is on.
 An overwrite asks the catalog once more for the partitions of a table that it reads without pruning, and resolves each viewfs folder that it reads.
 
-**Found by** a developer, by reading. A tester found the partitions' locations.
+**Found by** reading the code. An independent test found the partitions' locations.

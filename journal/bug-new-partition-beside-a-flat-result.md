@@ -10,4 +10,4 @@
 
 **Cost.** One more listing for each level. A table that has such a stray file takes no partition from `join` until that is moved.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -21,4 +21,4 @@ from before its last look until after its commit. So the look now begins with th
 
 The tests are `refusesAPartitionThatExistsAsAnotherTextOfItsFractionOrTime`, `UniformTableTest.refusesTwoSpellingsOfOnePartition` and `InferredPartitionValueTest`.
 
-**Found by** a tester of the operator's tools. A reviewer pointed to `day=01`.
+**Found by** an independent test of the operator's tools. A review pointed to `day=01`.

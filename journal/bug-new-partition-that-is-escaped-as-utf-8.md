@@ -11,4 +11,4 @@ DuckDB and `evenjoin sql --table` then gave the old rows and the new.
 
 **Cost.** Such an overwrite lists the folders on the way to its partitions once more. It is refused where Spark alone, to which the two folders are two values, would have gone on.
 
-**Found by** a tester, who attacked [the fix for other escapes](bug-new-partition-that-another-program-escaped.md).
+**Found by** an independent test of [the fix for other escapes](bug-new-partition-that-another-program-escaped.md).

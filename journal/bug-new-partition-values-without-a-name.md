@@ -1,7 +1,7 @@
 # Partition values that their text cannot tell apart were merged
 
 **How it showed.** A write that was partitioned by a timestamp put both instants of the repeated hour of autumn into one folder. A Delta table got `x'EFBFBD00'` for
-the partition value `x'FF00'`. Spark failed in both cases. A tester of the jar found them.
+the partition value `x'FF00'`. Spark failed in both cases. An independent test of the jar found them.
 
 **Cause.** A partition's value is kept as text: a local time, or bytes read as UTF-8. Spark's task fails if it meets two values with one text, because their file exists. Ours made two files.
 

@@ -16,4 +16,4 @@
 
 **Cost.** From 2,049 scan tasks on, the profile of files has a second, short stage, and waits for all its tasks, where it used to go on without the slowest tenth.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

@@ -13,4 +13,4 @@ It finds files by their ids, so none escapes by a rename. The count is null whil
 **Cost.** The root folder has the attribute `user.evenjoin.copies`, which earlier versions ignore. A file that was given fewer copies on purpose gets the cluster's number at the first start of this version, and whenever the number is raised.
 `blocks_lacking_copies` may be null. A client that still has the old number afterwards writes files with that.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

@@ -14,4 +14,4 @@ To ignore outputs that have not been computed again would miss one that was comp
 
 **Cost.** Those errors. An eager checkpoint avoids them.
 
-**Found by** a tester of that look.
+**Found by** an independent test of that look.

@@ -1,6 +1,6 @@
 # Whoever took a stopped data node's port could relay its blocks, and change them
 
-**How it showed.** The author of [the fix against impostors](bug-new-impostor-at-a-stopped-port.md) found it by reading. A test then passed a reader on from another address to a data node that runs, and the reader logged in.
+**How it showed.** While making [the fix against impostors](bug-new-impostor-at-a-stopped-port.md), we found it by reading. A test then passed a reader on from another address to a data node that runs, and the reader logged in.
 
 **Cause.** HDFS's login proves that the other end is some data node, but not which. The blocks that follow are encrypted with AES in counter mode, and are not signed. Their checksum is linear, so a relay can flip bits and keep it right.
 

@@ -1,7 +1,7 @@
 # A repeat of a job that 0.2 had got wrong reported that result as committed
 
 **How it showed.** 0.2 committed 500 rows for 1,000, through T13. The same `join` with the mended program exited with 0 and `already_committed`, and so did a line of a batch with
-`--overwrite`. A tester of the command line found it.
+`--overwrite`. An independent test of the command line found it.
 
 **Cause.** Two runs were the same job if their options and files were the same. A manifest did not say which program had computed it.
 

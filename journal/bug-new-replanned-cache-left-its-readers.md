@@ -11,4 +11,4 @@ Where the failed cache's own plan is adaptive, Spark replans it, with the same b
 
 **Cost.** One call by reflection, on Spark 4.
 
-**Found by** a tester of that fix.
+**Found by** an independent test of that fix.

@@ -25,4 +25,4 @@ The overlap is `OwnInput`'s old test, asked of each partition instead of the fol
 
 **Cost.** A rerun lists each replaced partition once. One that reads those partitions now asks if rows were added there, where it used to complete the first run and leave them unchanged.
 
-**Found by** a tester.
+**Found by** an independent test.

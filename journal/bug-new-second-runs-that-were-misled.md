@@ -16,6 +16,6 @@
 **Cost.** Another batch that appends to the same table, such as the next day's, needs a new checkpoint, as the documents had asked. A checkpoint may not lie in a table even if the batch only replaces some of its partitions, or repairs or drops it.
 
 The checkpoint's format has changed, since the hash of a line's meaning now covers the declarations. With a checkpoint of an earlier version, each line that was begun and uses a table with a declared `LOCATION` is refused,
-as if its folders or settings had changed. Nothing is doubled. So finish a night's batch before upgrading. A tester found this cost.
+as if its folders or settings had changed. Nothing is doubled. So finish a night's batch before upgrading. An independent test found this cost.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

@@ -21,4 +21,4 @@ Such an aggregate makes the join's pairs even if the side is not shared, unless 
 **Not ours.** Spark itself computes such a side twice if the uses read other columns, or in some plans that adaptive execution changes to a broadcast. Of seven queries of the form (2), stock Spark 3.5 and 4.3 did so
 in none without broadcasts, in one with the default thresholds, and in six if only adaptive execution could broadcast. Before the fix we did so in six, under each setting.
 
-**Found by** a tester (1). (2) was a known issue, which had been put down to Spark.
+**Found by** an independent test (1). (2) was a known issue, which had been put down to Spark.

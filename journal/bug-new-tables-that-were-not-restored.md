@@ -1,7 +1,7 @@
 # Some tables were not mended after a crashed overwrite, and others were looked at needlessly
 
 **How it showed.** After a crash between an overwrite's two renames, a table of ORC or CSV files read as empty. So did a partition that was overwritten by its path, as in `write.parquet("t/y=1/day=1")`, for a reader of `t`,
-and one that an overwrite of `t` had set aside, for a reader of `t/y=1`. A write to `t/day=1` made that folder anew, so that the old rows could not return. `join` read an input without its missing partition, as a tester of the command line found too.
+and one that an overwrite of `t` had set aside, for a reader of `t/y=1`. A write to `t/day=1` made that folder anew, so that the old rows could not return. `join` read an input without its missing partition, as an independent test of the command line found too.
 And `DESCRIBE`, `SHOW PARTITIONS` and `DROP TABLE` of a table whose name nodes were gone waited until HDFS's client had given up.
 
 **Cause.** The fix of W15 knew only Parquet, though a batch commits any format by the same renames. It looked only for the jobs that had named the table's own folder. And it looked before every command that names a table.

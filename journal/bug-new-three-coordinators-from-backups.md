@@ -1,6 +1,6 @@
 # After three coordinators were restored from backups, a new file was read with a forgotten file's bytes
 
-**How it showed.** A tester of cluster operations restored all three coordinators, and put a file while the two workers with newer blocks were down. Once those had started, three of eight reads of the new file gave the rows of a file that the backups did not have.
+**How it showed.** An independent test of cluster operations restored all three coordinators, and put a file while the two workers with newer blocks were down. Once those had started, three of eight reads of the new file gave the rows of a file that the backups did not have.
 
 **Cause.** The restored name nodes gave out the same block ids and stamps again, so the forgotten replicas passed for copies of the new block. [The fix for one coordinator](bug-new-old-disk-noticed-too-late.md) had left three to HDFS, which has this hole.
 

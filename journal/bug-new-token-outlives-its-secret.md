@@ -1,6 +1,6 @@
 # A delegation token outlived the secret under which it was fetched
 
-**How it showed.** A tester fetched a token, changed the cluster's secret as the guide says, and then read and deleted a new table with the token alone.
+**How it showed.** An independent test fetched a token, changed the cluster's secret as the guide says, and then read and deleted a new table with the token alone.
 
 **Cause.** The name node keeps its tokens in its store, and nothing tied them to the secret.
 
@@ -11,4 +11,4 @@ A coordinator compares another's time of issue with its own clock. If clocks dif
 
 **Cost.** One more small file in the store. A coordinator that starts from an empty disk refuses the tokens from before, and other programs must then fetch new ones. Our own jobs use none.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

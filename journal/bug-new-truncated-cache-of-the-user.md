@@ -24,7 +24,7 @@ Over a local checkpoint of 4 million it took 0.31, 0.32 and 0.34 s, against 0.30
 **What failed.** The first version skipped a plan that was only the scan, in the belief that adaptive execution would bring it back inside a stage. But Spark applies no columnar rule when it makes that stage, and such a plan is often not adaptive at all.
 So `collect`, `toPandas`, PySpark's `rdd` and a join over `localCheckpoint` gave 1,000 rows of 2,000. The check also changed plans under the mode `never`, where it now needs evenjoin's hint.
 
-**Found by** a tester, who truncated one worker's files under load.
+**Found by** an independent test, which truncated one worker's files under load.
 
 ## A block that the user's RDD code reads ahead of a shuffle
 

@@ -11,4 +11,4 @@ So each join waited for a lock that the other's thread held.
 
 **Cost.** If that thread is blocked, the join waits 0.1 s, and its hot keys reach the SQL tab later.
 
-**Found by** a developer, by a test of another fix.
+**Found by** a test of another fix.

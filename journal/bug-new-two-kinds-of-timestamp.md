@@ -74,4 +74,4 @@ where the query proves that, and we never do. DuckDB 2.0, pyarrow 27 and Polars 
 
 **Tests.** `StoredTypesTest`, of which six cases failed without the rule; `UniformTableTest`; `TableTimestampsTest`; and `AsInSparkWriteTest.timestampsHaveSparksTypeByDefault`, which was an expected failure.
 
-**Found by** a tester.
+**Found by** an independent test.

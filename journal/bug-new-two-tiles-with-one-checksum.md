@@ -12,4 +12,4 @@ Such a check is enough to compare two values, and not to tell thousands apart.
 
 **Cost.** Kept matches are hashed twice with SHA-256, and not with a CRC. We did not measure that.
 
-**Found by** a developer, by reading.
+**Found by** reading the code.

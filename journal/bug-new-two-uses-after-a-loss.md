@@ -17,13 +17,13 @@ Our write then starts over. Any other query fails with `NOT_REPEATABLE`, since w
 
 **Test.** In `LostShuffleTest`: `norIfOneIsAnAsOfJoin`, `norIfTheFunctionDoesNotSaySoButSparksChecksumsDo`, `norIfSparksOwnIdsAreGivenToShuffledRows`, `alsoIfTheUsesAreInTwoJoinsOfAChain` and `aShuffleThatWasHalfDoneAtFirstHasNotRunAgain`.
 
-**A first version** failed two sound queries, which a tester found: ids that were used once, beside another part that was used twice, and a sum of doubles over a UDF. It also missed a shared RDD.
+**A first version** failed two sound queries, which an independent test found: ids that were used once, beside another part that was used twice, and a sum of doubles over a UDF. It also missed a shared RDD.
 See `idsThatAreUsedOnceSurviveALossBesideASharedPart`, `soDoesASharedSumOfDoublesOverAUdf` and `sparksChecksumsAlsoShowThatASharedRddDiffers`.
 
-**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. With checksums, a shared RDD fails if its sums of doubles differ in their last digits, as a tester saw: a checksum cannot tell that from other ids.
+**Cost.** Those errors. Without checksums, (3) fails even if the rows came in the same order again, as after `sortWithinPartitions` by a unique key. With checksums, a shared RDD fails if its sums of doubles differ in their last digits, as an independent test saw: a checksum cannot tell that from other ids.
 Planning a query with a join hashes its operators that may differ once more.
 
-**Found by** a developer, by reading (1, 2, 4), and a tester (3, 5).
+**Found by** reading the code (1, 2, 4), and an independent test (3, 5).
 
 ## The second fix: checksums of our own
 

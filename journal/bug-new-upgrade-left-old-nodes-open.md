@@ -1,6 +1,6 @@
 # After an upgrade, the nodes of 0.2.0 could go on without the secret
 
-**How it showed.** A tester of cluster operations gave new commands to a running local cluster of 0.2.0. They said to create a secret. After that, `cluster up` said "up" and restarted nothing, and a stranger could still delete files.
+**How it showed.** An independent test of cluster operations gave new commands to a running local cluster of 0.2.0. They said to create a secret. After that, `cluster up` said "up" and restarted nothing, and a stranger could still delete files.
 
 **Cause.** `cluster up` took a missing secret for the only sign of old nodes.
 

@@ -11,4 +11,4 @@ In `--select "replace(url, '${AUCTION_PRICE}', '7') AS filled"` the macro became
 
 **Cost.** A command that relied on such a variable now has a syntax error, or inside quotes the plain text. Let the shell substitute it, or write the join as a statement.
 
-**Found by** a tester of the operator's tools.
+**Found by** an independent test of the operator's tools.

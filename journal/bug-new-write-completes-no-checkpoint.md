@@ -12,4 +12,4 @@ If a shuffle under one has been lost by then, what may be a mixture is discarded
 
 **Cost.** As after Spark's write: a reliable checkpoint is computed once more, the write fails if that fails, and a local checkpoint no longer survives a lost executor. One more private call, `RDD.doCheckpoint`.
 
-**Found by** a developer, once; a comparison with Spark's write showed the cause.
+**Found by** chance, once; a comparison with Spark's write showed the cause.

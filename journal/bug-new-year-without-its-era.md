@@ -14,4 +14,4 @@ and would keep the other two faults.
 
 **Test.** `SqlCommandTest.printsAYearBeforeTheFirstUnderTheLegacyParser`, which was an expected failure. It now also has a timestamp, a date in an array, and 1582-10-10.
 
-**Found by** a tester.
+**Found by** an independent test.

@@ -7,7 +7,7 @@
 **Fix.** The next query that uses such a cache plans it anew (`ReplanFailedCaches`).
 Only [that one cache](bug-new-replanned-cache-left-its-readers.md) is replaced.
 
-At first the operator returned an RDD even after a failure, which threw it when it was asked for its partitions. That did not help under an exchange or `coalesce`, as a developer found by reading.
+At first the operator returned an RDD even after a failure, which threw it when it was asked for its partitions. That did not help under an exchange or `coalesce`, as we found by reading.
 And it [let an overwrite delete a table](bug-new-overwrite-behind-a-lazy-checkpoint.md) before the failure showed.
 
 **Still open.** The DataFrame whose own `collect` was cancelled keeps its plan, so a second `collect` throws the old failure. Any DataFrame that is derived from it afterwards works. One that was planned over a cache before that failed does not.
@@ -16,7 +16,7 @@ To keep only a cancellation back in the RDD would let a lazy checkpoint return a
 `CancellationTest.aCancelledDataFrameWithAShuffleAboveTheJoinCanBeCollected` is an expected failure.
 
 **Test.** `CancellationTest.aCacheIsFilledAlthoughTheFirstQueryToTryWasCancelled` and `soIsOneWithSparksOperatorsAboveTheJoin`.
-A tester found the same in the step that fills a cache beside our join: `soIsOneWhoseQueryFailedWhileItFilledAnotherBesideTheJoin`.
+An independent test found the same in the step that fills a cache beside our join: `soIsOneWhoseQueryFailedWhileItFilledAnotherBesideTheJoin`.
 
 **Cost.** A cache over the cache of a join that has once failed runs its own joins when it is first planned, and not when it is first read.
 

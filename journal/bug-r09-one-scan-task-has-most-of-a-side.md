@@ -14,7 +14,7 @@ and one large partition that Spark computes do the same. The results were exact.
 | all that a filter keeps | The profile has counted each task's rows. One with over 1.5 times a core's share is cut again. |
 | a large computed partition | Its copy has up to eight blocks, which different tasks route (`SideCopy`). |
 
-The case of the filter keeps the bound only if the rows that a task scans and drops count as its load, as they now do. Counting only the tasks that keep rows, a tester of the fix still saw 2.64.
+The case of the filter keeps the bound only if the rows that a task scans and drops count as its load, as they now do. Counting only the tasks that keep rows, an independent test of the fix still saw 2.64.
 An independent check found that count at fault: it had the dropped rows of some tasks and not of others. With all rows it was 1.12, and with only those that pass the filter 1.62.
 
 The splits depend only on the files and on exact counts, so every evaluation of a query still gives a row the same position. The load now also has the rows that a filter removes from our Parquet scan, and the

@@ -16,7 +16,7 @@ newest version empty, and an Iceberg table unreadable. The only place between th
 each file, Delta in the session's configuration and Iceberg in its `FileIO`'s, or for the version hint in its catalog's. So while the format commits, `ForcedWrites` names `ForcingFileSystem`
 there, which forces a file and its checksums when it is closed. That covers manifests, version hints and Delta's checkpoints too.
 
-At first it took the place of Hadoop's own classes only, so under a site's own `fs.file.impl` the gap stayed. A developer knew that from reading, and the tests then showed it in both formats.
+At first it took the place of Hadoop's own classes only, so under a site's own `fs.file.impl` the gap stayed. We knew that from reading, and the tests then showed it in both formats.
 Now it wraps whichever file system was named, and needs no list of classes. It finds a file on the disk by its path, as our writer does.
 
 **Test.** `DeltaPowerCutTest` and `IcebergPowerCutSuite` write to an ext4 image, and compare every file with a copy of the image, which has only what

@@ -7,7 +7,7 @@ committer does the same.
 
 **Fix.** `PrivateFolderCommitter` gives each job `_temporary-JOB`, and stands in for both. S3's magic committer is unchanged: from Hadoop 3.4 it has a
 folder for each job, and a job whose uploads it aborts fails with an error. In Hadoop 3.3, which Spark 3.5 has, its jobs share `__magic`, ours and Spark's
-alike, as the author of the first fix noted. There `PrivateFolderCommitter` stands in for it too.
+alike, as we noted during the first fix. There `PrivateFolderCommitter` stands in for it too.
 
 **Test.** `ObjectStoreRaceTest.aWriteLeavesTheUnfinishedFilesOfSparksOwn` and `aWriteLeavesTheUnfinishedFilesInASharedMagicFolder`. On Spark 3.5,
 `ObjectStoreWriteTest.aWriteSparesTheUploadsOfOneThatIsCommitting` has the real committer.

@@ -14,7 +14,7 @@ A lock by a conditional write was considered and not built. Without leases the l
 again, and S3Proxy, like other stores, ignores `If-None-Match`. What no client can prevent is a request that the store has accepted and carries out
 late. The fenced job then deletes that file, if it lives.
 
-**The files with fixed names.** The author of the first fix found, by reading, that a job which is paused in the very request that changes `_SUCCESS` or
+**The files with fixed names.** During the first fix we found, by reading, that a job which is paused in the very request that changes `_SUCCESS` or
 `_manifest.json` could still mark a mix, replace the winner's manifest, or unmark the winner.
 
 - Both files are now staged in the job's work folder and renamed into place. A store copies from the source, so a late request fails once the job is fenced.

@@ -48,4 +48,4 @@ Packets of 512 kB and 1 MB were no better, and a shared join has 40 files open i
 | a checksum for every 4 kB in HDFS, for 512 bytes | 0.5 to 1.3 s less | It changes the files' checksums, by which `distcp` compares copies. |
 
 - **Committing with two copies, and adding the third afterwards,** would move a third fewer bytes in the join stage. It would also leave a new result with less protection than the user has asked HDFS for.
-- **An executor that is started and warmed before the job comes** might save 5 s. That is 2% of the customer's job, and only on the cluster that we launch.
+- **An executor that is started and warmed before the job comes** might save 5 s. That is 2% of the full-size job, and only on the cluster that we launch.

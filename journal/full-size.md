@@ -1,6 +1,6 @@
-# The customer's job, on 250 machines
+# The full-size job, on 250 machines
 
-**Decision.** 400 machines could not be had, so we ran the largest size that could, with the rows that each worker would have at full size: 130 million. That is `nightly` 1250 on 250 workers, **five eighths of the customer's job**.
+**Decision.** 400 machines could not be had, so we ran the largest size that could, with the rows that each worker would have at full size: 130 million. That is `nightly` 1250 on 250 workers, **five eighths of the full-size job**.
 We first found what breaks on 8 and on 40 machines.
 
     bin/evenjoin node worker ... --copies 2

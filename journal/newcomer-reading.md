@@ -6,7 +6,7 @@ were rewritten. Behaviour did not change.
 
 ## The problem
 
-Authors cannot tell which of their words are private. So a reader who had seen neither the code nor its history started from
+Authors cannot tell which of their words are private. So an independent reading, without the code or its history, started from
 ARCHITECTURE.md, answered three questions, and then read the README and fifteen source files drawn at random. This is one reading, not a measurement.
 
 ## The three paths

@@ -28,7 +28,7 @@ The single join pays one test of a number for each part of a bucket. A narrower 
 now a large tile goes through the join's own kernel for bands.
 
 **Where it does not pay.** A narrow window on a giant key is cheap by itself, and would wait for the whole product. So a group falls apart if its profile shows over 256 pairs for each row
-and the jobs need different pairs. That number is a guess between the customer's 30 and the 4,000 of `three-percent`. Jobs on other partitions of a table have other files, and so are never grouped.
+and the jobs need different pairs. That number is a guess between the full-size job's 30 and the 4,000 of `three-percent`. Jobs on other partitions of a table have other files, and so are never grouped.
 
 ## The load of the narrower joins
 

@@ -6,7 +6,7 @@ It finds five defects of 0.1 that over 1,000 faulted jobs of [the first harness]
 
 ## The problem
 
-Outside testers broke 0.1 within the promises. We held the README, the docs and their reports against what the harness tried:
+Independent tests broke 0.1 within the promises. We held the README, the docs and their reports against what the harness tried:
 
 | promised | what the harness tried | now |
 | --- | --- | --- |

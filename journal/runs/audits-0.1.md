@@ -8,7 +8,7 @@ Outside tests later broke 0.1 in ways that these runs never tried; [the audits o
 
 None of these runs showed a wrong, partial or lost result, and no bug that one found is open.
 
-**With backups and relays,** by an auditor who wrote none of it. Up to seven runs shared one machine of 32 cores
+**With backups and relays,** by an independent audit. Up to seven runs shared one machine of 32 cores
 with other work, at a load average of 20 to 100. [The journal](../fault-harness.md#the-last-audit) has each run's options.
 
 | commit | seeds | scenarios | workers + coordinators | faulted jobs | highest load ratio | violations |
@@ -40,7 +40,7 @@ an input block out of reach in 14. 39 replies told of a second round.
 `d3a4249` changed the commit (the second race below) and the planner, and was not run on separate machines. Seeds 109, 301, 302 and
 412, which had failed, were replayed at `b8c35c0`: 113 faulted jobs, no violation. Each run on one machine had 8 cores to itself.
 
-The last two rows are a second auditor's, two or three runs at a time on 32 cores that CI was using too (load average up to 44). Of their
+The last two rows are a second audit's, two or three runs at a time on 32 cores that CI was using too (load average up to 44). Of their
 158 faulted jobs, 19 raced for a new result and 18 overwrote an old one; none did both, so they do not test the race that `f32dab4` fixed.
 The first 16 of seed 903's 27 episodes were replayed at `2a5d7ef`: 24 faulted jobs, no violation. Bug 19 seems to need a call to land within about a
 second of the restart, so that replay shows little.

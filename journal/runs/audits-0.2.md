@@ -52,7 +52,7 @@ Scripts that are not kept tried what the fuzzers do not generate, on a stock PyS
 
 ## The audit of the release
 
-An auditor who wrote none of the code read what was new, and wrote clients for what the harness does not reach. The same auditor wrote the mends. Another ran the harness on virtual machines.
+An independent audit read what was new, and wrote clients for what the harness does not reach. The mends came with that audit. Another ran the harness on virtual machines.
 
 ### What reading found
 
@@ -123,7 +123,7 @@ Each of the 71 snapshots, as PyIceberg lists it, changed one partition to a whol
 
 ## The release audit on virtual machines
 
-An auditor who wrote none of the code ran the harness on virtual machines for 75 minutes, with its checks and limits unchanged. **No row was wrong, no result was lost, and no reader saw part of one.**
+An independent audit ran the harness on virtual machines for 75 minutes, with its checks and limits unchanged. **No row was wrong, no result was lost, and no reader saw part of one.**
 Two defects were mended. Promise 5 was broken twice, and [those and two other findings are open](#what-was-flagged). `ada6aca4` ran with [the mend of the compiler's priority](../broken-links.md#the-compilers-low-priority-did-harm).
 
 **Within one machine.** Fourteen machines of 8 cores each had one or two runs at a time, for a fixed time. The options were those of [the harness's README](../../harness/README.md#fault-runs): every scenario, table and sink,
@@ -168,7 +168,7 @@ Apart from the two below, the highest load ratio was 1.97. In the first minutes 
 
 ## The audit of shared joins, as-of joins and packed ids
 
-An auditor who wrote none of that code ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
+An independent audit ran it for 40 minutes on one machine of 32 cores, beside the whole CI. The harness's checks and limits are unchanged.
 **No row was wrong, no result was lost, and nothing hung.** The 183 joins (111 faulted) and 43 statements (29 faulted, 14 by a killed driver) raised three flags. One is mended.
 
 Each row is `harness/run faults COMMAND --seed N`, with three workers unless it says otherwise. Runs went on for a fixed time. The tables `HEX` and the scenario `SHARING` are new; the harness has them from `6bc0f40b`.
@@ -217,7 +217,7 @@ One more batch ran but was not compared: its keys made a product that DuckDB's c
 
 ### The tests that changed
 
-The auditor also read each change to an existing test or check from `54db7880` to `56a4889a`. None hides a wrong row. These ask less than they did, or than they seem to:
+The audit also read each change to an existing test or check from `54db7880` to `56a4889a`. None hides a wrong row. These ask less than they did, or than they seem to:
 
 - On Spark 3.5 only, `SqlFuzzTest` lets Spark refuse one query in 15 and not 20, two assertions of `WriteTest` are skipped, and Delta is tested in the JVM's time zone. Before 4.3, a golden file may agree with that Spark instead of the record.
 - `BandFuzzTest` gives three in four of its aggregates a plain band, so fewer meet an unusual window. Before, none took the aggregated path.
@@ -234,7 +234,7 @@ none that could be endless.
 
 ## Iceberg, S3 and killed drivers
 
-These are no audit: the author of [the new rules for reruns](../rerun-or-next-load.md) ran them, each once, on one busy machine. Each is `harness/run faults sql --seed N`. All 16 checks held in each.
+These are no audit: we ran them while making [the new rules for reruns](../rerun-or-next-load.md), each once, on one busy machine. Each is `harness/run faults sql --seed N`. All 16 checks held in each.
 
 | seed | options | statements (faulted) | drivers killed | highest load ratio |
 | --- | --- | --- | --- | --- |
@@ -246,7 +246,7 @@ Every killed driver left fewer than all rows, so every statement was run again o
 
 ## The first runs of the wider harness
 
-These are no audit: the author of the fixes ran them, each once, on one machine at a load average of 20 to 100. The harness now keeps what the next section's variants and scripts did.
+These are no audit: we ran them while making the fixes, each once, on one machine at a load average of 20 to 100. The harness now keeps what the next section's variants and scripts did.
 Each row is `harness/run faults COMMAND --seed N`. The first three ran on a build shortly before `dc5de21`, the next two on `5a07a9d`, and the last two shortly before `bf7da75`.
 
 | command | seed | options | jobs (faulted) | broadcast | highest load ratio | flagged |
@@ -266,8 +266,8 @@ Of 3,590 of `ProjectionFuzzTest` (from 8200000 and 8400000), one computed the ke
 
 ## The audit of the new shuffle, writer and placement
 
-An auditor who wrote none of the code ran it on one machine of 32 cores, up to eleven runs at once, at a load average of up to 66. The limits are unchanged.
-The last pass was at `6abe6c6`. After it, `dbcfa05` changed the choice of an encoding and `178a6a5` the skipping of a table format's row groups. A second auditor then made one short run at `178a6a5`,
+An independent audit ran it on one machine of 32 cores, up to eleven runs at once, at a load average of up to 66. The limits are unchanged.
+The last pass was at `6abe6c6`. After it, `dbcfa05` changed the choice of an encoding and `178a6a5` the skipping of a table format's row groups. A second audit then made one short run at `178a6a5`,
 `faults run --seed 61877 --workers 3 --episodes 3 --scenarios MINORITY,DRIVER`: 9 joins, 4 of them faulted, and no violation. It was not aimed at those two changes.
 
 | commit | joins (faulted) | statements (faulted) | writes with a killed driver | violations |
@@ -337,8 +337,8 @@ With `mode=always` in place of `minJoinBytes=0`, the harness no longer tests the
 
 ## The audit before it
 
-An auditor who wrote none of the engine or the harness ran it on 16 virtual machines of 8 cores, each run within one machine. The harness's
-limits are those of 0.1. The auditor read each job's load in bytes from the histories as well, since `EVEN_LOAD` checks only rows.
+An independent audit ran it on 16 virtual machines of 8 cores, each run within one machine. The harness's
+limits are those of 0.1. The audit read each job's load in bytes from the histories as well, since `EVEN_LOAD` checks only rows.
 
 | commit | joins (faulted) | statements (faulted) | highest load ratio: rows, bytes | slowest join that had to survive | violations |
 | --- | --- | --- | --- | --- | --- |
@@ -448,7 +448,7 @@ at the two commits, and at most 2.1 times.
 ## Statements
 
 `faults sql` executes one statement at a time, through `evenjoin sql` or in a stock Spark with the jar. Then a Spark without the jar executes
-it under the same fault, as the *control*. An auditor who wrote none of the engine made it, after outside tests had broken 0.1 in ways
+it under the same fault, as the *control*. An independent audit made it, after outside tests had broken 0.1 in ways
 that [its audits](audits-0.1.md) never tried. [The journal](../statements-under-faults.md) has the design and each run's options.
 
 | commit | seeds | statements with evenjoin (faulted) | violations |

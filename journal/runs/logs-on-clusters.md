@@ -69,5 +69,5 @@ The floor shuffled 1.46 GB and wrote 1.39 GB for each machine, which is within 5
 
 So a core keeps 110% of the share that the floor keeps, where 90% was the goal. Only the stage that fetches slows down, and it does so in the floor too. The load ratios were 1.35 and 1.27.
 
-The brief's job has 1.13 TB. At the rate of the 128 machines it would take about 280,000 core-seconds, and the floor alone 175,000. That is an extrapolation for machines of one core, which also carries the network and the data node.
+The full-size job has 1.13 TB. At the rate of the 128 machines it would take about 280,000 core-seconds, and the floor alone 175,000. That is an extrapolation for machines of one core, which also carries the network and the data node.
 It says that such machines cannot meet the goal of 120,000. `profile` is the largest cost that the floor lacks: it read 6% of the input, and took as long as `route 1`.

@@ -1,6 +1,6 @@
 # Trying 0.2 as a new user
 
-Someone who had written none of the code followed the docs three times, with a release built just after `3f7ed484` and a clone of `0a376abe`, and made a newcomer's mistakes on purpose.
+An independent test followed the docs three times, with a release built just after `3f7ed484` and a clone of `0a376abe`, and made a newcomer's mistakes on purpose.
 No row was wrong. The stumbles below are mended in `8a21c5f4` and `fef04ff8`. The machine was busy, so no time here is a benchmark.
 
 ## With pip and a notebook

@@ -1,7 +1,7 @@
 # The promises, checked from outside
 
-Each row below is one checkable promise of the customer's brief, or of the documents of 0.2 (`f7e19290`). Where those documents promise less than the brief,
-the row has the brief's wording, and their exception in italics. The list is fixed: a later edit of the documents takes nothing from it.
+Each row below is one checkable promise of the requirements, or of the documents of 0.2 (`f7e19290`). Where those documents promise less than the requirements,
+the row has the wording of the requirements, and their exception in italics. The list is fixed: a later edit of the documents takes nothing from it.
 
 The check was written independently of the code. With every node as its own process in its own network namespace, it recorded what clients and readers got while nodes were killed,
 frozen, cut off and restarted, and compared that record with each promise. DuckDB supplied the true results. The scripts are not kept in the project.
@@ -19,19 +19,19 @@ The last column gives the commit on which the promise was last exercised. The ru
 
 *Open* names a bug that the journal lists as still open, and that did not show here. Such a promise is not kept in full, whatever its verdict.
 
-## The brief's five promises, in the brief's wording
+## The five promises, as the requirements word them
 
 | | promise | source | verdict | when |
 | --- | --- | --- | --- | --- |
-| P1 | A job reported as committed holds exactly the true join result, outer-join padding included: every row once, never duplicated or missing. | brief; README.md promise 1 | held in the fault runs, but **broken** by [a truncated cache](../bug-new-truncated-cache-of-the-user.md), as on stock Spark; open: [two uses of a side](../bug-new-two-uses-after-a-loss.md) | `95ac4e2a` |
-| P2 | Readers see either nothing or the full committed result, never a partial one. *The docs promise it only for a new folder on HDFS or a local disk and for an Iceberg or Delta table; see P21 to P26.* | brief; README.md promise 2; docs/spark.md | **broken** for a reader without the jar: [W21](../bug-w21-reader-sees-part-of-a-write.md); held with the jar, and for new folders | `95ac4e2a` |
-| P3 | Crashes, pauses, restarts or network cuts of any minority of workers never change a job's result. | brief; README.md promise 3 | held in the fault runs; open: [two uses of a side](../bug-new-two-uses-after-a-loss.md) | `95ac4e2a` |
-| P4 | Such faults of a minority may delay a job, but do not fail it. *The docs except three workers lost for good (input lost with HDFS's three copies), and `NOT_REPEATABLE` outside our write.* | brief; README.md promise 3; docs/promises.md "Known gaps" | held for every command and for our writes; **broken** where Spark's operators read the join: [R13](../bug-r13-resource-profiles-and-reruns.md); open: [S15](../bug-s15-copies-for-a-majority.md) | `95ac4e2a` |
-| P5 | If too few machines remain, the job fails with an explicit error instead of committing. *The docs make this optional in Spark SQL (`minWorkers`), and drop it under dynamic allocation.* | brief; README.md promise 3; docs/spark.md; docs/platforms.md | held | `95ac4e2a` |
-| P6 | A committed result survives the crash and restart of any single machine, the coordinator included. *The docs limit it to results that evenjoin commits.* | brief; README.md promise 4 | held (every disk of six emptied in turn, and then a power cut of every machine; two more such power cuts) | `f15b1c44` |
-| P7 | Under any skew, no worker processes more than 2 times the average input plus output, on a calm cluster with one client. *The docs except jobs under 100,000 rows a worker, joins that feed other operators, unsplittable sources and aggregates.* | brief; README.md promise 5 | held; open: [R8](../bug-r08-lookup-that-fans-out.md), [R9](../bug-r09-one-scan-task-has-most-of-a-side.md), [R10](../bug-r10-no-budgets-under-sparks-operators.md) | `95ac4e2a` |
-| P8 | The same bound holds when workers fail, are cut off and come back, or all restart. *The docs give this up.* | brief; docs/promises.md "Known gaps" | held (1.68 at most on a stock Spark); open: [R11](../bug-r11-workers-that-start-late-or-return.md) | `95ac4e2a` |
-| P9 | The same bound holds when several clients share the workers. *The docs give it up after `placementWaitSeconds`.* | brief; docs/promises.md "Known gaps" | held (1.68 at most on a stock Spark) | `95ac4e2a` |
+| P1 | A job reported as committed holds exactly the true join result, outer-join padding included: every row once, never duplicated or missing. | requirements; README.md promise 1 | held in the fault runs, but **broken** by [a truncated cache](../bug-new-truncated-cache-of-the-user.md), as on stock Spark; open: [two uses of a side](../bug-new-two-uses-after-a-loss.md) | `95ac4e2a` |
+| P2 | Readers see either nothing or the full committed result, never a partial one. *The docs promise it only for a new folder on HDFS or a local disk and for an Iceberg or Delta table; see P21 to P26.* | requirements; README.md promise 2; docs/spark.md | **broken** for a reader without the jar: [W21](../bug-w21-reader-sees-part-of-a-write.md); held with the jar, and for new folders | `95ac4e2a` |
+| P3 | Crashes, pauses, restarts or network cuts of any minority of workers never change a job's result. | requirements; README.md promise 3 | held in the fault runs; open: [two uses of a side](../bug-new-two-uses-after-a-loss.md) | `95ac4e2a` |
+| P4 | Such faults of a minority may delay a job, but do not fail it. *The docs except three workers lost for good (input lost with HDFS's three copies), and `NOT_REPEATABLE` outside our write.* | requirements; README.md promise 3; docs/promises.md "Known gaps" | held for every command and for our writes; **broken** where Spark's operators read the join: [R13](../bug-r13-resource-profiles-and-reruns.md); open: [S15](../bug-s15-copies-for-a-majority.md) | `95ac4e2a` |
+| P5 | If too few machines remain, the job fails with an explicit error instead of committing. *The docs make this optional in Spark SQL (`minWorkers`), and drop it under dynamic allocation.* | requirements; README.md promise 3; docs/spark.md; docs/platforms.md | held | `95ac4e2a` |
+| P6 | A committed result survives the crash and restart of any single machine, the coordinator included. *The docs limit it to results that evenjoin commits.* | requirements; README.md promise 4 | held (every disk of six emptied in turn, and then a power cut of every machine; two more such power cuts) | `f15b1c44` |
+| P7 | Under any skew, no worker processes more than 2 times the average input plus output, on a calm cluster with one client. *The docs except jobs under 100,000 rows a worker, joins that feed other operators, unsplittable sources and aggregates.* | requirements; README.md promise 5 | held; open: [R8](../bug-r08-lookup-that-fans-out.md), [R9](../bug-r09-one-scan-task-has-most-of-a-side.md), [R10](../bug-r10-no-budgets-under-sparks-operators.md) | `95ac4e2a` |
+| P8 | The same bound holds when workers fail, are cut off and come back, or all restart. *The docs give this up.* | requirements; docs/promises.md "Known gaps" | held (1.68 at most on a stock Spark); open: [R11](../bug-r11-workers-that-start-late-or-return.md) | `95ac4e2a` |
+| P9 | The same bound holds when several clients share the workers. *The docs give it up after `placementWaitSeconds`.* | requirements; docs/promises.md "Known gaps" | held (1.68 at most on a stock Spark) | `95ac4e2a` |
 
 ## Results
 
@@ -54,10 +54,10 @@ The last column gives the commit on which the promise was last exercised. The ru
 | | promise | source | verdict | when |
 | --- | --- | --- | --- | --- |
 | P21 | A new folder, or one new partition, appears by one rename, whole, with `_SUCCESS` and `_manifest.json`. | docs/commit.md; docs/spark.md | held | `95ac4e2a` |
-| P22 | During an overwrite of a flat folder a reader gets the old rows, the new rows or an error, and never a mix or a part. *The brief's "nothing or the full result" allows the moment without a folder; the docs admit a partial read outside HDFS after a rolled-back commit.* | docs/commit.md; docs/spark.md | held; open: [W15](../bug-w15-between-two-renames.md) | `95ac4e2a` |
-| P23 | A reader of an append sees all of it or none. *The brief's promise 2; the docs give it up.* | brief; docs/spark.md "What a reader sees" | **broken** for a reader without the jar: [W21](../bug-w21-reader-sees-part-of-a-write.md); held for one with it | `95ac4e2a` |
-| P24 | A reader of an overwrite of several partitions, or of a partitioned folder, sees the old or the new result. *The brief's promise 2; the docs give it up.* | brief; docs/spark.md "What a reader sees" | held; open: W21 | `95ac4e2a` |
-| P25 | A reader of a plain folder on an object store sees all or nothing. *The brief's promise 2; the docs give it up, and promise only that `_SUCCESS` marks exactly the result.* | brief; docs/platforms.md | **broken** for a reader without the jar (W21: 1,845 rows of 10,000); held with the jar, and for `_SUCCESS`; open: [W21](../bug-w21-reader-sees-part-of-a-write.md), [W8](../bug-w08-two-overwrites-on-a-store.md) | `f15b1c44` |
+| P22 | During an overwrite of a flat folder a reader gets the old rows, the new rows or an error, and never a mix or a part. *The required "nothing or the full result" allows the moment without a folder; the docs admit a partial read outside HDFS after a rolled-back commit.* | docs/commit.md; docs/spark.md | held; open: [W15](../bug-w15-between-two-renames.md) | `95ac4e2a` |
+| P23 | A reader of an append sees all of it or none. *The required promise 2; the docs give it up.* | requirements; docs/spark.md "What a reader sees" | **broken** for a reader without the jar: [W21](../bug-w21-reader-sees-part-of-a-write.md); held for one with it | `95ac4e2a` |
+| P24 | A reader of an overwrite of several partitions, or of a partitioned folder, sees the old or the new result. *The required promise 2; the docs give it up.* | requirements; docs/spark.md "What a reader sees" | held; open: W21 | `95ac4e2a` |
+| P25 | A reader of a plain folder on an object store sees all or nothing. *The required promise 2; the docs give it up, and promise only that `_SUCCESS` marks exactly the result.* | requirements; docs/platforms.md | **broken** for a reader without the jar (W21: 1,845 rows of 10,000); held with the jar, and for `_SUCCESS`; open: [W21](../bug-w21-reader-sees-part-of-a-write.md), [W8](../bug-w08-two-overwrites-on-a-store.md) | `f15b1c44` |
 | P26 | Each write to an Iceberg or Delta table is one snapshot, which a reader gets whole or not at all. | docs/table-formats.md; docs/iceberg.md | held | `95ac4e2a` |
 | P27 | Old files go only once the new ones are committed, so a write that fails leaves the old rows. | docs/spark.md; docs/command-line.md | held | `95ac4e2a` |
 | P28 | Staging files are hidden from readers, removed when the job ends, and a dead job's are removed by the next job in that parent folder. | docs/commit.md | held | `95ac4e2a` |
@@ -172,14 +172,14 @@ The last column gives the commit on which the promise was last exercised. The ru
 | | promise | source | verdict | when |
 | --- | --- | --- | --- | --- |
 | P89 | Within one application, a query that is evaluated again has its rows in the same partitions and order. | docs/spark.md | held | `95ac4e2a` |
-| P90 | A write that reported success keeps its rows until a later overwrite replaces all of them. | docs/spark.md; brief | held (batches on one table) | `55579248` |
+| P90 | A write that reported success keeps its rows until a later overwrite replaces all of them. | docs/spark.md; requirements | held (batches on one table) | `55579248` |
 | P91 | The command line refuses a Delta table as plain Parquet. | docs/command-line.md | held | `95ac4e2a` |
 | P92 | A command that is reported as `already_committed` is the same job, SQL settings included. | docs/commit.md | held | `95ac4e2a` |
 | P93 | A coordinator that returns with an old or empty disk catches up before it votes or serves. | docs/cluster.md | held (old and empty disks) | `f15b1c44` |
 | P94 | Our cluster keeps three copies of each block. | docs/cluster.md | held | `95ac4e2a` |
 | P95 | Dynamic allocation needs no setting of ours. | CHANGELOG.md; docs/platforms.md | held | `95ac4e2a` |
 | P96 | A fresh clone passes `mvn verify`, on a busy machine too. | CONTRIBUTING.md | not checked | `7962e958` |
-| P97 | A key on 3% of both of the customer's tables can be joined under a time window, outer joins included. | brief; README.md "When one key is giant" | held at a reduced size; N4 broke it under dynamic allocation, and is mended | `7962e958` |
+| P97 | A key on 3% of both full-size tables can be joined under a time window, outer joins included. | requirements; README.md "When one key is giant" | held at a reduced size; N4 broke it under dynamic allocation, and is mended | `7962e958` |
 | P98 | Clients of one Connect server get their own results. | docs/spark.md "Many users, one application" | held (the case of Q19) | `55579248` |
 | P99 | The command line obeys the site's settings, and gives the same result in YARN's cluster mode. | CHANGELOG.md; docs/platforms.md | held for the site's settings; YARN not checked | `f15b1c44` |
 

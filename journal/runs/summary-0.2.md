@@ -97,7 +97,7 @@ The machines are virtual, with HDFS and encryption on. Their processors differ b
 
 A machine that was killed, frozen or cut off late in a job cost 4 to 10 s. [The runs](cluster-0.2.md) have the ranges, and the goals that these figures miss.
 
-**The customer's job** is a full join of 40 billion clicks to 12 billion impressions on 400 machines. We could have only 250, of two cores, and gave each the same rows:
+**The full-size job** is a full join of 40 billion clicks to 12 billion impressions on 400 machines. We could have only 250, of two cores, and gave each the same rows:
 
 | `nightly` 1250: 25 billion x 7.5 billion rows | result rows | seconds | core-hours | load ratio |
 | --- | --- | --- | --- | --- |
@@ -106,7 +106,7 @@ A machine that was killed, frozen or cut off late in a job cost 4 to 10 s. [The 
 
 Each is [one run](../full-size.md), and its result was verified.
 
-**The customer's night** of 60 shared jobs costs as much as 18 separate ones. If each is as dear as that join, 400 machines of two cores need about 70 minutes, and **80 such machines** would meet a deadline of six hours.
+**The full-size night** of 60 shared jobs costs as much as 18 separate ones. If each is as dear as that join, 400 machines of two cores need about 70 minutes, and **80 such machines** would meet a deadline of six hours.
 That is an extrapolation. The disks would decide first: this night's results would take 29 TB at full size, or 86 TB in three copies.
 
 ## Where we lose, or missed our goal
@@ -121,7 +121,7 @@ That is an extrapolation. The disks would decide first: this night's results wou
 
 ## Not measured
 
-Version 0.2 has not run on more than 250 machines, nor at the customer's full 40 x 12 billion rows. [Version 0.1](benchmarks-0.1.md#on-400-machines) ran smaller joins on 400.
+Version 0.2 has not run on more than 250 machines, nor at the full 40 x 12 billion rows. [Version 0.1](benchmarks-0.1.md#on-400-machines) ran smaller joins on 400.
 
 ## Under faults
 
@@ -129,7 +129,7 @@ These runs are of 0.2.0 and builds before it. Reading the code has since found [
 
 [The fault harness](../../harness/README.md#fault-runs) was written from the docs and the command line alone. It records what clients
 and readers see while machines are killed, frozen, cut off or lose their disks, and checks that record against each promise. DuckDB
-supplies the true results. An auditor's scripts did the same where the harness cannot go. A *faulted* job is one during which a fault struck.
+supplies the true results. An audit's scripts did the same where the harness cannot go. A *faulted* job is one during which a fault struck.
 
 | what ran | jobs (faulted) | what it found |
 | --- | --- | --- |
@@ -138,12 +138,12 @@ supplies the true results. An auditor's scripts did the same where the harness c
 | the harness on separate machines, with power loss; a calm job takes 35 to 147 s | 234 (136) | No wrong row or loss. Three jobs were late; the likely cause is mended. **Two broke promise 5,** and said so: 2.05 in bytes after two of five workers had been cut off, and 2.81 after a power loss of every machine. |
 | several clients of a stock Spark 3.5, 4.1 or 4.3, also through Connect and on YARN, into folders, catalog, Delta and Iceberg tables and S3 | 1,331 (785) | No wrong row, loss or hang. Interrupted overwrites on S3 left old and new files together, and a crowded cluster missed the load bound; both are gaps below. |
 | batches of statements and shared joins, also on YARN; racing commands on an Iceberg table | 57 batches (84 runs); 177 (153) | Nothing. |
-| the customer's job at five eighths of its size, on 250 machines, 25 of which failed; a build shortly before | 1 (1) | [Exact, at a load ratio of 1.4 at most](../full-size.md#the-run). |
+| the full-size job at five eighths of its size, on 250 machines, 25 of which failed; a build shortly before | 1 (1) | [Exact, at a load ratio of 1.4 at most](../full-size.md#the-run). |
 
 [The record](audits-0.2.md#the-release-audit-on-virtual-machines) names the commit of each run. All are builds shortly before the release; after the last pass, only the reader's checks of damaged files changed. Reading the code also found **[three ways to get wrong rows](audits-0.2.md#what-reading-found), which are mended:** the rerun of an interrupted append
 that chose its rows by chance, two batches at once on one checkpoint, and a batch that named one folder in two ways. Earlier builds had [their own audits](audits-0.2.md#the-audit-of-shared-joins-as-of-joins-and-packed-ids), and so had [0.1](audits-0.1.md).
 
 The last 6,400 hostile joins on a simulated cluster [reached a load ratio of 1.83 at most](../counted-load.md#the-two-seeds-that-broke-the-bound). Milder versions of earlier worst cases reached 1.49 on real workers.
 Three in four of the harness's faults on one machine found a join starting, waiting, or showing no stages.
-Only the auditor's scripts, which were not kept, tried several clients of one Spark, a failing master, HDFS, catalog or object store under statements, and clocks that all jumped together.
+Only the audit's scripts, which were not kept, tried several clients of one Spark, a failing master, HDFS, catalog or object store under statements, and clocks that all jumped together.
 With version 0.1, all 103 TPC-DS queries at scale 1 gave Spark's answers, 101 of them on our operator.

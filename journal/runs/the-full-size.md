@@ -1,4 +1,4 @@
-# The customer's job on 400 machines
+# The full-size job on 400 machines
 
 ## The questions
 
@@ -8,7 +8,7 @@ One machine has no network between its cores and no copies of its result, so it 
 2. Does the look-back resume after its driver's machine has died, when the same command runs on another machine?
 3. On twelve machines of four cores, how do the logs of 0.3 compare with tuned Spark, and do the smallest encodings save time?
 4. What does recording finished ranges cost a calm job on HDFS? Eight machines of two cores run it with and without, in turn.
-5. Does the customer's job run? That is 40 billion x 12 billion rows on 400 machines, verified, in at most 120,000 core-seconds.
+5. Does the full-size job run? That is 40 billion x 12 billion rows on 400 machines, verified, in at most 120,000 core-seconds.
 6. That run showed workers that idle at their cap. Does a looser cap win the cost of recording back, on the same eight machines of two cores?
 
 The machines are virtual, with 4 GiB a core, HDFS and encryption on. Their network uses their cores, and their processors differ. The driver had a machine of its own. Each time is a whole cold process, and every run is shown.
