@@ -5,7 +5,7 @@ explains the checks, and [the audits of 0.1](audits-0.1.md) have the earlier run
 
 ## Differential queries and hostile files
 
-Someone who wrote none of the code ran 26,400 queries of the three fuzzers on new seeds, each against that Spark without the extension. Our operator ran in 18,829.
+An independent test ran 26,400 queries of the three fuzzers on new seeds, each against that Spark without the extension. Our operator ran in 18,829.
 **No intact input gave a wrong row.** One damaged file made the reader hang, and is refused now.
 
 Each cell is `mvn -Dquick test -pl spark -am -Dtest=TEST -Dcases=N -DfirstSeed=S`, with `-Dspark.line` for an older line. In a seed, `LL` is the line: 35 for Spark 3.5.
