@@ -25,3 +25,19 @@ We tried it with three tests, of which one failed, one halted its JVM and one sl
 
 `ClaimedBoundedJoinTest` wrote a result, and then the same into a disk of exactly that size. It failed in CI on two lines of Spark, because the second result was larger: the size depends on which units share a file.
 The test was wrong, since that disk really was full. It now checks the refusal, and, as a review asked, that a result which fits amply is written. The exact fit is still tested with `claimUnits=false`.
+
+## A second hot key in the SQL tab
+
+`StrategyTest.theSqlTabShowsWhatTheJoinDid` failed once in CI, on Spark 4.1. It saw two keys that were hot in both, and the second had three rows a side.
+The suspects were two recent changes of placement, state that another test had left, and the sample. **It was the sample,** whose positions follow from a seed that each JVM draws.
+Under some seeds it sees far fewer of the hot key's rows than there are, which lowers the threshold, and also most rows of a small key. That key then gets a tile, and the metrics say so truly.
+
+| try | outcome |
+| --- | --- |
+| the seeds 1 to 150 | All passed. |
+| a model of the sampler and the threshold, under 300,000 seeds | It predicted a further hot key for 554, or one in 540. |
+| eight seeds that this model or a variant of it had named | 6991 gave exactly CI's figures, and 7011 gave four hot keys. The other six passed, so the model is only rough. All had the right number of rows. |
+| the same eight, with `sampleStride=1` | All passed. |
+
+The test was wrong to demand exact counts of a sample, since a profile may affect speed. It now has the profile see every row, so that no seed matters, and its assertions are the same.
+A fixed seed would have passed too, but only until the sampler changes. `LogTest` and `PrometheusTest` also count hot keys; their cold keys have one row a side, and so are never listed.

@@ -267,8 +267,10 @@ class StrategyTest {
         assertThat(sorted(spark.table("streamed"))).isEqualTo(sessions.sparksRows("SELECT * FROM l JOIN r USING (k)"));
     }
 
+    /** The profile sees every row. A sample takes a key of three rows a side for hot under a few seeds, such as 6991. */
     @Test
     void theSqlTabShowsWhatTheJoinDid() throws TimeoutException {
+        spark.conf().set(Setting.SAMPLE_STRIDE.key(), 1);
         int rows = spark.sql("SELECT * FROM l FULL JOIN r USING (k)")
                 .collectAsList()
                 .size();
