@@ -52,10 +52,17 @@ private final case class AggregateSpec(
 
   private def ofPacked(table: LogicalRelation): Option[PartialResult] = table.relation match {
     case packed: PackedRelation =>
-      val flat = copy(filters = Nil).rowByRow(packed.flatRows(table.output, filters))
       val (products, checks) = packed.productsToAggregate(table.output, filters)
-      copy(filters = checks).pushedDown(products).map(flat.union)
+      copy(filters = checks).pushedDown(products).map(ofFlatRows(packed, table.output).union)
     case _ => None
+  }
+
+  /** Their columns get ids of their own, since Spark may narrow a struct in only one branch of the union. */
+  private def ofFlatRows(packed: PackedRelation, columns: Seq[Attribute]): PartialResult = {
+    val ids = columns.map(_.exprId -> NamedExpression.newExprId).toMap
+    def renamed(column: Attribute) = column.withExprId(ids(column.exprId))
+    val spec = map(_.transformUp { case column: Attribute => renamed(column) })
+    spec.copy(filters = Nil).rowByRow(packed.flatRows(columns.map(renamed), spec.filters))
   }
 }
 

@@ -83,6 +83,7 @@ class AggregateBeforeJoinTest {
                 .config("spark.sql.extensions", EvenJoinExtensions.class.getName())
                 .config("spark.sql.shuffle.partitions", "2")
                 .config("spark.sql.session.timeZone", "UTC")
+                .config("spark.sql.planChangeValidation", "true")
                 .config("spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS")
                 .config(Setting.MODE.key(), "always")
                 .config(Setting.MIN_PACKED_PAIRS.key(), "0")
@@ -222,6 +223,23 @@ class AggregateBeforeJoinTest {
         List.copyOf(cached).forEach(rdd -> rdd.unpersist(true));
 
         assertThat(aggregated.collect()).isNotEmpty().containsExactlyInAnyOrderElementsOf(first);
+    }
+
+    /** Spark reads only the fields that are used, and which those are differs between the flat rows and the products. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT lg, sum(st.i), count(*) FROM structs GROUP BY lg",
+                "SELECT rg, sum(st.i), count(*) FROM structs WHERE st.i > 0 GROUP BY rg",
+                "SELECT name, count(*) FROM structs LEFT JOIN (SELECT * FROM names ORDER BY name LIMIT 2) ON st.i = number GROUP BY name"
+            })
+    void aFieldOfAPackedStructIsAggregated(String query) {
+        if (!spark.catalog().tableExists("structs")) {
+            pack("structs", "SELECT * FROM (SELECT lk, lg, named_struct('i', li, 'd', ld) st FROM l) FULL JOIN r ON lk = rk");
+        }
+
+        assertThat(isRewritten(spark, query)).isTrue();
+        assertSameAsSpark(query, true);
     }
 
     /** A trillion pairs. */
