@@ -592,6 +592,7 @@ One entry for each bug:
 - [Keys and secrets reached the manifest and the event log](bug-04-secrets-of-the-command-line.md)
 - [A midnight came after its date, the year 99 was 2099, and BST was refused in London](bug-04-times-in-text.md)
 - [K57: some sound inputs were refused](bug-04-sound-inputs-refused.md)
+- [A batch's statement with a large join skipped the checks of its CSV and JSON](bug-04-large-join-skips-the-checks-of-text.md)
 - [An aggregate of one field of a packed struct made an invalid plan](bug-04-field-of-a-packed-struct.md)
 - [`verify` approved a declared type that changed a value](bug-04-verify-trusts-declared-types.md)
 - [A job was not recognised after a late row or an upgrade](bug-04-options-that-change-a-jobs-identity.md)

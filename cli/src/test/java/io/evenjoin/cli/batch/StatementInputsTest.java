@@ -137,6 +137,29 @@ class StatementInputsTest {
                 .isEqualTo("UNREADABLE_COLUMN UNREADABLE_COLUMN MALFORMED_INPUT UNREADABLE_COLUMN");
     }
 
+    /** The optimizer gives the tables of such a write an option of its own. */
+    @Test
+    void aJoinThatEvenjoinWritesIsCheckedToo() throws Exception {
+        Night night = Night.in(folder);
+        save("swapped/day=1/t.csv", "k,x,y\n1,3,900\n");
+        save("swapped/day=2/t.csv", "k,y,x\n2,800,4\n");
+        save("price.json", "{\"k\": 1, \"p\": 0.004}\n");
+        save("titles/day=1/t.csv", "1,\"27\"\" monitor\"\n");
+        save("titles/day=2/t.csv", "x,ragged,row\n");
+
+        Run run = night.run(Night.TABLES + """
+                CREATE TEMPORARY VIEW a (k INT, x INT, y INT) USING csv OPTIONS (path 'DIR/swapped', header true);
+                CREATE TEMPORARY VIEW b (k INT, p DECIMAL(9, 2)) USING json OPTIONS (path 'DIR/price.json');
+                CREATE TEMPORARY VIEW c (k INT, title STRING) USING csv OPTIONS (path 'DIR/titles');
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT /*+ EVENJOIN */ x, w FROM a JOIN r USING (k);
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT /*+ EVENJOIN */ p, w FROM b JOIN r USING (k);
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT /*+ EVENJOIN */ title FROM c JOIN r USING (k) WHERE day = 1;
+                """);
+
+        assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT");
+        assertThat(night.rows("SELECT DISTINCT title FROM 'DIR/3/*.parquet'")).isEqualTo("27\" monitor");
+    }
+
     @Test
     void onlyATablesOwnFilesAndItsUsedColumnsCount() throws Exception {
         Night night = Night.in(folder);

@@ -11,8 +11,9 @@ import scala.jdk.CollectionConverters._
 /** The files and columns that an optimized plan reads. */
 private object ScannedFiles extends PredicateHelper {
   private final case class Scan(table: LogicalRelation, relation: HadoopFsRelation, conditions: Seq[Expression], used: AttributeSet) {
-    /** The optimizer changes a table's columns and its index, but not this. */
-    def source: Any = (table.catalogTable.map(_.identifier), relation.fileFormat.toString, relation.options.toSet)
+    /** The optimizer changes a table's columns and its index, and our rules add options of their own. Nothing changes this. */
+    def source: Any =
+      (table.catalogTable.map(_.identifier), relation.fileFormat.toString, relation.options.toSeq.filterNot(_._1.startsWith("evenjoin.")).toSet)
 
     def files: Seq[FileStatus] = {
       val columns = table.output.filter(column => relation.partitionSchema.fieldNames.contains(column.name))

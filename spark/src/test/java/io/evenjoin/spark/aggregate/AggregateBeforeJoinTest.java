@@ -235,7 +235,9 @@ class AggregateBeforeJoinTest {
             })
     void aFieldOfAPackedStructIsAggregated(String query) {
         if (!spark.catalog().tableExists("structs")) {
-            pack("structs", "SELECT * FROM (SELECT lk, lg, named_struct('i', li, 'd', ld) st FROM l) FULL JOIN r ON lk = rk");
+            pack(
+                    "structs",
+                    "SELECT * FROM (SELECT lk, lg, named_struct('i', li, 'd', ld) st FROM l) FULL JOIN r ON lk = rk");
         }
 
         assertThat(isRewritten(spark, query)).isTrue();
