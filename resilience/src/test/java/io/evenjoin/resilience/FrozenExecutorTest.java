@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.TaskKilled;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,23 +95,39 @@ class FrozenExecutorTest {
         assertThat(result).extracting(Tuple2::_2).doesNotContain(frozen);
     }
 
+    /** The pause lasts 15 s, and longer if the plugin has yet to exclude that executor. */
     @Test
     void aJobWhoseShuffleSparkCannotRepeatWaitsForAPausedExecutor() throws Exception {
         JavaRDD<Integer> dealt;
+        List<Integer> before;
         do {
             dealt = numbers()
                     .mapToPair(number -> new Tuple2<>(number, number))
                     .reduceByKey(Math::max)
                     .map(pair -> Integer.valueOf(ownProcess()))
                     .repartition(NUMBERS.size());
-        } while (Set.copyOf(dealt.collect()).size() < EXECUTORS);
+            before = dealt.collect();
+        } while (Set.copyOf(before).size() < EXECUTORS);
         File frozen = folder.resolve("frozen").toFile();
+        File excluded = folder.resolve("excluded").toFile();
+        SparkListener listener = new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd event) {
+                if (event.reason() instanceof TaskKilled killed
+                        && killed.reason().contains("by the failure detector")) {
+                    excluded.mkdir();
+                }
+            }
+        };
+        spark.sc().addSparkListener(listener);
 
         // Spark gives up only once a task of the result has finished.
         List<Integer> result = dealt.mapPartitionsWithIndex(
                         (index, rows) -> {
                             if (index == 4 && frozen.createNewFile()) {
-                                String pause = "kill -STOP %1$s; sleep 15; kill -CONT %1$s".formatted(ownProcess());
+                                String pause =
+                                        "kill -STOP %1$s; sleep 15; while [ -e %2$s -a ! -e %3$s ]; do sleep 1; done; kill -CONT %1$s"
+                                                .formatted(ownProcess(), frozen, excluded);
                                 new ProcessBuilder("sh", "-c", pause).start().waitFor();
                             }
                             return rows;
@@ -116,7 +135,9 @@ class FrozenExecutorTest {
                         true)
                 .collect();
 
-        assertThat(result).hasSameSizeAs(NUMBERS);
+        spark.sc().removeSparkListener(listener);
+        assertThat(excluded).exists();
+        assertThat(result).hasSameSizeAs(NUMBERS).containsExactlyInAnyOrderElementsOf(before);
     }
 
     @Test

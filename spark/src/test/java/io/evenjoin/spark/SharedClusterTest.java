@@ -1,6 +1,5 @@
 package io.evenjoin.spark;
 
-import static org.apache.commons.lang3.Validate.validState;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -17,15 +16,12 @@ import io.evenjoin.core.report.StageSpan;
 import io.evenjoin.core.report.WorkerLoad;
 import io.evenjoin.spark.operator.PlannedJoin;
 import io.evenjoin.spark.rows.Expressions;
-import io.evenjoin.spark.rows.Iterators;
 import io.evenjoin.spark.settings.Setting;
-import io.evenjoin.spark.shim.MapOutputs;
 import io.evenjoin.spark.write.CommittedJoin;
 import io.evenjoin.spark.write.WriteRequest;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +30,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.spark.SparkEnv;
@@ -160,8 +155,11 @@ class SharedClusterTest {
     @Test
     @KnownBug("K73")
     void byDefaultTheBoundHoldsAlthoughAnotherJobHoldsMostWorkers() throws Exception {
-        assertThat(whileHolding(WORKERS - 1, () -> join("out", any -> true)).loadRatio())
-                .isLessThanOrEqualTo(2.0);
+        // The future wraps the failure of any check of the rows, which must not pass for this bug.
+        var join = new FutureTask<>(() -> whileHolding(WORKERS - 1, () -> join("out", any -> true)));
+        join.run();
+
+        assertThat(join.get().loadRatio()).isLessThanOrEqualTo(2.0);
     }
 
     @Test
@@ -191,13 +189,13 @@ class SharedClusterTest {
 
     @Test
     void aFastExecutorEmitsOnlyItsPartOfALazyJoin() {
-        assertThatAFastExecutorReadsOnlyItsPart(rows -> rows);
+        FastReader.assertThatItReadsOnlyItsPart(spark, folder, rows -> rows);
     }
 
     @Test
     @KnownBug("R10")
     void andOfAUnionThatHasOne() {
-        assertThatAFastExecutorReadsOnlyItsPart(rows -> rows.union(spark.sql("SELECT 0L, 0L")));
+        FastReader.assertThatItReadsOnlyItsPart(spark, folder, rows -> rows.union(spark.sql("SELECT 0L, 0L")));
     }
 
     @Test
@@ -554,54 +552,6 @@ class SharedClusterTest {
                 shuffled.forEach(File::delete);
             }
             return super.open(file, bufferSize);
-        }
-    }
-
-    /** The others finish their first task only once the fast one has begun three quarters of all, or has declined one. */
-    private void assertThatAFastExecutorReadsOnlyItsPart(UnaryOperator<Dataset<Row>> reader) {
-        File begun = folder.resolve("begun").toFile();
-        File declined = folder.resolve("declined").toFile();
-        validState(begun.mkdir());
-        String fast = spark.sparkContext().getExecutorIds().head();
-        var joined = reader.apply(spark.sql(
-                        "SELECT /*+ EVENJOIN */ * FROM range(1000) l JOIN range(1000) r ON l.id % 2 = r.id % 2"))
-                .queryExecution()
-                .toRdd();
-        long firstReader = MapOutputs.nextAttempt(spark.sparkContext());
-        SparkListener listener = new SparkListener() {
-            @Override
-            public void onTaskEnd(SparkListenerTaskEnd event) {
-                if (event.taskInfo().taskId() >= firstReader && event.reason() instanceof TaskKilled) {
-                    Failable.run(declined::createNewFile);
-                }
-            }
-        };
-        spark.sparkContext().addSparkListener(listener);
-        try {
-            Map<String, Long> rowsByExecutor = joined.toJavaRDD()
-                    .mapPartitions(rows -> {
-                        TaskContext task = TaskContext.get();
-                        String executor = SparkEnv.get().executorId();
-                        if (executor.equals(fast)) {
-                            Files.write(begun.toPath().resolve("task" + task.partitionId()), new byte[0]);
-                        }
-                        while (!executor.equals(fast)
-                                && begun.list().length
-                                        < Math.min(task.numPartitions() * 3 / 4, task.numPartitions() - WORKERS + 1)
-                                && !declined.exists()) {
-                            Thread.sleep(10);
-                        }
-                        return Iterators.map(rows, row -> executor);
-                    })
-                    .countByValue();
-
-            validState(
-                    rowsByExecutor.values().stream().mapToLong(Long::longValue).sum() == joined.count());
-            long scannedAndReceivedAtMost = 100_000;
-            assertThat(rowsByExecutor.get(fast))
-                    .isLessThanOrEqualTo(2 * (500_000 + scannedAndReceivedAtMost) / WORKERS);
-        } finally {
-            spark.sparkContext().removeSparkListener(listener);
         }
     }
 

@@ -149,6 +149,11 @@ class StragglersTest {
         }
     }
 
+    @Test
+    void aFastExecutorEmitsOnlyItsPartOfALazyJoin() {
+        FastReader.assertThatItReadsOnlyItsPart(spark, folder, rows -> rows);
+    }
+
     /** One idle core of four need not raise the cap by a whole task. Three must. */
     @Test
     void aHungExecutorsTasksAreTakenOverWithinTheLoadCap() {

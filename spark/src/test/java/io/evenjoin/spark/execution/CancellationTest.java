@@ -5,7 +5,6 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -26,6 +25,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.TaskContext;
@@ -191,7 +191,13 @@ class CancellationTest {
             Dataset<Row> shuffled = joinThatIsCancelledOnce().repartition(2, col("b"));
             validState(catchThrowable(shuffled::collectAsList) != null);
 
-            assertThatCode(shuffled::collectAsList).doesNotThrowAnyException();
+            Throwable again = catchThrowable(shuffled::collectAsList);
+
+            validState(
+                    again == null || ExceptionUtils.getStackTrace(again).contains("cancellation of all jobs"),
+                    "%s",
+                    again);
+            assertThat(again).doesNotThrowAnyException();
         } finally {
             spark.conf().unset("spark.sql.adaptive.enabled");
         }

@@ -76,7 +76,7 @@ class UnevenLoadTest {
     void restoreSettings() {
         spark.conf().unset("spark.sql.adaptive.enabled");
         spark.conf().unset(Setting.BATCH_ROWS.key());
-        spark.conf().unset(Setting.SHARED_TABLE.key());
+        spark.conf().unset(Setting.WHOLE_CHUNKS.key());
     }
 
     @AfterAll
@@ -218,23 +218,6 @@ class UnevenLoadTest {
         assertThat(most(task -> task.shuffleWriteMetrics().recordsWritten())).isLessThanOrEqualTo(2 * 41_000 / WORKERS);
         assertThat(report.workers().get(0).rowsIn()).isEqualTo(641_000 + 41_000);
         assertThat(report.counts().stored()).isEqualTo(41_000);
-    }
-
-    @Test
-    @KnownBug("H6")
-    void theStoredBytesThatAFilterKeepsAreSpreadInAStreamedJoinToo() {
-        spark.conf().set(Setting.SHARED_TABLE.key(), "right");
-        table("days", 640_000, 64, "id div 10000 k", "if(id < 60000, md5(string(id)), repeat('x', 32)) text");
-        table("narrow", 10, 1, "id k");
-
-        JoinReport report =
-                write("SELECT /*+ EVENJOIN */ * FROM (SELECT * FROM days WHERE abs(k) = 5) LEFT JOIN narrow USING (k)");
-
-        validState(report.shuffledBytes() == 0, "%s", report.stages());
-        ToLongFunction<TaskMetrics> stored =
-                task -> task.inputMetrics().bytesRead() + task.outputMetrics().bytesWritten();
-        assertThat(most(stored))
-                .isLessThanOrEqualTo(2 * TASKS.stream().mapToLong(stored).sum() / WORKERS);
     }
 
     @Test

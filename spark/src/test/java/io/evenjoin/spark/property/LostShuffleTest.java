@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.apache.commons.lang3.ArrayUtils;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -49,6 +50,7 @@ import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -325,8 +327,7 @@ class LostShuffleTest {
             spark.sql("SELECT /*+ BROADCAST(s) */ k, m FROM range(120) a JOIN salted s ON a.id = k")
                     .createOrReplaceTempView("cached");
 
-            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
-                    .doesNotThrowAnyException();
+            assertNotRefused("a lazy checkpoint was filled", () -> assertExact(counts(written("window", OVER_CACHE))));
         } finally {
             unpersistAll();
         }
@@ -388,9 +389,9 @@ class LostShuffleTest {
     @Test
     @KnownBug("R13")
     void aSideThatIsUsedTwiceSurvivesALoss() {
-        assertThatCode(() -> assertThat(rowsOfASideThatIsUsedTwice("draw", PLAIN_JOIN))
-                        .isEqualTo(600))
-                .doesNotThrowAnyException();
+        assertNotRefused(
+                "a side that the query uses twice",
+                () -> assertThat(rowsOfASideThatIsUsedTwice("draw", PLAIN_JOIN)).isEqualTo(600));
     }
 
     @ParameterizedTest
@@ -829,8 +830,7 @@ class LostShuffleTest {
             spark.conf().set("spark.sql.adaptive.enabled", false);
             declareCached("plain", spark.sql(SALTED).repartition(6, col("m")));
 
-            assertThatCode(() -> assertExact(counts(written("window", OVER_CACHE))))
-                    .doesNotThrowAnyException();
+            assertNotRefused("lost inside an RDD", () -> assertExact(counts(written("window", OVER_CACHE))));
         } finally {
             SparkEnv.get().conf().remove(OLD_PROTOCOL);
             spark.conf().unset("spark.sql.adaptive.enabled");
@@ -1030,7 +1030,8 @@ class LostShuffleTest {
     void aLazyJoinSurvivesALossWhileItsRowsAreRead() {
         LOSS.set("join");
 
-        assertThatCode(() -> assertExact(spark.sql("SELECT k, n FROM " + JOIN))).doesNotThrowAnyException();
+        assertNotRefused(
+                "A task that ran again computed other rows", () -> assertExact(spark.sql("SELECT k, n FROM " + JOIN)));
     }
 
     @Test
@@ -1047,7 +1048,7 @@ class LostShuffleTest {
         spark.udf().register("steadily", udf(steadily, LongType));
         spark.sql(SALTED.replace("at('window', ", "steadily(")).createOrReplaceTempView("cached");
 
-        assertThatCode(() -> assertExact(counts(written(null, OVER_CACHE)))).doesNotThrowAnyException();
+        assertNotRefused("was lost while the side was computed", () -> assertExact(counts(written(null, OVER_CACHE))));
     }
 
     @Test
@@ -1174,6 +1175,18 @@ class LostShuffleTest {
 
     private static Dataset<Row> counts(Dataset<Row> rows) {
         return rows.groupBy("k").count();
+    }
+
+    /** For a known bug. Only that refusal fails an assertion. Any other failure, wrong rows included, is an error. */
+    private static void assertNotRefused(String reason, ThrowingCallable query) {
+        Throwable failure = catchThrowable(query);
+        if (failure != null) {
+            String trace = ExceptionUtils.getStackTrace(failure);
+            if (!trace.contains("[NOT_REPEATABLE]") || !trace.contains(reason)) {
+                throw new IllegalStateException("The query failed for another reason.", failure);
+            }
+        }
+        assertThat(failure).doesNotThrowAnyException();
     }
 
     private static void assertExact(Dataset<Row> counts) {

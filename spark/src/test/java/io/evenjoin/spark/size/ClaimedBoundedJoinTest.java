@@ -16,13 +16,17 @@ class ClaimedBoundedJoinTest extends BoundedJoinTest {
         start(/* claims= */ true);
     }
 
-    /** Timing decides which units share a file, so no run gives the next one's size. It is several times this disk's. */
+    /**
+     * Timing decides which units share a file, so a second result may be a little larger than the first. The disk therefore
+     * reports exactly the first one's size as free, but takes the whole result. The small disk is several times too small.
+     */
     @Test
     @Override
     void aResultThatFillsTheDiskIsRefusedWithItsKeys() {
         String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
-        long ample = 10 * write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), Long.MAX_VALUE, Long.MAX_VALUE);
-        assertThat(write(sql, ResultLimit.ofFreeSpace(ample), ample, ample)).isPositive();
+        long bytes = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), Long.MAX_VALUE, Long.MAX_VALUE);
+        assertThat(write(sql, ResultLimit.ofFreeSpace(bytes), bytes, Long.MAX_VALUE))
+                .isPositive();
 
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), 10_000, 10_000))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");

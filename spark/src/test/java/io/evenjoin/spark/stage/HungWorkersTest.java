@@ -38,7 +38,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -238,13 +241,13 @@ class HungWorkersTest {
 
     @Test
     @KnownBug("H1")
-    void suchAStageSurvivesTheHang() throws InterruptedException {
+    void suchAStageSurvivesTheHang() throws Exception {
         Future<?> query = hungExport();
         RunningStage last = newestStage();
 
         new WatchedQuery(spark.sparkContext(), last, attempt -> Duration.ofMinutes(44)).look(List.of(last));
 
-        assertThat(query).succeedsWithin(Duration.ofSeconds(2));
+        assertEndsWithin(Duration.ofSeconds(2), query);
     }
 
     /** The second run of a DataFrame reads the shuffles of the first. Spark's own time-outs outlast the test. */
@@ -281,7 +284,7 @@ class HungWorkersTest {
         signal("-STOP", holder);
         Future<?> again = CompletableFuture.runAsync(joined::collectAsList, work -> new Thread(work).start());
         try {
-            assertThat(again).succeedsWithin(Duration.ofSeconds(8));
+            assertEndsWithin(Duration.ofSeconds(8), again);
         } finally {
             signal("-CONT", holder);
             again.get();
@@ -345,6 +348,16 @@ class HungWorkersTest {
                 hangAmongFirst(MINORITY, new File(TaskContext.get().getLocalProperty(MARKS)));
             }
             return super.open(file, bufferSize);
+        }
+    }
+
+    /** Only a query that still runs fails the assertion. One that has failed is an error. */
+    private static void assertEndsWithin(Duration time, Future<?> query)
+            throws InterruptedException, ExecutionException {
+        try {
+            query.get(time.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            throw new AssertionError("The query still runs after " + time, e);
         }
     }
 
