@@ -13,4 +13,4 @@ Without slow executors, one warm run took 4.4 s before and 4.1 s after.
 
 **Test.** `FilteredScanTest`.
 
-**What is left.** A streamed join cuts its own splits, and when we forced one it gave 1.79, 2.04 and 2.41. `UnevenLoadTest` has that as an expected failure. A join that reads its keys first also keeps the old costs; we did not measure it.
+**What is left.** A streamed join cuts its own splits, and when we forced one it gave 1.79, 2.04 and 2.41. `FilteredScanTest` has that as an expected failure, in place of [an unsteady one](unsteady-tests.md#expected-failures-that-showed-by-luck). A join that reads its keys first also keeps the old costs; we did not measure it.

@@ -18,7 +18,8 @@ Five executors shared four busy cores, and Spark wrote 16 million joined rows as
 
 **Cost.** A fast worker now waits for a slow majority. A task's attempt number can be above 0 although nothing has failed.
 
-**Tests.** `SharedClusterTest.aFastExecutorEmitsOnlyItsPartOfALazyJoin` and `ReaderPlacementTest`.
+**Tests.** `aFastExecutorEmitsOnlyItsPartOfALazyJoin`, in `SharedClusterTest` and with speculation in `StragglersTest`, and `ReaderPlacementTest`.
 
 **What is left.** Spark alone still places a stage that unites the join with other rows, coalesces or zips its partitions, or writes to a remote shuffle service (`SharedClusterTest.andOfAUnionThatHasOne`).
 Speculative attempts can add to a full worker, and a replaced executor begins without its predecessor's load.
+In the expected failure of `ReaderPlacementTest`, one executor of six takes 8 of 30 tasks and then five copies, which is 2.6 times the average. Declining copies was not tried: a copy is also how a hung task ends, and nothing else could end that stall.

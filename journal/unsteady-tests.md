@@ -24,7 +24,28 @@ We tried it with three tests, of which one failed, one halted its JVM and one sl
 ## A result that just fits, where tasks claim their units
 
 `ClaimedBoundedJoinTest` wrote a result, and then the same into a disk of exactly that size. It failed in CI on two lines of Spark, because the second result was larger: the size depends on which units share a file.
-The test was wrong, since that disk really was full. It now checks the refusal, and, as a review asked, that a result which fits amply is written. The exact fit is still tested with `claimUnits=false`.
+The test was wrong, since that disk really was full. It now checks the refusal, and that a result is written although the limit and the reported free space are exactly the first one's size. That disk takes the bytes that the second may have more.
+A disk that also fails at exactly that size is tested with `claimUnits=false`.
+
+## Expected failures that showed by luck
+
+The expected failure for [the bytes that a filter keeps in a streamed join](bug-04-bytes-that-a-filter-keeps.md) did not show in one run of CI on Spark 3.5, nor in eight runs of eight alone on that line.
+It compared the bytes that the largest task had read with twice a worker's average. With files so small, that depended on how much the reader fetched beyond what it needed: the largest task had 0.85 of the limit, or 1.31 with `wholeChunks=always`.
+We did not find what made it show on Spark 3.5 in other runs. A setting that another test leaked was a wrong guess, since that test runs later.
+
+The test was wrong in any case. With a filter that keeps 40,000 rows, a streamed join cuts that split again just as a shuffled one does, and no task is too large. The bug is that the cap lets one worker take all the pieces.
+`FilteredScanTest.andInAStreamedJoin` now gives the costs of `StreamLoads` to the cap, without threads or files. One worker of six gets 16 pieces of 16, where 5 would keep the bound.
+
+The other expected failures of load, losses and hangs were read for the same weakness.
+
+| test | weakness | now |
+| --- | --- | --- |
+| a fast executor that reads a join or a union | Any killed task released the slow executors, and one that had no task yet was unknown to the cap. | All begin together, and only a decline by the fast one in that stage releases them. It read 448,000 rows of the union and 209,000 of the join, against a limit of 300,000. |
+| five in `LostShuffleTest`, and one each in `CancellationTest` and `SharedClusterTest` | Any failure counted as the bug, even wrong rows. | Only the bug's own message or load counts. |
+| two in `HungWorkersTest` | A query that failed counted as one that hangs. | Only one that still runs counts. |
+| `FrozenExecutorTest`, for a shuffle that Spark cannot repeat | It is no expected failure, but would have passed if the plugin had missed the pause. | The pause lasts until the executor is excluded, and the rows must be the first computation's. |
+
+The limit of 2 s for which a full executor awaits the others needs no change: it runs only while none of them has a task, and a lapse costs one task of 32, where the test has room for five.
 
 ## A second hot key in the SQL tab
 

@@ -1,11 +1,15 @@
 package io.evenjoin.core.placement;
 
+import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.task.TaskCost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Of 30 tasks on three executors, each may take 17. */
@@ -59,6 +63,29 @@ class ReaderPlacementTest {
         begin("1");
 
         assertThat(runWhileAdmitted()).isEqualTo(25);
+    }
+
+    /** Six executors have five tasks each on average. The last task of each slow one is copied to the fast one. */
+    @Test
+    @KnownBug("speculative-readers")
+    void speculativeCopiesKeepAFastExecutorWithinTheBound() {
+        executors = 6;
+        List<Attempt> slow = Stream.of("1", "2", "3", "4", "5").map(this::begin).collect(toCollection(ArrayList::new));
+        int own = runWhileAdmitted();
+        for (int turn = 0; turn < TASKS && nextTask < TASKS; turn++) {
+            Attempt oldest = slow.remove(0);
+            finish(oldest);
+            slow.add(begin(oldest.executor().id()));
+        }
+        if (nextTask < TASKS || own > 1.7 * TASKS / executors) {
+            throw new IllegalStateException("The cap has failed without any copy.");
+        }
+
+        long copies = slow.stream()
+                .filter(last -> placement.admits(new Attempt(last.task(), "0", true), executors, 0))
+                .count();
+
+        assertThat(own + copies).isLessThanOrEqualTo(2L * TASKS / executors);
     }
 
     private Attempt begin(String executor) {

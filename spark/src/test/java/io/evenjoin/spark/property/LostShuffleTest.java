@@ -2,6 +2,7 @@ package io.evenjoin.spark.property;
 
 import static io.evenjoin.spark.LostOutputs.OLD_PROTOCOL;
 import static io.evenjoin.spark.LostOutputs.loseEveryOtherMapOutput;
+import static org.apache.commons.lang3.Validate.validState;
 import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.udf;
 import static org.apache.spark.sql.types.DataTypes.LongType;
@@ -329,6 +330,29 @@ class LostShuffleTest {
 
             assertNotRefused("a lazy checkpoint was filled", () -> assertExact(counts(written("window", OVER_CACHE))));
         } finally {
+            unpersistAll();
+        }
+    }
+
+    /** By its checksums, Spark finds that the shuffle under the broadcast differs, and cannot take back what it has collected. */
+    @Test
+    @KnownBug("aborted-broadcast-in-a-cache")
+    void aCacheIsUsableAfterSparkHasAbortedItsBroadcast() {
+        SparkLine.assumeAtLeast("4.1", "A checksum of a shuffle's rows");
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        CHECKSUMS.forEach(setting -> spark.conf().set(setting, true));
+        try {
+            cachedOverBroadcast();
+            String aborted = String.valueOf(catchThrowable(() -> written("window", OVER_CACHE)));
+            validState(LOSS.get() == null && aborted.contains("indeterminate"), "%s", aborted);
+
+            Throwable second = catchThrowable(() -> assertExact(counts(written(null, OVER_CACHE))));
+
+            validState(second == null || second.toString().equals(aborted), "%s", second);
+            assertThat(second).doesNotThrowAnyException();
+        } finally {
+            CHECKSUMS.forEach(setting -> spark.conf().set(setting, false));
+            spark.conf().unset("spark.sql.adaptive.enabled");
             unpersistAll();
         }
     }

@@ -1,8 +1,11 @@
 package io.evenjoin.spark.size;
 
+import static org.apache.commons.lang3.Validate.validState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.Forecast;
 import io.evenjoin.core.size.Refusal;
@@ -134,6 +137,18 @@ class BoundedJoinTest {
         long free = bytes / 2;
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(free), free, free))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
+    }
+
+    @Test
+    @KnownBug("weak-lower-bound")
+    void aResultOfTwiceTheFreeSpaceIsRefusedBeforeItFillsTheDisk() {
+        String sql = JOIN.formatted("xxhash64(id)", 2000) + " AND l.v + 1 <> r.v";
+        long free = write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE)) / 2;
+
+        String refused = String.valueOf(catchThrowable(() -> write(sql, ResultLimit.ofFreeSpace(free), free, free)));
+
+        validState(refused.contains("RESULT_TOO_LARGE"), "%s", refused);
+        assertThat(refused).doesNotContain("filled the disk");
     }
 
     @Test

@@ -31,4 +31,8 @@ class ClaimedBoundedJoinTest extends BoundedJoinTest {
         assertThatThrownBy(() -> write(sql, ResultLimit.ofFreeSpace(Long.MAX_VALUE), 10_000, 10_000))
                 .hasMessageContainingAll("RESULT_TOO_LARGE", "filled the disk", "'-1'", "--never-match -1");
     }
+
+    /** It is not a test here, since no run gives the next one's size. */
+    @Override
+    void aResultOfTwiceTheFreeSpaceIsRefusedBeforeItFillsTheDisk() {}
 }

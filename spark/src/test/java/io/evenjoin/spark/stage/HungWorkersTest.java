@@ -40,18 +40,23 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.spark.JobExecutionStatus;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.SparkStatusTracker;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -174,6 +179,31 @@ class HungWorkersTest {
         });
 
         assertThat(mark(marks, 1)).exists();
+    }
+
+    /** The job that has the hung task can end only by its cancellation. */
+    @Test
+    @KnownBug("failed-job-of-a-sound-write")
+    void suchAWriteShowsNoFailedJob() throws Exception {
+        File marks = folder;
+        SparkStatusTracker jobs = spark.sparkContext().statusTracker();
+        spark.sparkContext().addJobTag("hung");
+        var write = new FutureTask<>(() -> {
+            join(Stage.CLAIMS, () -> hangAmongFirst(1, marks));
+            return null;
+        });
+        write.run();
+        spark.sparkContext().removeJobTag("hung");
+        write.get(); // It wraps the failure of any check of the rows, which must not pass for this bug.
+
+        spark.sparkContext().listenerBus().waitUntilEmpty(60_000);
+        Supplier<List<JobExecutionStatus>> statuses = () -> IntStream.of(jobs.getJobIdsForTag("hung"))
+                .mapToObj(job -> jobs.getJobInfo(job).get().status())
+                .toList();
+        while (statuses.get().contains(JobExecutionStatus.RUNNING)) {
+            Thread.sleep(50);
+        }
+        assertThat(statuses.get()).doesNotContain(JobExecutionStatus.FAILED);
     }
 
     @Test
