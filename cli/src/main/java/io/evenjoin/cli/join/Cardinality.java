@@ -1,5 +1,6 @@
 package io.evenjoin.cli.join;
 
+import org.apache.spark.sql.classic.SparkSession;
 import static org.apache.spark.sql.functions.col;
 
 import io.evenjoin.core.batch.Side;
@@ -37,7 +38,8 @@ record Cardinality(String text) {
         String[] names = IntStream.range(0, keys.columns().length)
                 .mapToObj(i -> "key" + i)
                 .toArray(String[]::new);
-        Dataset<Row> duplicates = keys.toDF(names)
+        Dataset<Row> duplicates = withoutPlan(keys)
+                .toDF(names)
                 .groupBy(names[0], Arrays.copyOfRange(names, 1, names.length))
                 .count()
                 .where("count > 1")
@@ -55,5 +57,11 @@ record Cardinality(String text) {
                                     text, ColumnNames.qualifier(side), Units.count(worst.getLong(names.length)), key),
                     "Remove the duplicates, add a key column, or name a placeholder with --never-match.");
         }
+    }
+
+    /** Spark logs the plan of a query, also behind {@code toRdd}, and a filter in it may hold a cipher's key. */
+    private static Dataset<Row> withoutPlan(Dataset<Row> rows) {
+        return ((SparkSession) rows.sparkSession())
+                .internalCreateDataFrame(rows.queryExecution().executedPlan().execute(), rows.schema(), false);
     }
 }

@@ -17,7 +17,6 @@ class SecretSettingTest {
     }
 
     @Test
-    @KnownBug("O4")
     void norIsItLoggedByTheCheckOfUniqueKeys(@TempDir Path folder) throws Exception {
         assertKeyIsNotStored(folder, "--validate=m:1");
     }
