@@ -42,7 +42,8 @@ final class HungDiskMonitor {
         this.onFailure = onFailure;
         this.secondCounts = secondCounts;
         this.store = folder.store();
-        this.storeDisk = new DiskProbe(List.of(store), SECONDS_UNTIL_HUNG);
+        DiskStamp stamp = new DiskStamp(store);
+        this.storeDisk = new DiskProbe(List.of(store), SECONDS_UNTIL_HUNG, written -> stamp.renew());
         this.scratchDisk = new DiskProbe(List.of(folder.scratch()), SECONDS_UNTIL_HUNG);
         this.log = log;
     }
@@ -61,6 +62,7 @@ final class HungDiskMonitor {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs as long as the node.
     void start() {
+        storeDisk.begin();
         Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("watch-disk"))
                 .scheduleWithFixedDelay(this::poll, 1, 1, TimeUnit.SECONDS);
     }
@@ -102,7 +104,7 @@ final class HungDiskMonitor {
         }
         if (health == Health.BROKEN) {
             DaemonSupervisor.killDescendants();
-            log.accept("The daemons were ended, because " + store + " cannot be written.");
+            log.accept("The daemons were ended, because " + store + " cannot be written, or has been replaced.");
         } else if (hung) {
             DaemonSupervisor.killDescendants();
         } else if (before) {

@@ -1,5 +1,6 @@
 package io.evenjoin.cluster.node;
 
+import java.util.concurrent.Callable;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,28 @@ class HungDiskMonitorTest {
         } finally {
             daemon.destroyForcibly();
         }
+    }
+
+    /** No write fails if the swap falls between two probes. */
+    @Test
+    void aStoreThatIsSwappedForAnOlderCopyCountsAsBroken(@TempDir Path root) throws Exception {
+        NodeFolder folder = new NodeFolder(root);
+        Path stamp = Files.createDirectories(folder.store()).resolve(DiskStamp.FILE);
+        Path backup = Files.createDirectory(root.resolve("backup"));
+        HungDiskMonitor coordinator = HungDiskMonitor.ofCoordinator(folder, () -> {}, line -> {});
+        Callable<Boolean> isHealthy = () -> coordinator.pollDisk() == Health.HEALTHY;
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> isHealthy.call() && stamp.toFile().length() > 0);
+        String old = Files.readString(stamp);
+        Files.writeString(backup.resolve(DiskStamp.FILE), old);
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            assertThat(isHealthy.call()).isTrue();
+            return !Files.readString(stamp).equals(old);
+        });
+        Files.move(folder.store(), root.resolve("removed"));
+        Files.move(backup, folder.store());
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> coordinator.pollDisk() == Health.BROKEN);
     }
 
     /** Until the process has done more than an idle one does between two polls. */

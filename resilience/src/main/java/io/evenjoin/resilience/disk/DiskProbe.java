@@ -39,7 +39,8 @@ public final class DiskProbe implements AutoCloseable {
         this(folders, idlePollsUntilHung, Files::readAllBytes);
     }
 
-    DiskProbe(List<Path> folders, int idlePollsUntilHung, FailableConsumer<Path, IOException> reader) {
+    /** @param reader gets the probe's file once that is written, and fails if the disk is not sound */
+    public DiskProbe(List<Path> folders, int idlePollsUntilHung, FailableConsumer<Path, IOException> reader) {
         this.reader = reader;
         this.idlePollsUntilHung = idlePollsUntilHung;
         this.folders = folders;
