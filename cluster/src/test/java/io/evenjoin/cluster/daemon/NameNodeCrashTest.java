@@ -1,5 +1,7 @@
 package io.evenjoin.cluster.daemon;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -159,19 +161,22 @@ class NameNodeCrashTest {
         assertThat(replicas()).isEqualTo(4);
     }
 
-    @Test
-    void aHalfWrittenCopyIsReplacedAlthoughEveryDataNodeHasOne() throws IOException {
-        conf.set("dfs.replication", "3");
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aHalfWrittenCopyIsReplacedAlthoughEveryDataNodeHasOne(int copies) throws IOException {
+        conf.setInt("dfs.replication", copies);
         conf.set("dfs.namenode.redundancy.interval.seconds", "1s");
         conf.set("dfs.namenode.reconstruction.pending.timeout-sec", "2");
         NameNode.format(conf);
         nameNode = new SoleNameNode(conf);
         startDataNodes();
-        startDataNode();
+        while (dataNodes.size() < copies) {
+            startDataNode();
+        }
         write("file");
-        eventually(() -> soundCopies() == 3);
-        dataNodes.remove(2).shutdown();
-        for (File file : FileUtils.listFiles(folder.resolve("data/2").toFile(), null, true)) {
+        eventually(() -> soundCopies() == copies);
+        dataNodes.remove(copies - 1).shutdown();
+        for (File file : FileUtils.listFiles(folder.resolve("data/" + (copies - 1)).toFile(), null, true)) {
             if (file.getName().startsWith("blk_")) {
                 Files.move(file.toPath(), Path.of(file.getPath().replaceAll("/finalized/.*/", "/rbw/")));
             } else if (file.getName().equals("replicas")) {
@@ -180,11 +185,11 @@ class NameNodeCrashTest {
         }
 
         startDataNode();
-        eventually(() -> soundCopies() == 2);
+        eventually(() -> soundCopies() == copies - 1);
 
         eventually(() -> {
             DamagedCopies.delete(nameNode);
-            return soundCopies() == 3;
+            return soundCopies() == copies;
         });
     }
 
