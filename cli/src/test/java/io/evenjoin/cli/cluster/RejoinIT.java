@@ -67,6 +67,21 @@ class RejoinIT {
         eventually("its return", () -> cluster.status().get("workers").asInt() == 1);
     }
 
+    @Test
+    void aNodeWhoseFolderIsReplacedEndsSoThatItCanBeStartedAgain() throws Exception {
+        ProcessHandle node = ProcessHandle.of(cluster.daemon("worker-0", "worker"))
+                .flatMap(ProcessHandle::parent)
+                .orElseThrow();
+        Path folder = cluster.folderOf("worker-0");
+        Path old = Files.move(folder, scratch.resolve("old-disk"));
+        Files.move(old.resolve("store"), Files.createDirectories(folder).resolve("store"));
+
+        eventually("its end", () -> node.info().command().isEmpty());
+        cluster.run("cluster", "up").succeeded();
+        cluster.save("/on-the-new-disk");
+        cluster.assertHolds("/on-the-new-disk");
+    }
+
     /** A folder of 0.2.0 has none, and its nodes may still run. */
     @Test
     void aClusterWithoutASecretGetsOneAndKeepsItsFiles() throws Exception {

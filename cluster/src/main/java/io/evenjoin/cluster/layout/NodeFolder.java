@@ -169,7 +169,7 @@ public record NodeFolder(Path root) {
         }
     }
 
-    private Path pidFile() {
+    public Path pidFile() {
         return root.resolve("node.pid");
     }
 }

@@ -44,6 +44,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     public void runCoordinator(String lost) throws IOException, InterruptedException {
         List<String> peers = peers(lost);
         try (Closeable claim = folder.claim()) {
+            new ClaimMonitor(folder).start(tell);
             MetadataStore store = new MetadataStore(folder);
             store.checkUsableBy(node.cluster());
             prepare();
@@ -73,6 +74,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     /** Runs a Spark worker and a data node until this process ends. */
     public void runWorker(WorkerSize size) throws IOException, InterruptedException {
         try (Closeable claim = folder.claim()) {
+            new ClaimMonitor(folder).start(tell);
             prepare();
             HungDiskMonitor.ofWorker(folder, this::log).start();
             new DaemonSupervisor(this::log).run(new WorkerDaemons(node, folder, size).configure());
