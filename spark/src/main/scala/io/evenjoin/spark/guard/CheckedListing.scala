@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap
 import org.apache.commons.collections4.map.AbstractReferenceMap.ReferenceStrength.{HARD, WEAK}
 import org.apache.commons.collections4.map.ReferenceIdentityMap
 import org.apache.hadoop.conf.Configuration
-import org.apache.hadoop.fs.{GlobFilter, Path}
+import org.apache.hadoop.fs.{FileStatus, GlobFilter, Path}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -29,6 +29,7 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
   import CheckedListing._
 
   private var last: Listing = _
+  private var emptyFiles: Seq[FileStatus] = Nil
 
   protected lazy val hadoop: Configuration = spark.sessionState.newHadoopConfWithOptions(options)
 
@@ -61,12 +62,14 @@ private abstract class CheckedListing(spark: SparkSession, scan: LogicalPlan, in
     val names = new GlobFilter(CaseInsensitiveMap(options).getOrElse("pathGlobFilter", "*"))
     // A batch plans all its lines first, when an earlier one has yet to write a link's target.
     def mayComeLater(entry: File) = ReadWholeCommits.isPlanningAhead && Files.notExists(entry.toPath)
-    LocalListing.lacksFiles(
+    emptyFiles.exists(LocalListing.hidesData) || LocalListing.lacksFiles(
       last.roots, last.files, path => (path.getName.contains("=") || names.accept(path)) && !mayComeLater(new File(path.toUri.getPath)))
   }
 
   override def listing(): Listing = {
-    last = listingOf(listed())
+    val files = listed()
+    last = listingOf(files)
+    emptyFiles = files.allFiles().filter(_.getLen == 0)
     last
   }
 

@@ -1,5 +1,6 @@
 package io.evenjoin.spark.sql;
 
+import io.evenjoin.storage.table.TableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A query that is not written gets all of its table's rows. The table has two partitions of two files of two rows. */
 class SparksOwnScanTest {
     private static final AtomicReference<String> SKIPPED_ONCE = new AtomicReference<>();
+    private static final AtomicReference<String> EMPTY_ONCE = new AtomicReference<>();
 
     @AutoClose
     private static TestSessions sessions;
@@ -158,6 +160,23 @@ class SparksOwnScanTest {
         assertThat(SKIPPED_ONCE).hasNullValue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', 8", "day=1, 4"})
+    void soIsAFileWhoseLengthItFailedToTellOnce(String folder, int rows) {
+        EMPTY_ONCE.set("part-00001");
+
+        assertThat(spark.read().parquet(table.resolve(folder).toString()).count()).isEqualTo(rows);
+        assertThat(EMPTY_ONCE).hasNullValue();
+    }
+
+    @Test
+    void alsoInTheCommandLinesListing() throws IOException {
+        EMPTY_ONCE.set("part-00001");
+
+        assertThat(TableFiles.list(spark.sessionState().newHadoopConf(), table.toString()).files()).hasSize(4);
+        assertThat(EMPTY_ONCE).hasNullValue();
+    }
+
     @Test
     void alsoInAPartitionOfACatalogsTable() {
         spark.sql("CREATE TABLE days (word string, day int) USING parquet PARTITIONED BY (day) LOCATION '%s'"
@@ -187,16 +206,21 @@ class SparksOwnScanTest {
         }
     }
 
-    /** Hadoop leaves out a name whose stat fails. */
+    /** Hadoop leaves out a name whose first stat fails, and takes a file for empty if the second does. */
     public static final class FlakyDisk extends RawLocalFileSystem {
         @Override
         public FileStatus[] listStatus(org.apache.hadoop.fs.Path folder) throws IOException {
-            String name = SKIPPED_ONCE.get();
             return Stream.of(super.listStatus(folder))
-                    .filter(entry -> name == null
-                            || !entry.getPath().getName().startsWith(name)
-                            || !SKIPPED_ONCE.compareAndSet(name, null))
+                    .filter(entry -> !strikes(SKIPPED_ONCE, entry))
+                    .map(entry -> strikes(EMPTY_ONCE, entry)
+                            ? new FileStatus(0, false, 1, entry.getBlockSize(), entry.getModificationTime(), entry.getPath())
+                            : entry)
                     .toArray(FileStatus[]::new);
+        }
+
+        private static boolean strikes(AtomicReference<String> once, FileStatus entry) {
+            String name = once.get();
+            return name != null && entry.getPath().getName().startsWith(name) && once.compareAndSet(name, null);
         }
     }
 }

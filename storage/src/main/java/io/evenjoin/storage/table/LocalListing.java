@@ -60,6 +60,15 @@ public final class LocalListing {
         return lacks;
     }
 
+    /** Whether a visible local file was listed as empty, and has data. Hadoop gives a file the length 0 if its disk fails to tell. */
+    public static boolean hidesData(FileStatus listed) {
+        return listed.getLen() == 0
+                && TableFiles.isVisible(listed.getPath().getName())
+                && localFiles(Set.of(listed.getPath()))
+                        .flatMap(file -> lookAt(file).stream())
+                        .anyMatch(file -> file.isRegularFile() && file.size() > 0);
+    }
+
     /** Empty only if the system says that the entry does not exist. */
     static Optional<BasicFileAttributes> lookAt(File entry) {
         try {

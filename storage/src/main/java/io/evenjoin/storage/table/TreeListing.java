@@ -133,7 +133,7 @@ public final class TreeListing {
             File[] before = new File(folder.toUri().getPath()).listFiles();
             List<FileStatus> children = List.of(fileSystem.listStatus(folder));
             Set<String> found =
-                    children.stream().map(child -> child.getPath().getName()).collect(Collectors.toSet());
+                    children.stream().filter(child -> !LocalListing.hidesData(child)).map(child -> child.getPath().getName()).collect(Collectors.toSet());
             List<File> skipped = Stream.ofNullable(before)
                     .flatMap(Arrays::stream)
                     .filter(entry -> TableFiles.isVisible(entry.getName()) && !found.contains(entry.getName()))
