@@ -491,6 +491,7 @@ One entry for each bug that was found in 0.2.0 or in a fix of it: how it showed,
 - [Tests that failed now and then](unsteady-tests.md)
 - [What the first fixes of 0.4 cost](runs/cost-of-0.4.md)
 - [What the second fixes of 0.4 cost](runs/cost-of-0.4-second.md)
+- [What the third fixes of 0.4 cost](runs/cost-of-0.4-third.md)
 
 One entry for each bug:
 
@@ -676,6 +677,8 @@ One entry for each bug:
 - [Small bugs of retries](bug-04-small-bugs-of-retries.md)
 - [A compared sum beside `first` was not exact, or changed the `first`](bug-04-sum-beside-first-was-not-exact.md)
 - [A coordinator served from a replaced disk without catching up](bug-04-swapped-disk-votes.md)
+- [A node whose folder was replaced could not be stopped](bug-04-node-without-its-lock.md)
+- [A file whose length the disk failed to tell was skipped](bug-04-file-listed-as-empty.md)
 - [After an upgrade, a batch succeeded over a part of its append](bug-04-upgraded-rerun-over-a-part.md)
 - [On Spark 3.5, a dynamic overwrite of a Delta partition of timestamps kept the old rows](bug-new-delta-3-shifts-partition-timestamps.md)
 - [A late drop of an emptied partition hid a committed append](bug-new-late-drop-of-a-partition.md)

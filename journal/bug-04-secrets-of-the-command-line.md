@@ -17,4 +17,4 @@ The digest is made where a job is described, so a manifest of 0.3 with a plain k
 
 **Cost.** `verify` needs such an expression restated. A weak salt can be guessed from its digest, as it can from the rows.
 
-**What is left.** `--validate` runs a query of Spark's, whose plan is logged with the filters' constants.
+**`--validate`** ran a query of Spark's, whose plan was logged with the filters' constants. It now aggregates the rows of that plan as an RDD. A first try with `toRdd` still leaked, since Spark 4.3 logs the plan behind such an RDD too.

@@ -9,8 +9,11 @@ With an old disk, one peer paused and one killed, a confirmed `put` was lost in 
 
 **Cost.** After a mere hang too, that coordinator now needs both others before it serves again. With one peer down, one failed probe stopped HDFS until that peer returned. It used to take 22 s.
 
-**What is left.** A disk that is swapped between two probes, which are four seconds apart, is not noticed.
+**The second fix.** A disk that was swapped between two probes failed no write, and was never noticed. Each probe now leaves a random stamp in the store, and the next one must find it.
+On a real cluster, the node then ended its daemons and waited for its peers. Before, it had restarted its name node on the old disk again and again.
 
-**Test.** `CatchUpGateTest`. The case with the old disk was run again on a real cluster, and kept the file.
+**What is left.** Probes are four seconds apart, and until the next one the daemons go on with the swapped disk.
+
+**Test.** `CatchUpGateTest` and `HungDiskMonitorTest`. The case with the old disk was run again on a real cluster, and kept the file.
 
 **Found by** an independent test of the operator's tools.

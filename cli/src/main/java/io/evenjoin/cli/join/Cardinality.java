@@ -1,6 +1,5 @@
 package io.evenjoin.cli.join;
 
-import org.apache.spark.sql.classic.SparkSession;
 import static org.apache.spark.sql.functions.col;
 
 import io.evenjoin.core.batch.Side;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.classic.SparkSession;
 
 /** What {@code --validate} declares, such as 1:m: each side marked 1 has unique keys. */
 record Cardinality(String text) {

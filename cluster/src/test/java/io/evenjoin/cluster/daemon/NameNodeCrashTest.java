@@ -1,7 +1,5 @@
 package io.evenjoin.cluster.daemon;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -38,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Our name nodes with real data nodes, all in this process. */
 @Tag("slow")
@@ -176,7 +176,8 @@ class NameNodeCrashTest {
         write("file");
         eventually(() -> soundCopies() == copies);
         dataNodes.remove(copies - 1).shutdown();
-        for (File file : FileUtils.listFiles(folder.resolve("data/" + (copies - 1)).toFile(), null, true)) {
+        for (File file :
+                FileUtils.listFiles(folder.resolve("data/" + (copies - 1)).toFile(), null, true)) {
             if (file.getName().startsWith("blk_")) {
                 Files.move(file.toPath(), Path.of(file.getPath().replaceAll("/finalized/.*/", "/rbw/")));
             } else if (file.getName().equals("replicas")) {

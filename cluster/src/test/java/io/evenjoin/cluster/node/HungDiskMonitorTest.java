@@ -1,6 +1,5 @@
 package io.evenjoin.cluster.node;
 
-import java.util.concurrent.Callable;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,7 +72,8 @@ class HungDiskMonitorTest {
         HungDiskMonitor coordinator = HungDiskMonitor.ofCoordinator(folder, () -> {}, line -> {});
         Callable<Boolean> isHealthy = () -> coordinator.pollDisk() == Health.HEALTHY;
 
-        await().atMost(Duration.ofMinutes(1)).until(() -> isHealthy.call() && stamp.toFile().length() > 0);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> isHealthy.call() && stamp.toFile().length() > 0);
         String old = Files.readString(stamp);
         Files.writeString(backup.resolve(DiskStamp.FILE), old);
         await().atMost(Duration.ofMinutes(1)).until(() -> {

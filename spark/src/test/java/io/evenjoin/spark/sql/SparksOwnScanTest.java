@@ -1,9 +1,9 @@
 package io.evenjoin.spark.sql;
 
-import io.evenjoin.storage.table.TableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.storage.table.TableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -165,7 +165,8 @@ class SparksOwnScanTest {
     void soIsAFileWhoseLengthItFailedToTellOnce(String folder, int rows) {
         EMPTY_ONCE.set("part-00001");
 
-        assertThat(spark.read().parquet(table.resolve(folder).toString()).count()).isEqualTo(rows);
+        assertThat(spark.read().parquet(table.resolve(folder).toString()).count())
+                .isEqualTo(rows);
         assertThat(EMPTY_ONCE).hasNullValue();
     }
 
@@ -173,7 +174,9 @@ class SparksOwnScanTest {
     void alsoInTheCommandLinesListing() throws IOException {
         EMPTY_ONCE.set("part-00001");
 
-        assertThat(TableFiles.list(spark.sessionState().newHadoopConf(), table.toString()).files()).hasSize(4);
+        assertThat(TableFiles.list(spark.sessionState().newHadoopConf(), table.toString())
+                        .files())
+                .hasSize(4);
         assertThat(EMPTY_ONCE).hasNullValue();
     }
 
@@ -213,7 +216,8 @@ class SparksOwnScanTest {
             return Stream.of(super.listStatus(folder))
                     .filter(entry -> !strikes(SKIPPED_ONCE, entry))
                     .map(entry -> strikes(EMPTY_ONCE, entry)
-                            ? new FileStatus(0, false, 1, entry.getBlockSize(), entry.getModificationTime(), entry.getPath())
+                            ? new FileStatus(
+                                    0, false, 1, entry.getBlockSize(), entry.getModificationTime(), entry.getPath())
                             : entry)
                     .toArray(FileStatus[]::new);
         }

@@ -132,8 +132,10 @@ public final class TreeListing {
         for (int attempt = 1; ; attempt++) {
             File[] before = new File(folder.toUri().getPath()).listFiles();
             List<FileStatus> children = List.of(fileSystem.listStatus(folder));
-            Set<String> found =
-                    children.stream().filter(child -> !LocalListing.hidesData(child)).map(child -> child.getPath().getName()).collect(Collectors.toSet());
+            Set<String> found = children.stream()
+                    .filter(child -> !LocalListing.hidesData(child))
+                    .map(child -> child.getPath().getName())
+                    .collect(Collectors.toSet());
             List<File> skipped = Stream.ofNullable(before)
                     .flatMap(Arrays::stream)
                     .filter(entry -> TableFiles.isVisible(entry.getName()) && !found.contains(entry.getName()))
