@@ -25,6 +25,9 @@ final class BatchLexer {
     /** A join line may begin with an option, so here {@code --} needs a blank after it. */
     private static final Pattern COMMENT_BETWEEN_JOBS = pattern("#.*|--(" + BLANK + ".*)?$");
 
+    /** It needs none between a bracketed comment and its statement, unless the line has a join's output or is continued. */
+    private static final Pattern COMMENT_OF_STATEMENT = pattern("(?!.*(--out\\b|\\\\))--.*");
+
     private static final Pattern CONTINUATION = pattern("\\\\(" + BLANK + "+(#.*)?)?$\n?");
     private static final Pattern JOIN_END = pattern("(#.*)?$");
     private static final Pattern WORD_END = pattern("\\s|" + BLANK + "*$|" + CONTINUATION);
@@ -81,6 +84,7 @@ final class BatchLexer {
     private int skipComments() {
         int start = position;
         boolean hasBracketed = false;
+        int lineOfDashes = 0;
         while (true) {
             if (skip(LINE_END)) {
                 start = hasBracketed ? start : position;
@@ -91,7 +95,15 @@ final class BatchLexer {
             } else if (isAt(BRACKET)) {
                 skipSqlComment();
                 hasBracketed = true;
+            } else if (hasBracketed && skip(COMMENT_OF_STATEMENT)) {
+                lineOfDashes = line;
             } else if (!skip(BLANKS)) {
+                if (lineOfDashes > 0 && !isAt(SQL_START)) {
+                    throw mistake(
+                            lineOfDashes,
+                            "It is neither a whole join nor the comment of a statement.",
+                            "Complete the join, or put a blank after the first two dashes.");
+                }
                 return start;
             }
         }

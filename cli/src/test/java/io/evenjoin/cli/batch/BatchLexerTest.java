@@ -47,6 +47,7 @@ class BatchLexerTest {
                 arguments("/* a */\n-- b\nSET a=b\nl r --on k --out o\nDROP TABLE t;", "Line 3: .*semicolon"),
                 arguments("INSERT INTO t SELECT * FROM u -- C:\\\nWHERE a;", "Line 1: .*backslash"),
                 arguments("INSERT INTO t SELECT * FROM u\n--on k --out o l r", "Line 1: .*semicolon"),
+                arguments("/* a */\n--how left\nl r --on k --out o", "Line 2: .*whole join"),
                 arguments("DROP TABLE t;\n/* a\nDROP TABLE u;", "Line 2: .*comment"),
                 arguments("INSERT INTO t\nSELECT 'a;\nDROP TABLE u;", "Line 2: .*quote"));
     }
@@ -72,6 +73,16 @@ class BatchLexerTest {
         assertThat(parse("-- a\n /* b */\n-- c\nDROP TABLE t ;\nDROP TABLE u\n"))
                 .extracting(line -> line.statement().orElseThrow())
                 .containsExactly(" /* b */\n-- c\nDROP TABLE t ", "DROP TABLE u");
+    }
+
+    /** In version 0.3, a bracketed comment began a statement. */
+    @Test
+    void dashesAfterABracketedCommentNeedNoBlank() {
+        String statement = "/* a */\n------\n--note\nDROP TABLE t";
+
+        assertThat(parse(statement + ";\n/* b */\n--on k l r --out o\n/* c */\n--how left \\\n l r --out o"))
+                .extracting(line -> line.statement().orElse(String.join(" ", line.words())))
+                .containsExactly(statement, "--on k l r --out o", "--how left l r --out o");
     }
 
     @Test
