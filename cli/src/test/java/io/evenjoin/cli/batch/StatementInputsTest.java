@@ -137,6 +137,38 @@ class StatementInputsTest {
                 .isEqualTo("UNREADABLE_COLUMN UNREADABLE_COLUMN MALFORMED_INPUT UNREADABLE_COLUMN");
     }
 
+    @Test
+    void sparksInferenceMakesNoNumberOfACode() throws Exception {
+        Night night = Night.in(folder);
+        save("t.csv", "12E3,+4915112345,+15,1.0E10\n");
+
+        Run run = night.run("""
+                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', inferSchema true);
+                INSERT OVERWRITE DIRECTORY 'DIR/1' USING parquet SELECT _c0 FROM t;
+                INSERT OVERWRITE DIRECTORY 'DIR/2' USING parquet SELECT _c1 FROM t;
+                INSERT OVERWRITE DIRECTORY 'DIR/3' USING parquet SELECT _c2, bigint(_c3) n FROM t;
+                """);
+
+        assertThat(all(run, "error")).startsWith("MALFORMED_INPUT MALFORMED_INPUT");
+        assertThat(night.rows("FROM 'DIR/3/*.parquet'")).isEqualTo("15 10000000000");
+    }
+
+    @Test
+    @KnownBug(value = "versions-and-widths", symptom = "committed 1")
+    void norOneNumberOfTwoVersions() throws Exception {
+        save("t.csv", "1.1\n1.10\n");
+
+        assertThat(outcome("inferSchema true", "count(DISTINCT _c0)")).isIn("committed 2", "refused");
+    }
+
+    @Test
+    @KnownBug(value = "versions-and-widths", symptom = "committed 9")
+    void digitsThatHaveLostTheirWidthAreNotOrderedAsText() throws Exception {
+        save("t.csv", "09\n10\n");
+
+        assertThat(outcome("header false", "max(trim(LEADING '0' FROM _c0))")).isIn("committed 10", "refused");
+    }
+
     /** The optimizer gives the tables of such a write an option of its own. */
     @Test
     void aJoinThatEvenjoinWritesIsCheckedToo() throws Exception {
@@ -212,6 +244,15 @@ class StatementInputsTest {
         Run run = night.run("INSERT OVERWRITE DIRECTORY 'DIR/t/day=2' USING parquet SELECT 10.55 v;");
 
         assertThat(run.exitCode()).isNotZero();
+    }
+
+    private String outcome(String option, String value) throws Exception {
+        Night night = Night.in(folder);
+        Run run = night.run("""
+                CREATE TEMPORARY VIEW t USING csv OPTIONS (path 'DIR/t.csv', %s);
+                INSERT OVERWRITE DIRECTORY 'DIR/out' USING parquet SELECT %s v FROM t;
+                """.formatted(option, value));
+        return run.exitCode() == 0 ? "committed " + night.rows("FROM 'DIR/out/*.parquet'") : "refused";
     }
 
     private void save(String name, String text) throws IOException {
