@@ -593,6 +593,9 @@ One entry for each bug:
 - [Keys and secrets reached the manifest and the event log](bug-04-secrets-of-the-command-line.md)
 - [A midnight came after its date, the year 99 was 2099, and BST was refused in London](bug-04-times-in-text.md)
 - [K57: some sound inputs were refused](bug-04-sound-inputs-refused.md)
+- [Under `inferSchema`, a statement made numbers of codes](bug-04-codes-under-infer-schema.md)
+- [A rule of dashes after a bracketed comment broke a batch of 0.3](bug-04-dashes-after-a-comment.md)
+- [Expected failures that accepted any failure](expected-failures-with-a-symptom.md)
 - [A batch's statement with a large join skipped the checks of its CSV and JSON](bug-04-large-join-skips-the-checks-of-text.md)
 - [An aggregate of one field of a packed struct made an invalid plan](bug-04-field-of-a-packed-struct.md)
 - [`verify` approved a declared type that changed a value](bug-04-verify-trusts-declared-types.md)

@@ -7,7 +7,7 @@
 **Cause.** DuckDB cannot cast to its null type, knows no bare offset, and compares such keys as nanoseconds. The column hid a hash of the same name.
 
 **Fix.** The null type is `INTEGER`, as in the job. An offset is given as `GMT+08:00`; after `UTC`, DuckDB silently drops its minutes. A key beyond the range matches nothing. The hash comes before the columns.
-A map of INT96 timestamps that has a key twice still fails, with an explicit error. Converting its values needs a new map, and DuckDB builds none with equal keys. A cast would keep them, but goes through the session's zone.
+A map of INT96 timestamps that has a key twice still fails, with an explicit error. Converting its values needs a new map, and DuckDB builds none with equal keys. A cast would keep them, but goes through the session's zone. DuckDB 2.0 has neither a function that maps a map's values, nor a cast from a list of entries.
 
 **Test.** `ExactResultsTest`.
 

@@ -22,12 +22,16 @@ public @interface KnownBug {
     /** The bug's name in the journal, such as W21. */
     String value();
 
+    /** What the assertion's message must contain. Any other failure then counts as a failure. */
+    String symptom() default "";
+
     final class ExpectedFailure implements InvocationInterceptor {
         @Override
         public void interceptTestMethod(
                 Invocation<Void> test, ReflectiveInvocationContext<Method> method, ExtensionContext context)
                 throws Throwable {
-            expectFailure(test, method.getExecutable().getAnnotation(KnownBug.class).value());
+            KnownBug bug = method.getExecutable().getAnnotation(KnownBug.class);
+            expectFailure(test, bug.value(), bug.symptom());
         }
 
         @Override
@@ -37,10 +41,13 @@ public @interface KnownBug {
             interceptTestMethod(test, method, context);
         }
 
-        static void expectFailure(Invocation<Void> test, String bug) throws Throwable {
+        static void expectFailure(Invocation<Void> test, String bug, String symptom) throws Throwable {
             try {
                 test.proceed();
             } catch (AssertionError expected) {
+                if (!String.valueOf(expected.getMessage()).contains(symptom)) {
+                    throw expected;
+                }
                 Assumptions.abort("Known bug " + bug + ": " + expected.getMessage());
             }
             throw new AssertionError("The known bug " + bug + " did not show. If it is mended, remove @KnownBug.");

@@ -11,14 +11,20 @@ import org.opentest4j.TestAbortedException;
 class KnownBugTest {
     @Test
     void aFailedAssertionIsExpected() {
-        assertThatThrownBy(() -> expectFailure(() -> fail("one row is missing"), "X1"))
+        assertThatThrownBy(() -> expectFailure(() -> fail("one row is missing"), "X1", "is missing"))
                 .isInstanceOf(TestAbortedException.class)
                 .hasMessageContaining("one row is missing");
     }
 
     @Test
+    void oneWithAnotherSymptomIsNot() {
+        assertThatThrownBy(() -> expectFailure(() -> fail("one row is doubled"), "X1", "is missing"))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void aTestThatPassesFails() {
-        assertThatThrownBy(() -> expectFailure(() -> null, "X1"))
+        assertThatThrownBy(() -> expectFailure(() -> null, "X1", ""))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("X1 did not show");
     }
@@ -29,7 +35,8 @@ class KnownBugTest {
                         () -> {
                             throw new IOException("no such table");
                         },
-                        "X1"))
+                        "X1",
+                        ""))
                 .isInstanceOf(IOException.class);
     }
 }

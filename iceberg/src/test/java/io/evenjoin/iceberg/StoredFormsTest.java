@@ -241,7 +241,7 @@ class StoredFormsTest {
 
     /** Avro gives a fixed value no length, and nor does PyIceberg. The count of rows after it takes the spare byte. */
     @Test
-    @KnownBug("K57")
+    @KnownBug(value = "K57", symptom = "cannot read a manifest of default.ads.forms: Malformed data")
     void aFixedPartitionIsReadAsAvroSpecifiesIt() throws IOException {
         create(optional(1, "id", Types.IntegerType.get()), optional(2, "f", Types.FixedType.ofLength(2)));
         table.updateSpec().addField("f").commit();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -37,6 +38,12 @@ class WritesOfSparkTest {
         public static synchronized long write(String file, long value) throws IOException {
             Files.createDirectories(Path.of(file).getParent());
             Files.writeString(Path.of(file), "precious");
+            return value;
+        }
+
+        public static synchronized long replace(String folder, long value) throws IOException {
+            Files.move(Path.of(folder), Path.of(folder + ".old"));
+            Files.createDirectory(Path.of(folder));
             return value;
         }
 
@@ -247,5 +254,18 @@ class WritesOfSparkTest {
 
         assertThat(run.exitCode()).isEqualTo(2);
         assertThat(run.err()).contains("A worker does not see the driver's files");
+    }
+
+    /** The task finds the folder as an overwrite of another job leaves it. */
+    @Test
+    @KnownBug(value = "append-beside-an-overwrite", symptom = "A worker does not see the driver's files")
+    void anAppendThatAnOverwriteOvertakesBlamesNoOption() throws Exception {
+        Run run = night.run(TABLES + """
+                CREATE TABLE o (v BIGINT, p INT) USING orc PARTITIONED BY (p) LOCATION 'DIR/o';
+                INSERT INTO o VALUES (1, 1);
+                INSERT INTO o SELECT bigint(reflect('%s', 'replace', 'DIR/o', v)), int(k) FROM l WHERE v = 0;
+                """.formatted(Meanwhile.class.getName()));
+
+        assertThat(run.out()).as(run.err()).doesNotContain("BAD_OPTION");
     }
 }

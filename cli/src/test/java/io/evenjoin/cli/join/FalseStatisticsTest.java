@@ -1,5 +1,6 @@
 package io.evenjoin.cli.join;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
@@ -93,11 +94,24 @@ class FalseStatisticsTest {
     }
 
     @Test
-    @KnownBug("K8")
+    @KnownBug(value = "K8", symptom = "but was: 0L")
     void aDamagedFooterOfATrustedWriterSkipsNothing() throws Exception {
         falsify("parquet-mr version 1.15.2 (build 0)");
 
         assertVerified(1000, work.join("--on=k", "--left-filter=hour = 20"));
+    }
+
+    /** DuckDB writes no checksums, and compression leaves a lone value as it is. */
+    @Test
+    @KnownBug(value = "page-without-checksum", symptom = "1 mutant")
+    void aChangedByteInAPageIsNotCommitted() throws Exception {
+        Path file =
+                work.write("left/1.parquet", "SELECT 1::BIGINT k, 'intact' v").path("left/1.parquet");
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replaceFirst("intact", "mutant"), ISO_8859_1);
+
+        Run join = work.join("--on=k", "--select=k,v");
+
+        assertThat(join.exitCode() == 0 ? work.rows() : List.of()).isSubsetOf("1 intact");
     }
 
     private void assertVerified(long rows, Run join) {

@@ -5,11 +5,11 @@ import static io.evenjoin.cli.stored.StoredFiles.VERSION_0_2;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
+import io.evenjoin.cli.Workspace;
 import io.evenjoin.core.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -119,13 +119,21 @@ class StoredCheckpointsTest {
         assertThat(stored.totals("mixed/log")).isEqualTo("100 4950");
     }
 
+    /** The result loses a row here, as it could by the bugs of that revision. */
     @Test
-    @KnownBug("K19")
+    @KnownBug(value = "K19", symptom = "99 4851")
     void aLineThatAnOlderRevisionHasDoneIsNotTakenOnTrust() throws Exception {
         stored.unpack("4dc6c761");
+        new Workspace(ROOT)
+                .write(
+                        "finished/directory/part-00000-18-0-8018230a879afa17.parquet",
+                        "SELECT v, w FROM '%1$s/left/*.parquet' JOIN '%1$s/right/*.parquet' USING (k) WHERE v < 99"
+                                .formatted(ROOT));
 
-        assertThat(batch("finished", text -> text).json().findValuesAsText("already_committed"))
-                .isNotEqualTo(Collections.nCopies(6, "true"));
+        Run run = batch("finished", text -> text);
+
+        assertThat(run.exitCode() == 0 ? stored.totals("finished/directory") : "refused")
+                .isIn("100 4950", "refused");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.evenjoin.cli.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.storage.definition.ReadOptions;
 import io.evenjoin.storage.table.InputText;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +21,7 @@ import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +52,17 @@ class CutFileTest {
                         .filter(length ->
                                 text(Arrays.copyOf(whole, length), file).isPresent()))
                 .containsExactly(first.length);
+    }
+
+    /** Hadoop's blocks of Snappy have no trailer, so the first of two is a whole file. */
+    @Test
+    @KnownBug(value = "F5", symptom = "1,a")
+    void aCutBetweenTwoBlocksIsAnErrorToo(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("t.csv.snappy");
+        byte[] first = compressed("k,v\n1,a\n", file);
+        byte[] whole = ArrayUtils.addAll(first, compressed("2,b\n3,c\n", file));
+
+        assertThat(text(Arrays.copyOf(whole, first.length), file)).isEmpty();
     }
 
     private byte[] compressed(String text, Path file) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenjoin.cli.Run;
 import io.evenjoin.cli.Workspace;
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.iceberg.catalog.Tables;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,25 @@ class IcebergInputTest {
         table.newDelete().deleteFile(file.toString()).commit();
 
         join(file.getParent(), "--out=" + work.out()).failed(2, "MISSING_INPUT", "not plain Parquet");
+    }
+
+    @Test
+    @KnownBug(value = "A11", symptom = "\"rows\": 3,")
+    void norIsOneOutsideTheTablesFolder() throws Exception {
+        Path file = work.path("left/1.parquet");
+        table.newAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath(file.toString())
+                        .withPartitionPath("day=tue")
+                        .withFileSizeInBytes(Files.size(file))
+                        .withRecordCount(3)
+                        .build())
+                .commit();
+        table.newDelete().deleteFile(file.toString()).commit();
+
+        Run run = join(file.getParent(), "--out=" + work.out());
+
+        assertThat(run.exitCode()).as(run.out()).isNotZero();
     }
 
     @Test

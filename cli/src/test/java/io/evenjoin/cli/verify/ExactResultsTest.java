@@ -128,10 +128,29 @@ class ExactResultsTest {
     }
 
     @Test
-    @KnownBug("verify-map-with-a-key-twice")
+    @KnownBug(value = "verify-map-with-a-key-twice", symptom = "Map keys must be unique")
     void aMapOfTimestampsMayHaveAKeyTwice() {
         inSpark(
                 "INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, CAST(map(1.1, now(), 1.2, now()) AS MAP<INT, TIMESTAMP>) m");
+        assertVerified();
+    }
+
+    @Test
+    @KnownBug(value = "K57", symptom = "9999-12-31")
+    void aFileOfMicrosecondsMayHaveATimeBeyondTheRangeOfTheOthers() throws Exception {
+        work.write("left/1.parquet", "SELECT 1 k, TIMESTAMP '9999-12-31' t")
+                .write("left/2.parquet", "SELECT 1 k, TIMESTAMP_NS '2027-01-05 09:05:00' t");
+
+        work.join("--on=k").succeeded();
+    }
+
+    @Test
+    @KnownBug(value = "V5", symptom = "MISMATCH. The result has the right number of rows")
+    void aTimeInTheLegacyCalendarMayBeOfAnyZone() {
+        inSpark(
+                "SET spark.sql.session.timeZone=GMT+08:00",
+                "SET spark.sql.parquet.int96RebaseModeInWrite=LEGACY",
+                "INSERT OVERWRITE DIRECTORY 'LEFT' USING parquet SELECT 1 k, TIMESTAMP '1582-10-15 01:00:00' t");
         assertVerified();
     }
 

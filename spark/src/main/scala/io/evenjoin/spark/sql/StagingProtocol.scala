@@ -83,7 +83,7 @@ private final class TaskFiles(staging: StagingArea, constantFolder: String) {
           throw new EvenJoinException(
             ErrorCode.BAD_OPTION,
             s"A worker does not see the driver's files in ${shared.root.getPath}.",
-            "Write to HDFS, or to a folder that all machines share.",
+            "Write to HDFS, or to a folder that all machines share. If they share it, another job has replaced it: run this one again.",
             missing)
       }
   }

@@ -179,7 +179,7 @@ class SkippedErrorsTest {
 
     /** Spark moves the join before it folds the constant. Afterwards the join has no key, and stays where it is. */
     @Test
-    @KnownBug("Q14")
+    @KnownBug(value = "Q14", symptom = "error CAST_INVALID_INPUT")
     void evenUnderAnAntiJoinWithAConstantKey() {
         SparkLine.assumeAtLeast("4.0", "This bug");
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
@@ -189,7 +189,7 @@ class SkippedErrorsTest {
     }
 
     @Test
-    @KnownBug("Q14")
+    @KnownBug(value = "Q14", symptom = "error FAILED_EXECUTE_UDF")
     void evenInASideThatIsUsedTwice() {
         sessions.set("spark.sql.autoBroadcastJoinThreshold", "2000");
         assertFinishesAsSparkDoes("""

@@ -143,7 +143,7 @@ class ComputedOnceTest {
     }
 
     @Test
-    @KnownBug("mixed types")
+    @KnownBug(value = "mixed types", symptom = "column: [y], physicalType: BINARY")
     void aColumnOfAnotherTypeFailsNothingWhereNoUseReadsIt(@TempDir Path folder) {
         spark.sql("SELECT 1 k, 2 x, 'text' y").write().parquet(folder + "/day=1");
         spark.sql("SELECT 1 k, 2 x, 3 y").write().parquet(folder + "/day=2");

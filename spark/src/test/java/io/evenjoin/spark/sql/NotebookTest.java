@@ -1,8 +1,10 @@
 package io.evenjoin.spark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.notebook.Notebook;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -30,6 +32,13 @@ class NotebookTest {
     void explainSaysThatItCannotRunASubqueryOfTheCondition() {
         assertThatThrownBy(() -> explain("SELECT * FROM l LEFT JOIN r ON l.k = r.k AND a > (SELECT avg(a) FROM l)"))
                 .hasMessageContaining("has a subquery");
+    }
+
+    @Test
+    @KnownBug(value = "U6", symptom = "has a subquery")
+    void explainDescribesSuchAJoinToo() {
+        assertThatCode(() -> explain("SELECT * FROM l LEFT JOIN r ON l.k = r.k AND a > (SELECT avg(a) FROM l)"))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -2,8 +2,10 @@ package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
@@ -197,6 +199,32 @@ class StoredTypesTest {
         assertThatThrownBy(
                         () -> spark.sql(query.formatted("1582-10-10")).write().parquet(path("t/p=2")))
                 .hasStackTraceContaining("WRITE_ANCIENT_DATETIME");
+    }
+
+    @Test
+    @KnownBug(value = "K57", symptom = "WRITE_ANCIENT_DATETIME")
+    void suchATimeIsWrittenAsSparkWouldWriteIt() {
+        String query = "SELECT TIMESTAMP '1850-01-01' AS at, DATE '2027-01-08' AS day";
+        writing("TIMESTAMP_MICROS")
+                .sql("SELECT timestamp_micros(0) AS at")
+                .write()
+                .parquet(path("t/p=0"));
+        SparkSession spark = writing("INT96");
+        spark.conf().set("spark.sql.parquet.datetimeRebaseModeInWrite", "LEGACY");
+        spark.conf().set("spark.sql.parquet.int96RebaseModeInWrite", "CORRECTED");
+
+        assertThatCode(() -> spark.sql(query).write().parquet(path("t/p=1"))).doesNotThrowAnyException();
+    }
+
+    /** With the mode `never`, a session writes as one without the jar does. */
+    @Test
+    @KnownBug(value = "two-kinds-of-timestamp", symptom = "int96")
+    void aWriterWithoutTheJarAddsNoSecondKindOfTimestamp() throws IOException {
+        writing("TIMESTAMP_MICROS").sql(TIMES + SPARKS_ROWS).write().parquet(path("t"));
+
+        session("never").sql(TIMES + SPARKS_ROWS).write().mode("append").parquet(path("t"));
+
+        assertThat(schemas("t")).hasSize(1);
     }
 
     @Test
