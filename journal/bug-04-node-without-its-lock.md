@@ -8,6 +8,6 @@
 
 **Fix.** A node ends, with its daemons, once its folder has another `node.pid` or none. Its next start is an ordinary one. Locking the new folder was dropped: another node may have started there, and a cluster that its user has deleted would come back.
 
-**Cost.** Such a node must be started again. One whose `store` alone is replaced still goes on by itself.
+**Cost.** Such a node must be started again. So must [one of three coordinators whose `store` alone is replaced](bug-04-swapped-disk-votes.md).
 
 **Test.** `RejoinIT.aNodeWhoseFolderIsReplacedEndsSoThatItCanBeStartedAgain`.

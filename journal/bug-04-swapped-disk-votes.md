@@ -12,8 +12,11 @@ With an old disk, one peer paused and one killed, a confirmed `put` was lost in 
 **The second fix.** A disk that was swapped between two probes failed no write, and was never noticed. Each probe now leaves a random stamp in the store, and the next one must find it.
 On a real cluster, the node then ended its daemons and waited for its peers. Before, it had restarted its name node on the old disk again and again.
 
+**The third fix.** A later test of the tools let a coordinator's mount drop out. The node made a new store in its place, caught up there, and confirmed a `put` with one peer. When the disk returned and that peer was lost, the file was gone, even with the stamps.
+A running coordinator cannot tell such a stand-in from a new disk, so it now adopts neither: it ends once `store` is another folder. The code that laid a replaced folder out again is deleted. The stamp remains for a disk that is rolled back in place.
+
 **What is left.** Probes are four seconds apart, and until the next one the daemons go on with the swapped disk.
 
-**Test.** `CatchUpGateTest` and `HungDiskMonitorTest`. The case with the old disk was run again on a real cluster, and kept the file.
+**Test.** `CatchUpGateTest`, `HungDiskMonitorTest` and `HungCoordinatorIT`. The case with the old disk was run again on a real cluster, and kept the file.
 
 **Found by** an independent test of the operator's tools.

@@ -19,13 +19,14 @@ class HungCoordinatorIT {
 
     /** A write to a named pipe without a reader hangs, so the node's probe takes the disk for hung. */
     @Test
-    void aCoordinatorWhoseDiskHangsGivesUpTheLead() throws Exception {
+    void aCoordinatorWhoseDiskHangsGivesUpTheLeadAndEndsIfThatDiskIsReplaced() throws Exception {
         cluster = new TestCluster(scratch);
         cluster.run("cluster", "up", "--coordinators=3", "--workers=1", "--memory=1g")
                 .succeeded();
         String hung = cluster.nodeWithActive("name-node");
         ProcessHandle nameNode =
                 ProcessHandle.of(cluster.daemon(hung, "name-node")).orElseThrow();
+        ProcessHandle node = nameNode.parent().orElseThrow();
 
         Path pipe = scratch.resolve("pipe");
         assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
@@ -37,5 +38,10 @@ class HungCoordinatorIT {
                 "another name node", () -> !cluster.nodeWithActive("name-node").matches("|" + hung));
         cluster.save("/after");
         cluster.assertHolds("/after");
+
+        Path store = cluster.folderOf(hung).resolve("store");
+        Files.move(store, scratch.resolve("removed"));
+        Files.createDirectories(store);
+        eventually("the end of its node", () -> node.info().command().isEmpty());
     }
 }

@@ -58,7 +58,7 @@ public final class CoordinatorDaemons {
 
     /** @param afterNameNode runs whenever the name node has ended, before it is started again */
     public List<Daemon> configure(Runnable afterNameNode) throws IOException {
-        writeSettings();
+        jvms.writeHdfsSettings(hdfsSettings());
         return List.of(
                         new Daemon(MASTER, this::startMaster),
                         new Daemon(NAME_NODE, this::startNameNode, process -> {
@@ -71,10 +71,6 @@ public final class CoordinatorDaemons {
                 .stream()
                 .filter(daemon -> node.daemons().contains(daemon.kind()))
                 .toList();
-    }
-
-    public void writeSettings() throws IOException {
-        jvms.writeHdfsSettings(hdfsSettings());
     }
 
     private Map<String, String> hdfsSettings() {

@@ -44,7 +44,7 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     public void runCoordinator(String lost) throws IOException, InterruptedException {
         List<String> peers = peers(lost);
         try (Closeable claim = folder.claim()) {
-            new ClaimMonitor(folder).start(tell);
+            endWithTheLock();
             MetadataStore store = new MetadataStore(folder);
             store.checkUsableBy(node.cluster());
             prepare();
@@ -59,12 +59,10 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
             throws IOException, InterruptedException {
         StoreServer.start(node, folder);
         CatchUp catchUp = new CatchUp(node, folder, peers);
-        CatchUpGate gate = new CatchUpGate(() -> {
-            layOutFolder();
-            catchUp.await(this::log);
-            daemons.writeSettings();
-        });
+        CatchUpGate gate = new CatchUpGate(() -> catchUp.await(this::log));
         gate.await();
+        // The empty folder under a mount that has dropped out must not vote, since it is hidden again when the disk returns.
+        ReplacementMonitor.watch(folder.store(), this::log);
         HungDiskMonitor.ofCoordinator(folder, gate::doubtDisk, this::log).start();
         return daemons.configure(() -> catchUp.takeNewestCheckpoint(this::log)).stream()
                 .map(gate::guard)
@@ -74,11 +72,16 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
     /** Runs a Spark worker and a data node until this process ends. */
     public void runWorker(WorkerSize size) throws IOException, InterruptedException {
         try (Closeable claim = folder.claim()) {
-            new ClaimMonitor(folder).start(tell);
+            endWithTheLock();
             prepare();
             HungDiskMonitor.ofWorker(folder, this::log).start();
             new DaemonSupervisor(this::log).run(new WorkerDaemons(node, folder, size).configure());
         }
+    }
+
+    /** Without its lock, no command could find or stop this node. */
+    private void endWithTheLock() throws IOException {
+        ReplacementMonitor.watch(folder.pidFile(), this::log);
     }
 
     private List<String> peers(String lost) {
@@ -93,17 +96,13 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
 
     private void prepare() throws IOException, InterruptedException {
         PortCheck.awaitFree(node);
-        layOutFolder();
-        Kdc.start(node);
-        new ClassArchive(Installation.current()).ensure(this::log);
-    }
-
-    private void layOutFolder() throws IOException {
         AtomicFiles.writeJson(folder.description(), node);
         for (Path part : List.of(folder.conf(), folder.logs(), folder.scratch(), folder.store())) {
             PrivateFiles.folder(part);
         }
         new AccessFolder(folder).write(node);
+        Kdc.start(node);
+        new ClassArchive(Installation.current()).ensure(this::log);
     }
 
     private void log(String message) {
