@@ -61,7 +61,8 @@ public record NodeProcess(Node node, NodeFolder folder, Consumer<String> tell) {
         CatchUp catchUp = new CatchUp(node, folder, peers);
         CatchUpGate gate = new CatchUpGate(() -> catchUp.await(this::log));
         gate.await();
-        // The empty folder under a mount that has dropped out must not vote, since it is hidden again when the disk returns.
+        // The empty folder under a mount that has dropped out must not vote, since it is hidden again when the disk
+        // returns.
         ReplacementMonitor.watch(folder.store(), this::log);
         HungDiskMonitor.ofCoordinator(folder, gate::doubtDisk, this::log).start();
         return daemons.configure(() -> catchUp.takeNewestCheckpoint(this::log)).stream()

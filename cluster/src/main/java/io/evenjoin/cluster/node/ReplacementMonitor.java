@@ -33,7 +33,8 @@ final class ReplacementMonitor {
     @SuppressWarnings("SystemExitOutsideMain") // Nodes are crash-only, and the main thread may hang on that disk.
     private void exitIfReplaced() {
         if (isReplaced()) {
-            tell.accept("This node ends, because " + path + " has been replaced or has gone. Start it again once its disk is in place.");
+            tell.accept("This node ends, because " + path
+                    + " has been replaced or has gone. Start it again once its disk is in place.");
             System.exit(1);
         }
     }

@@ -30,11 +30,11 @@ public enum ErrorCode {
             "The same command has committed before, when its condition meant something else, such as an earlier time."),
     AMBIGUOUS_RERUN(
             USER,
-            "An earlier run of the statement was interrupted, and this run could be its rerun or a new load. Or a `join` that replaces its own input was repeated."),
+            "A statement or a `join` could be the retry of an earlier one or a new load, or its retry could lose rows."),
     NO_ATOMIC_RENAME(USER, "The output's file system cannot commit atomically."),
     UNSUPPORTED_WRITE(
             USER,
-            "A write cannot use evenjoin's writer and commit, and it has a run id or `spark.evenjoin.onWriteFallback` is `fail`."),
+            "A write cannot use evenjoin's commit, and it has a run id or `spark.evenjoin.onWriteFallback` is `fail`. Or it could keep rows that it should replace."),
 
     RESULT_TOO_LARGE(REFUSED, "The result would exceed the row limit or the free space."),
 
@@ -52,7 +52,7 @@ public enum ErrorCode {
     INTERRUPTED(RETRYABLE, "The job was stopped by a signal."),
     JOB_FAILED(RETRYABLE, "The job failed for another reason."),
 
-    COMMIT_UNKNOWN(UNKNOWN_OUTCOME, "Contact was lost during the commit.");
+    COMMIT_UNKNOWN(UNKNOWN_OUTCOME, "The job failed during its commit or just after it, and may have committed.");
 
     private final ErrorKind kind;
     private final String meaning;

@@ -81,8 +81,8 @@ public enum Setting {
     AMBIGUOUS_RERUN(
             "ambiguousRerun",
             "fail",
-            "What a statement does about an interrupted run of itself that gave other rows:"
-                    + " fail; complete that run instead; replace its rows; or keep them and go on."),
+            "What a statement does if it could be a retry or a new load:"
+                    + " fail; complete the earlier run instead; replace its rows; or keep them and go on."),
     /**
      * Gains about 0.4 s of listing for 1,000 local partitions. It is off because a query may then get a part of a write
      * without an error. Turn it on to look at what an interrupted write has left. See
@@ -143,7 +143,7 @@ public enum Setting {
     SPECULATION(
             "speculation",
             "true",
-            "Whether a join of files runs its overdue tasks again on another machine, even without spark.speculation. If false, only tasks that claim units are repeated."),
+            "Whether a query with a join runs its overdue and hung tasks again on another machine, even without spark.speculation. If false, only tasks that claim units are repeated."),
     /** See journal/hung-tasks.md. */
     HANG_SECONDS(
             "hangSeconds",
@@ -171,7 +171,7 @@ public enum Setting {
     RUN_ID(
             "runId",
             "",
-            "A scheduler's name for this run, the same in each retry. A write of a join then completes what that run has begun,"
+            "A scheduler's name for this run, the same in each retry. A write then completes what that run has begun,"
                     + " and does nothing if it has committed, even if the inputs have changed since."),
     MAX_FAN_OUT("maxFanOut", "64", "The most sub-partitions that one side of a hot key is routed to in one round."),
     MAX_BUCKETS(
