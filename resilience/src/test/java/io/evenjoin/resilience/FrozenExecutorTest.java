@@ -2,16 +2,22 @@ package io.evenjoin.resilience;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.resilience.shim.SchedulerControl;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskKilled;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -80,12 +86,7 @@ class FrozenExecutorTest {
 
     @Test
     void aReaderStopsWaitingForAFrozenExecutorWhoseOutputIsMadeAgain() throws IOException, InterruptedException {
-        JavaPairRDD<Integer, String> shuffled;
-        do {
-            shuffled = numbers()
-                    .mapToPair(number -> new Tuple2<>(number, ownProcess()))
-                    .partitionBy(new HashPartitioner(4));
-        } while (!Set.copyOf(shuffled.values().collect()).equals(processes));
+        JavaPairRDD<Integer, String> shuffled = ordinaryShuffle();
         String frozen = processes.iterator().next();
         signal("STOP", Set.of(frozen));
 
@@ -98,28 +99,10 @@ class FrozenExecutorTest {
     /** The pause lasts 15 s, and longer if the plugin has yet to exclude that executor. */
     @Test
     void aJobWhoseShuffleSparkCannotRepeatWaitsForAPausedExecutor() throws Exception {
-        JavaRDD<Integer> dealt;
-        List<Integer> before;
-        do {
-            dealt = numbers()
-                    .mapToPair(number -> new Tuple2<>(number, number))
-                    .reduceByKey(Math::max)
-                    .map(pair -> Integer.valueOf(ownProcess()))
-                    .repartition(NUMBERS.size());
-            before = dealt.collect();
-        } while (Set.copyOf(before).size() < EXECUTORS);
+        JavaRDD<Integer> dealt = unrepeatableShuffle();
+        List<Integer> before = dealt.collect();
         File frozen = folder.resolve("frozen").toFile();
-        File excluded = folder.resolve("excluded").toFile();
-        SparkListener listener = new SparkListener() {
-            @Override
-            public void onTaskEnd(SparkListenerTaskEnd event) {
-                if (event.reason() instanceof TaskKilled killed
-                        && killed.reason().contains("by the failure detector")) {
-                    excluded.mkdir();
-                }
-            }
-        };
-        spark.sc().addSparkListener(listener);
+        File excluded = markOfExclusion();
 
         // Spark gives up only once a task of the result has finished.
         List<Integer> result = dealt.mapPartitionsWithIndex(
@@ -135,9 +118,40 @@ class FrozenExecutorTest {
                         true)
                 .collect();
 
-        spark.sc().removeSparkListener(listener);
         assertThat(excluded).exists();
         assertThat(result).hasSameSizeAs(NUMBERS).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    @Test
+    @KnownBug("K47")
+    void meanwhileItsOutputInAnOrdinaryShuffleIsGivenUp() throws Exception {
+        JavaRDD<Integer> dealt = unrepeatableShuffle();
+        var ordinary = (ShuffleDependency<?, ?, ?>)
+                ordinaryShuffle().rdd().dependencies().head();
+        var outputs = (MapOutputTrackerMaster) spark.env().mapOutputTracker();
+        File excluded = markOfExclusion();
+        File frozen = folder.resolve("frozen").toFile();
+        File resumed = folder.resolve("resumed").toFile();
+        Future<?> waiting = dealt.foreachPartitionAsync(rows -> {
+            if (frozen.createNewFile()) {
+                signal("STOP", Set.of(ownProcess()));
+            }
+            while (frozen.exists() && !resumed.exists()) {
+                Thread.sleep(100);
+            }
+        });
+        while (!excluded.exists()) {
+            Thread.sleep(100);
+        }
+
+        // The bug shows however long this is. Without it, the tick that excludes also unregisters.
+        Thread.sleep(DriverAgent.TICK.toMillis());
+        int available = outputs.getNumAvailableOutputs(ordinary.shuffleId());
+        signal("CONT", processes);
+        Files.createFile(resumed.toPath());
+        waiting.get();
+
+        assertThat(available).isLessThan(NUMBERS.size());
     }
 
     @Test
@@ -145,6 +159,45 @@ class FrozenExecutorTest {
         SchedulerControl scheduler = new SchedulerControl(spark.sc());
 
         assertThat(scheduler.exclude(scheduler.registeredExecutors())).isEmpty();
+    }
+
+    /** Each executor has some of its output, as of the next. */
+    private static JavaPairRDD<Integer, String> ordinaryShuffle() {
+        JavaPairRDD<Integer, String> shuffled;
+        do {
+            shuffled = numbers()
+                    .mapToPair(number -> new Tuple2<>(number, ownProcess()))
+                    .partitionBy(new HashPartitioner(4));
+        } while (!Set.copyOf(shuffled.values().collect()).equals(processes));
+        return shuffled;
+    }
+
+    private static JavaRDD<Integer> unrepeatableShuffle() {
+        JavaRDD<Integer> dealt;
+        do {
+            dealt = numbers()
+                    .mapToPair(number -> new Tuple2<>(number, number))
+                    .reduceByKey(Math::max)
+                    .map(pair -> Integer.valueOf(ownProcess()))
+                    .repartition(NUMBERS.size());
+        } while (Set.copyOf(dealt.collect()).size() < EXECUTORS);
+        return dealt;
+    }
+
+    /** Returns a path that exists once the plugin has taken a task from an executor. */
+    private File markOfExclusion() throws TimeoutException {
+        File excluded = folder.resolve("excluded").toFile();
+        spark.sc().listenerBus().waitUntilEmpty(60_000);
+        spark.sc().addSparkListener(new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd event) {
+                if (event.reason() instanceof TaskKilled killed
+                        && killed.reason().contains("by the failure detector")) {
+                    excluded.mkdir();
+                }
+            }
+        });
+        return excluded;
     }
 
     private static JavaRDD<Integer> numbers() {

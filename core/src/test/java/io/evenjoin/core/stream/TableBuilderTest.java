@@ -3,6 +3,7 @@ package io.evenjoin.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.batch.Batch;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.ColumnType;
@@ -115,6 +116,15 @@ class TableBuilderTest {
     void loadingStopsIfTheMemoryIsRefused() {
         assertThat(builder().tryToLoad(0, Long.MAX_VALUE, new Task(split -> rows(split, 0), bytes -> false)))
                 .isEmpty();
+    }
+
+    @Test
+    @KnownBug("K49")
+    void anExecutorThatIsRefusedTheMemoryLaterHoldsNoTableEither() {
+        List<LoadedSplit> found = found();
+        Task refused = new Task(split -> rows(split, 0), bytes -> false);
+
+        assertThatThrownBy(() -> builder().whole(found, refused));
     }
 
     private static List<LoadedSplit> found() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.batch.Both;
 import io.evenjoin.core.batch.Side;
 import io.evenjoin.core.error.ErrorCode;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileUtil;
@@ -261,6 +263,28 @@ class ResumeTest {
                 .extracting(StageSpan::name)
                 .filteredOn("route 1"::equals)
                 .hasSizeBetween(3, 6);
+    }
+
+    /** The disk has room for the result and three quarters of the shuffle. */
+    @Test
+    @KnownBug("K50")
+    void theWavesLeaveRoomForTheResult() throws Exception {
+        Trial trial = trial("*").with(Setting.WAVES, "auto");
+        // The future wraps the failure of any check of the rows, which must not pass for this bug.
+        var write = new FutureTask<>(() -> {
+            long shuffled = trial.committed(JoinProgress.NONE).shuffledBytes();
+            long result = FileUtil.getDU(trial.out().toFile());
+            FileUtil.fullyDelete(trial.out().toFile());
+            return trial.with(Setting.LOCAL_DISK_BYTES, "" + (result + shuffled * 3 / 4))
+                    .committed(NEVER_STARTS_OVER);
+        });
+        write.run();
+        JoinReport report = write.get();
+
+        assertThat(report.stages())
+                .extracting(StageSpan::name)
+                .filteredOn("route 1"::equals)
+                .hasSizeGreaterThan(1);
     }
 
     private Trial trial(String columns) {

@@ -1,10 +1,12 @@
 package io.evenjoin.spark.write;
 
+import static org.apache.commons.lang3.Validate.validState;
 import static org.apache.spark.sql.types.DataTypes.DoubleType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.core.size.Refusal;
@@ -22,6 +24,7 @@ import io.evenjoin.spark.settings.Setting;
 import io.evenjoin.spark.size.BoundedRows;
 import io.evenjoin.spark.size.FreeSpaceCheck;
 import io.evenjoin.storage.commit.Committed;
+import io.evenjoin.storage.commit.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -31,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -194,6 +198,21 @@ class SparkRowsWriteTest {
         assertThat(new ReportPage("out", writeAtMost(1000).manifest(), false).html())
                 .contains("1,000 rows", "Spark computed them")
                 .doesNotContain("busiest worker", "left rows");
+    }
+
+    @Test
+    @KnownBug("load-after-a-takeover")
+    void theLoadOfSparksJoinIsReported() {
+        String out = folder.resolve("out").toString();
+        HAS_FAILED.set(false);
+
+        spark.sql(JOIN.formatted("k", "SELECT id % 120 k FROM range(600)"))
+                .write()
+                .parquet(out);
+
+        Manifest manifest = Manifest.read(new Configuration(), new org.apache.hadoop.fs.Path(out));
+        validState(HAS_FAILED.get() && manifest.rows().intValueExact() == 600);
+        assertThat(manifest.report().workers()).anyMatch(worker -> worker.rowsIn() > 0);
     }
 
     static SparkRowsProducer rowsOf(Dataset<Row> query) {
