@@ -3,20 +3,21 @@ package io.evenjoin.spark.retry
 import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{FolderTarget, ReplaceTableStrategy, SessionInputs, WritePolicy}
-import io.evenjoin.spark.statement.{RunningStatement, RunStatement}
+import io.evenjoin.spark.statement.{RunningStatement, RunStatement, StatementIdentity}
 import io.evenjoin.storage.commit.{FolderLoads, RerunPolicy, RunCommand, RunRecord}
 import java.util.Collections
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.analysis.ResolvedNamespace
+import org.apache.spark.sql.catalyst.analysis.{ResolvedNamespace, ResolvedTable}
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{Command, DropNamespace, LogicalPlan, ReturnAnswer}
+import org.apache.spark.sql.catalyst.plans.logical.{Command, DropNamespace, LogicalPlan, RenameTable, ReturnAnswer, Union}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.connector.catalog.SupportsNamespaces
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 /** Makes a [[RunCommand]] of each statement under a run id that changes rows without our commit. */
 object NoteCommands extends SparkStrategy {
@@ -28,12 +29,25 @@ object NoteCommands extends SparkStrategy {
   private[retry] val isWithin: ThreadLocal[Boolean] = ThreadLocal.withInitial[Boolean](() => false)
 
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case ReturnAnswer(optimized: Command) if !isWithin.get =>
+    case ReturnAnswer(optimized) if commandsIn(optimized).nonEmpty && !isWithin.get =>
       SparkSession.getActiveSession.flatMap(spark => unlessUnknown(planned(spark, optimized))).flatten.toList
+    case rename: RenameTable =>
+      unlessUnknown(noteRename(SparkSession.active, rename)): Unit
+      Nil
     case drop: DropNamespace =>
       unlessUnknown(removeRecordsOfDroppedTables(drop.namespace)): Unit
       Nil
     case _ => Nil
+  }
+
+  /** A statement that has read a Delta or Iceberg table by its old name finds other rows there in a retry. */
+  private def noteRename(spark: SparkSession, rename: RenameTable): Unit = for {
+    runId <- Some(Setting.RUN_ID.text(spark.sessionState.conf)) if runId.nonEmpty && RunningStatement.analyzed(spark).exists(_.isInstanceOf[RenameTable])
+    target <- Some(rename.child).collect { case renamed: ResolvedTable => CommandTarget.of(renamed.table) }.flatten
+  } {
+    val root = target.root.getFileSystem(target.hadoop).makeQualified(target.root)
+    val record = new RunRecord(target.hadoop, root, runId)
+    record.noteDeletionOf(RunStatement.attemptOf(spark, runId, root, record), _ => false)
   }
 
   /** Iceberg's Hadoop catalog drops only a namespace whose folder is empty. */
@@ -47,15 +61,26 @@ object NoteCommands extends SparkStrategy {
     if (left.forall(path => RunRecord.isFolderOfRuns(path.getName))) left.foreach(files.delete(_, true))
   }
 
+  /** Since Spark 4, the inserts of one statement run as one plan. */
+  private def commandsIn(plan: LogicalPlan): Seq[LogicalPlan] = plan match {
+    case _: Command => Seq(plan)
+    case several: Union if several.children.forall(_.isInstanceOf[Command]) => several.children
+    case _ => Nil
+  }
+
   private def planned(spark: SparkSession, optimized: LogicalPlan): Option[SparkPlan] = {
     val runId = Setting.RUN_ID.text(spark.sessionState.conf)
     for {
       execution <- RunningStatement.id(spark) if runId.nonEmpty || RunStatement.lineageOf(spark).nonEmpty
       // EXPLAIN plans a command too, but is then the running statement.
       analysed <- RunningStatement.analyzed(spark) if !analysed.getTagValue(PlannedBy).contains(execution)
-      command <- TableCommand.of(analysed)
-      if runId.isEmpty || !(WritePolicy.hasOurCommit(optimized) || ReplaceTableStrategy.commandFor(optimized).nonEmpty)
-      noted <- check(spark, runId, command)
+      noted = commandsIn(analysed).zip(commandsIn(optimized)).flatMap { case (written, asPlanned) =>
+        def hasOurCommit = WritePolicy.hasOurCommit(asPlanned) || ReplaceTableStrategy.commandFor(asPlanned).nonEmpty
+        TableCommand.of(written).flatMap { command =>
+          if (runId.isEmpty) withoutId(spark, command, hasOurCommit) else if (hasOurCommit) None else Some(check(spark, runId, command))
+        }
+      }
+      if noted.nonEmpty
     } yield {
       analysed.setTagValue(PlannedBy, execution)
       NotedCommandExec(noted, planLater(optimized))
@@ -63,14 +88,27 @@ object NoteCommands extends SparkStrategy {
   }
 
   /** It is done while planning, since other strategies then record that the command's rows are deleted. */
-  private def check(spark: SparkSession, runId: String, command: TableCommand): Option[NotedCommand] = {
-    val noted = Some(new NotedCommand(spark, runId, command)).filter(_ => runId.nonEmpty)
+  private def check(spark: SparkSession, runId: String, command: TableCommand): NotedCommand = {
+    val noted = new NotedCommand(spark, runId, command, hasId = true)
     for (target <- command.target()) {
-      if (FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP) noted.foreach(_.on(target).requireNoLoss(target.loads(command.partitions)))
-      for ((other, root) <- RunStatement.idsOf(spark, target.root) if other != runId) new RunRecord(target.hadoop, root, other).noteUnrecordedWrite()
+      if (FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP) noted.on(target).requireNoLoss(target.loads(command.partitions))
+      noteUnrecorded(target, RunStatement.idsOf(spark, target.root).filter(_._1 != runId))
     }
     noted
   }
+
+  /** A run cannot append to a table format under its id. So a command without one belongs to the session's run on that table, if it has just one. */
+  private def withoutId(spark: SparkSession, command: TableCommand, hasOurCommit: => Boolean): Option[NotedCommand] = command.target().flatMap { target =>
+    RunStatement.idsOf(spark, target.root) match {
+      case Seq((runId, root)) if root.depth == target.root.depth && !hasOurCommit => Some(new NotedCommand(spark, runId, command, hasId = false))
+      case runs =>
+        noteUnrecorded(target, runs)
+        None
+    }
+  }
+
+  private def noteUnrecorded(target: CommandTarget, runs: Seq[(String, Path)]): Unit =
+    for ((runId, root) <- runs) new RunRecord(target.hadoop, root, runId).noteUnrecordedWrite()
 
   /** Hadoop may have no way to a table of Iceberg's, and a format may have another version. The command then runs as it would without us. */
   private[retry] def unlessUnknown[T](step: => T): Option[T] =
@@ -84,18 +122,22 @@ object NoteCommands extends SparkStrategy {
     }
 }
 
-private final class NotedCommand(spark: SparkSession, runId: String, command: TableCommand) {
+private final class NotedCommand(spark: SparkSession, runId: String, command: TableCommand, hasId: Boolean) {
   import NoteCommands.unlessUnknown
+
+  private lazy val statement = command.query.filter(_ => hasId).flatMap { query =>
+    Try(StatementIdentity.of(query, query.output.map(_.name), command.partitions).toOption).toOption.flatten
+  }.getOrElse("")
 
   def on(target: CommandTarget): RunCommand = {
     val root = target.root.getFileSystem(target.hadoop).makeQualified(target.root)
     val record = new RunRecord(target.hadoop, root, runId)
     val sources = command.query.toList.flatMap(SessionInputs.sourcesOf(_).folders).map(_.toString)
-    new RunCommand(record, RunStatement.attemptOf(spark, runId, root, record), command.removal, sources.asJava)
+    new RunCommand(record, RunStatement.attemptOf(spark, runId, root, record), command.removal, sources.asJava, statement)
   }
 
   def around[T](run: => T): T = {
-    val running = unlessUnknown(command.query.flatMap(_ => command.target()).map(on(_).record.noteRunningWrite())).flatten
+    val running = unlessUnknown((if (command.query.nonEmpty || !hasId) command.target() else None).map(on(_).record.noteRunningWrite())).flatten
     try runAndNote(run)
     finally unlessUnknown(running.foreach(_.close())): Unit
   }
@@ -111,22 +153,23 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
       val now = command.target().filter(found => found.history.nonEmpty || old.forall(_.history.isEmpty))
       for (target <- now.orElse(old)) {
         val loads = if (now.isEmpty) new FolderLoads(target.hadoop, target.root, Collections.emptyList[String]) else target.loads(command.partitions)
-        on(target).note(if (old.exists(_.root == target.root)) before else RunCommand.Before.MISSING, loads)
+        val had = if (old.exists(_.root == target.root)) before else RunCommand.Before.MISSING
+        if (hasId) on(target).note(had, loads) else on(target).noteWithoutId(had, loads)
       }
     }
     result
   }
 }
 
-/** Runs a command, and then notes it in the record of its run. */
-private final case class NotedCommandExec(@transient command: NotedCommand, child: SparkPlan) extends V2CommandExec with UnaryExecNode {
+/** Runs a statement, and then notes its commands in the record of its run. */
+private final case class NotedCommandExec(@transient commands: Seq[NotedCommand], child: SparkPlan) extends V2CommandExec with UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
   override def simpleString(maxFields: Int): String = nodeName
 
   override protected def run(): Seq[InternalRow] = {
     NoteCommands.isWithin.set(true)
-    try command.around(child.executeCollect().toSeq)
+    try commands.foldLeft(() => child.executeCollect().toSeq)((run, command) => () => command.around(run()))()
     finally NoteCommands.isWithin.remove()
   }
 

@@ -46,7 +46,6 @@ class OpenWriteBugsTest {
     }
 
     @Test
-    @KnownBug("K1")
     void aRetryWithinItsSessionOfAnOverwriteThatSparkCommitsKeepsLaterRows() {
         overwrite(OLD).options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
         SparkSession monday = ofMonday();

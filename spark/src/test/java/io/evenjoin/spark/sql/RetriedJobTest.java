@@ -334,6 +334,20 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(300);
     }
 
+    /** A join's overwrite asks beside one with the same operators, so the first try's have others. */
+    @Test
+    void norDoesItForAJoin() {
+        String insert = "INSERT OVERWRITE $t SELECT *, %d FROM (%s)";
+        String complete = "SET spark.evenjoin.ambiguousRerun=complete";
+        run("monday", BY_DAY, DYNAMIC, insert.formatted(0, WITHOUT_JOIN), insert.formatted(1, WITHOUT_JOIN));
+
+        run("monday", DYNAMIC, complete, insert.formatted(1, ROWS) + " WHERE k < 7", insert.formatted(2, ROWS));
+
+        assertThat(total()).isEqualTo(300);
+        assertThatThrownBy(() -> run("monday", DYNAMIC, complete, insert.formatted(3, ROWS)))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
     @Test
     void anAppendWithAnotherLongSeedIsNotSkippedByItsSession() {
         String append = "INSERT INTO $t" + ROWS + " ORDER BY rand(20270109000%d) LIMIT 10";
@@ -821,6 +835,8 @@ class RetriedJobTest {
                 "TRUNCATE TABLE $t; INSERT INTO $t TABLE $t_in; TRUNCATE TABLE $t_in",
                 "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; INSERT INTO $t_in VALUES (1, 7)",
                 "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; DROP TABLE $t_in",
+                "TRUNCATE TABLE $t; RESET spark.evenjoin.runId; INSERT INTO $t TABLE $t_in;"
+                        + "SET spark.evenjoin.runId=monday; TRUNCATE TABLE $t_in",
                 "TRUNCATE TABLE $t; CREATE TABLE $t_step USING parquet AS TABLE $t_in; INSERT INTO $t TABLE $t_step;"
                         + "DROP TABLE $t_step; TRUNCATE TABLE $t_in"
             })
@@ -892,6 +908,54 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(427);
     }
 
+    @Test
+    void norDoesOneThatItsSessionRepeats() {
+        createWithSparksCommit();
+        SparkSession spark = session("monday");
+        String overwrite = "INSERT OVERWRITE $t" + WITHOUT_JOIN;
+        run(spark, overwrite, "INSERT INTO $t VALUES (1, 7)", overwrite);
+        run("", "INSERT INTO $t VALUES (1, 7)");
+
+        assertThatThrownBy(() -> run(spark, overwrite)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
+
+        assertThat(total()).isEqualTo(107);
+    }
+
+    @Test
+    void aSessionRepeatsSuchAnOverwriteOnlyIfItHasFilledItsInputAgain() {
+        createWithSparksCommit();
+        SparkSession spark = session("monday");
+        String load = "INSERT OVERWRITE $t TABLE $t_in";
+        run(spark, CREATE.replace("$t", "$t_in"));
+        for (int round = 1; round <= 2; round++) {
+            run(spark, "INSERT INTO $t_in VALUES (1, " + round + ")", load, "TRUNCATE TABLE $t_in");
+        }
+
+        assertThatThrownBy(() -> run(spark, load)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "their input");
+
+        assertThat(total()).isEqualTo(2);
+    }
+
+    @Test
+    void eachInsertOfAStatementIsChecked() {
+        createWithSparksCommit();
+        run("", CREATE.replace("$t", "$t_other"), "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        String inserts = "FROM $t_in INSERT OVERWRITE $t_other SELECT k, v INSERT OVERWRITE $t SELECT k, v";
+        run("monday", inserts);
+        run("monday", inserts, "TRUNCATE TABLE $t_in");
+
+        assertAsks(inserts);
+    }
+
+    @Test
+    void aWriteWithoutTheIdHidesNoLaterLoad() {
+        run("", CREATE);
+        run("monday", "TRUNCATE TABLE $t", "RESET spark.evenjoin.runId", "INSERT INTO $t" + WITHOUT_JOIN);
+        run("", "INSERT INTO $t VALUES (1, 7)");
+
+        assertAsks("TRUNCATE TABLE $t");
+    }
+
     /** The second may be the session's retry of the first. */
     @ParameterizedTest
     @CsvSource({"OVERWRITE, 200", "INTO, 300"})
@@ -930,6 +994,10 @@ class RetriedJobTest {
 
     private static String copy(String from, String value, String to) {
         return "INSERT OVERWRITE %s SELECT s.k, %s FROM %s s JOIN r ON s.k = b".formatted(to, value, from);
+    }
+
+    private void createWithSparksCommit() {
+        session("").sql(WITHOUT_JOIN).limit(0).write().options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
     }
 
     private void assertAsks(String statement) {

@@ -24,6 +24,7 @@ import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +156,36 @@ abstract class WriteContract extends CommitContract {
         String job =
                 "CREATE TABLE $t_step $using AS TABLE $t_in; INSERT OVERWRITE $t TABLE $t_step; DROP TABLE $t_step; "
                         + (SparkLine.isAtLeast("4.3") ? "TRUNCATE TABLE $t_in" : "DELETE FROM $t_in");
+        runUnder("monday", table, job);
+
+        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(lake.newSession().table(table.name).count()).isOne();
+    }
+
+    @Test
+    void aRunIdStopsTheRetryOfADeletionOfAPartitionOnlyIfThatHasALaterLoad() {
+        Lake.Table table = lake.table("reloaded");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day DATE) $using PARTITIONED BY (day)"));
+        String insert = "INSERT INTO $t VALUES (%d, DATE'2027-01-0%d')";
+        String job = "DELETE FROM $t WHERE DAY = '2027-01-01'; RESET spark.evenjoin.runId; " + insert.formatted(1, 1);
+        runUnder("monday", table, job);
+        runUnder("", table, insert.formatted(2, 2));
+        runUnder("monday", table, job);
+        runUnder("", table, insert.formatted(3, 1));
+
+        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
+
+        assertThat(lake.newSession().table(table.name).count()).isEqualTo(3);
+    }
+
+    @Test
+    void aRunIdStopsTheRetryOfAnOverwriteWhoseInputWasRenamed() {
+        Assumptions.assumeTrue(format() == Format.DELTA, "Iceberg's Hadoop catalog renames no table");
+        Lake.Table table = lake.table("rotated");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
+        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
+        String job = "INSERT OVERWRITE $t TABLE $t_in; ALTER TABLE $t_in RENAME TO $t_done; CREATE TABLE $t_in (a LONG) $using";
         runUnder("monday", table, job);
 
         assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");

@@ -33,6 +33,20 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
         return find(write, (input, notes, entries) -> wasEmptied(write, notes, entries));
     }
 
+    /** For a write that its own try repeats. A loop fills its input again, so only one that has stayed empty counts. */
+    Optional<String> leftEmptyOf(RunSources write) {
+        return find(write, (input, notes, entries) -> {
+            List<RunSources> fillers = Stream.concat(
+                            entries.stream().map(RunEntry::sources),
+                            notes.stream().filter(CommandNote::fills).map(CommandNote::sources))
+                    .toList();
+            return !input.hasUnrecordedWrite()
+                    && notes.stream()
+                            .filter(note -> note.replaced().contains("") && write.isBefore(note.sources()))
+                            .anyMatch(note -> fillers.stream().allMatch(filler -> filler.isBefore(note.sources())));
+        });
+    }
+
     private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
         return !hasRefilled(notes, entries)
                 && notes.stream().anyMatch(note -> note.removes() && write.isBefore(note.sources()));

@@ -13,6 +13,8 @@ import java.util.Set;
  * A {@link RunCommand} in a {@link RunRecord}. Its fields are stored as JSON, under the rules of {@link StoredManifest}.
  *
  * @param attempt the id of its try
+ * @param statement equal for two overwrites of the same rows, or "" if that is not known
+ * @param hasId false if the run's session had unset the id for it
  * @param removes whether it has removed rows, or was about to
  * @param position that of the target's {@link Loads} before the command
  * @param replaced the partitions in which it has left no rows but its own
@@ -20,6 +22,8 @@ import java.util.Set;
  */
 record CommandNote(
         String attempt,
+        String statement,
+        boolean hasId,
         RunSources sources,
         boolean removes,
         String position,
@@ -30,7 +34,7 @@ record CommandNote(
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
     static CommandNote beforeDeletion(RunAttempt attempt) {
-        return new CommandNote(attempt.id(), RunSources.now(List.of()), true, "", List.of(), Set.of());
+        return new CommandNote(attempt.id(), "", true, RunSources.now(List.of()), true, "", List.of(), Set.of());
     }
 
     /** Empty if its driver has died while writing it. */
@@ -44,6 +48,11 @@ record CommandNote(
 
     byte[] toJson() throws IOException {
         return JSON.writeValueAsBytes(this);
+    }
+
+    /** Whether it may have written rows. A TRUNCATE or DROP has not. */
+    boolean fills() {
+        return !files.isEmpty() || !sources.folders().isEmpty();
     }
 
     boolean isOf(RunAttempt other) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,9 +21,12 @@ import java.util.stream.Stream;
  *   the run's own      they cannot be made again, since the run has gone on to change their input
  * </pre>
  *
+ * <p>Within one try, only the repeat of the very same overwrite is checked. Any other command may be the program's next step.
+ *
  * @param sources the folders that it reads
+ * @param statement see {@link CommandNote#statement}
  */
-public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, List<String> sources) {
+public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, List<String> sources, String statement) {
     private static final String REMEDY =
             "If this is a retry, leave out the statements that have succeeded. To run this one" + " all the same, set "
                     + RerunPolicy.SETTING + " to keep.";
@@ -39,8 +43,8 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     /** Those of the partitions that it writes, or those that pass a filter on these columns. */
     public record WrittenPartitions(List<String> filteredColumns) implements Removal {}
 
-    /** Some rows of any partition. */
-    public record SomeRows() implements Removal {}
+    /** Those that pass a condition, which all rows of the named partitions do. */
+    public record SomeRows(List<String> named) implements Removal {}
 
     /** What the target had before the command. */
     public record Before(String position, List<Loads.File> files) {
@@ -57,9 +61,21 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
         try {
             List<CommandNote> notes = record.notes();
             notes.forEach(attempt::learnFilesOf);
-            boolean isRetry = notes.stream().anyMatch(note -> note.removes() && !note.isOf(attempt));
-            if (isRetry && (removal instanceof Partitions || removal instanceof WrittenPartitions)) {
-                requireNoLoss(loads, notes, record.entries());
+            if (removal instanceof NoRows || (removal instanceof SomeRows rows && rows.named().isEmpty())) {
+                return;
+            }
+            List<CommandNote> earlier = notes.stream().filter(note -> !note.isOf(attempt)).toList();
+            if (earlier.stream().anyMatch(note -> note.removes() || !note.replaced().isEmpty())) {
+                List<RunEntry> entries = record.entries();
+                writesAtStake(earlier, entries, requireNoOtherLoad(loads, earlier, entries))
+                        .forEach(write -> new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
+            }
+            Optional<CommandNote> repeated = notes.stream()
+                    .filter(note -> note.isOf(attempt) && !statement.isEmpty() && statement.equals(note.statement()))
+                    .max(Comparator.comparingLong(note -> note.sources().millis()));
+            if (repeated.isPresent()) {
+                requireNoOtherLoad(loads, List.of(repeated.get()), record.entries());
+                new ChangedInputs(record, attempt).leftEmptyOf(repeated.get().sources()).ifPresent(this::refuseForInput);
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);
@@ -83,31 +99,40 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                     ? !before.position().equals(loads.position())
                     : !(removal instanceof NoRows);
             record.add(new CommandNote(
-                    attempt.id(), RunSources.now(sources), removes, before.position(), replaced(loads, added), files));
+                    attempt.id(), statement, true, RunSources.now(sources), removes, before.position(), replaced(loads, added), files));
         }
     }
 
+    /** Likewise for a command that the run's session has made without the id. Its retry will make it again, so its files are the run's. */
+    public void noteWithoutId(Before before, Loads loads) throws IOException {
+        Set<String> files = new HashSet<>(namesOf(loads.since(before.position()).stream()));
+        files.removeAll(namesOf(before.files().stream()));
+        record.add(new CommandNote(attempt.id(), "", false, RunSources.now(sources), false, before.position(), List.of(), files));
+    }
+
     private List<String> replaced(Loads loads, List<Loads.File> added) {
+        if (removal instanceof SomeRows rows) {
+            return rows.named();
+        }
         if (removal instanceof WrittenPartitions written && loads.isPartitionedBy(written.filteredColumns())) {
             return added.stream().map(Loads.File::partition).distinct().toList();
         }
         return removal instanceof Partitions partitions ? partitions.named() : List.of();
     }
 
-    private void requireNoLoss(Loads loads, List<CommandNote> notes, List<RunEntry> entries) throws IOException {
-        List<CommandNote> earlier =
-                notes.stream().filter(note -> !note.isOf(attempt)).toList();
+    /** Returns the files that have come since those commands, and that this one may delete. */
+    private Set<String> requireNoOtherLoad(Loads loads, List<CommandNote> earlier, List<RunEntry> entries) throws IOException {
         Set<String> own =
                 entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
         Map<String, List<Loads.File>> since = new HashMap<>();
         if (!entries.isEmpty()) {
-            since.put("", loads.since(""));
+            since.put("", atStake(loads.since("")));
         }
         boolean knowsItsFiles = !record.hasUnrecordedWrite();
         for (CommandNote note :
                 earlier.stream().filter(each -> !each.replaced().isEmpty()).toList()) {
             if (!since.containsKey(note.position())) {
-                since.put(note.position(), loads.since(note.position()));
+                since.put(note.position(), atStake(loads.since(note.position())));
             }
             for (Loads.File file : since.get(note.position())) {
                 if (knowsItsFiles
@@ -120,15 +145,20 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                 }
             }
         }
-        writesAtStake(earlier, entries, namesOf(since.values().stream().flatMap(List::stream)))
-                .flatMap(write -> new ChangedInputs(record, attempt).of(write).stream())
-                .findFirst()
-                .ifPresent(input -> {
-                    throw record.ambiguous(
-                            "and this statement would delete those rows, although a later statement of the run has changed their input "
-                                    + input,
-                            REMEDY);
-                });
+        return namesOf(since.values().stream().flatMap(List::stream));
+    }
+
+    private List<Loads.File> atStake(List<Loads.File> files) {
+        return removal instanceof SomeRows rows
+                ? files.stream().filter(file -> file.isIn(rows.named())).toList()
+                : files;
+    }
+
+    private void refuseForInput(String input) {
+        throw record.ambiguous(
+                "and this statement would delete those rows, although a later statement of the run has changed their input "
+                        + input,
+                REMEDY);
     }
 
     /** If the command's rows decide what it removes, the last write from the same folders stands for it. */
