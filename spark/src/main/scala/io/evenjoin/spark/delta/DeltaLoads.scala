@@ -22,6 +22,8 @@ private[spark] final class DeltaLoads(spark: SparkSession, root: Path, options: 
     }.toList.asJava
   }
 
+  override def fileCount: Long = snapshot.numOfFiles
+
   override def isPartitionedBy(columns: java.util.List[String]): Boolean =
     columns.asScala.forall(column => snapshot.metadata.partitionColumns.exists(column.equalsIgnoreCase))
 }

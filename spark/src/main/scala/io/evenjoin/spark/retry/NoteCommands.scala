@@ -145,7 +145,7 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
   private def runAndNote[T](run: => T): T = {
     val start = unlessUnknown {
       val target = command.target()
-      target -> target.fold(RunCommand.Before.MISSING)(found => RunCommand.Before.of(found.loads(command.partitions)))
+      target -> target.fold(RunCommand.Before.MISSING)(found => on(found).before(found.loads(command.partitions)))
     }
     val result = run
     for ((old, before) <- start) unlessUnknown {

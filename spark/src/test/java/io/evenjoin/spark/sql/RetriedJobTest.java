@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -835,6 +836,7 @@ class RetriedJobTest {
                 "TRUNCATE TABLE $t; INSERT INTO $t TABLE $t_in; TRUNCATE TABLE $t_in",
                 "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; INSERT INTO $t_in VALUES (1, 7)",
                 "DROP TABLE $t; CREATE TABLE $t USING parquet AS TABLE $t_in; DROP TABLE $t_in",
+                "INSERT INTO $t_in VALUES (1, 0); TRUNCATE TABLE $t; INSERT INTO $t TABLE $t_in; TRUNCATE TABLE $t_in",
                 "TRUNCATE TABLE $t; RESET spark.evenjoin.runId; INSERT INTO $t TABLE $t_in;"
                         + "SET spark.evenjoin.runId=monday; TRUNCATE TABLE $t_in",
                 "TRUNCATE TABLE $t; CREATE TABLE $t_step USING parquet AS TABLE $t_in; INSERT INTO $t TABLE $t_step;"
@@ -945,6 +947,29 @@ class RetriedJobTest {
         run("monday", inserts, "TRUNCATE TABLE $t_in");
 
         assertAsks(inserts);
+    }
+
+    @Test
+    void aRunIsNotTakenForReplacedByTheEarlierOneThatABackupBringsBack() throws IOException {
+        String overwrite = "INSERT OVERWRITE $t" + ROWS;
+        run("sunday", CREATE + " LOCATION '$f/t'", overwrite + " WHERE b < 7");
+        FileUtils.copyDirectory(folder.resolve("t").toFile(), folder.resolve("backup").toFile());
+        run("monday", overwrite);
+        FileUtils.deleteDirectory(folder.resolve("t").toFile());
+        Files.move(folder.resolve("backup"), folder.resolve("t"));
+
+        assertAsks(overwrite);
+    }
+
+    @Test
+    void aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten() {
+        String[] job = {BY_DAY, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN};
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        run("monday", "ALTER TABLE $t DROP PARTITION (day = 1)", job[2]);
+
+        assertThat(total()).isEqualTo(100);
     }
 
     @Test

@@ -193,6 +193,28 @@ abstract class WriteContract extends CommitContract {
         assertThat(lake.newSession().table(table.name).count()).isOne();
     }
 
+    @Test
+    void aRunIdStopsAnOverwriteOfTheTableThatItsFirstTryHasCreatedFromAnEmptiedInput() {
+        Lake.Table table = lake.table("created_once");
+        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
+        runUnder("monday", table, "CREATE TABLE $t $using AS TABLE $t_in; DELETE FROM $t_in");
+
+        assertThatThrownBy(() -> runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    @Test
+    void aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart() {
+        Lake.Table table = lake.table("topped_up");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using"));
+        lake.stock.sql(table.text("CREATE TABLE $t_in $using PARTITIONED BY (day) AS SELECT 5L AS a, 1 AS day"));
+        String job = "INSERT OVERWRITE $t_in PARTITION (day = 2) VALUES (6); INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in";
+        runUnder("monday", table, job);
+
+        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+
+        assertThat(lake.newSession().table(table.name).count()).isEqualTo(2);
+    }
+
     private void runUnder(String runId, Lake.Table table, String statements) {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), runId);

@@ -19,6 +19,9 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
                                     .map(CommandNote::sources))
                     .filter(other -> other.isBefore(write))
                     .max(Comparator.comparingLong(RunSources::millis));
+            if (filler.isPresent() && notes.stream().anyMatch(note -> note.removesOthers() && write.isBefore(note.sources()))) {
+                return true;
+            }
             if (filler.isPresent() && notes.stream().anyMatch(CommandNote::removes)) {
                 // This try may have filled it again from what the earlier one has left of that write's input.
                 return entries.stream().noneMatch(attempt::hasClaimed)

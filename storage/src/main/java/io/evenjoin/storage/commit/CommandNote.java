@@ -16,6 +16,7 @@ import java.util.Set;
  * @param statement equal for two overwrites of the same rows, or "" if that is not known
  * @param hasId false if the run's session had unset the id for it
  * @param removes whether it has removed rows, or was about to
+ * @param removesOthers whether the run has added to the target, and this has removed rows of others too
  * @param position that of the target's {@link Loads} before the command
  * @param replaced the partitions in which it has left no rows but its own
  * @param files those that it has added
@@ -26,6 +27,7 @@ record CommandNote(
         boolean hasId,
         RunSources sources,
         boolean removes,
+        boolean removesOthers,
         String position,
         List<String> replaced,
         Set<String> files) {
@@ -34,7 +36,7 @@ record CommandNote(
             .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
     static CommandNote beforeDeletion(RunAttempt attempt) {
-        return new CommandNote(attempt.id(), "", true, RunSources.now(List.of()), true, "", List.of(), Set.of());
+        return new CommandNote(attempt.id(), "", true, RunSources.now(List.of()), true, false, "", List.of(), Set.of());
     }
 
     /** Empty if its driver has died while writing it. */

@@ -46,6 +46,11 @@ public record FolderLoads(Configuration hadoop, Path root, List<String> partitio
     }
 
     @Override
+    public long fileCount() throws IOException {
+        return since("").size();
+    }
+
+    @Override
     public boolean isPartitionedBy(List<String> columns) {
         return columns.isEmpty();
     }

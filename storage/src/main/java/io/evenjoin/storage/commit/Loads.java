@@ -23,6 +23,9 @@ public interface Loads {
     /** The files that have come after this position. A table leaves out its compactions, and a folder gives all that it has. */
     List<File> since(String position) throws IOException;
 
+    /** How many files it has now. */
+    long fileCount() throws IOException;
+
     /** Whether these columns all decide a row's partition. */
     boolean isPartitionedBy(List<String> columns);
 }

@@ -121,6 +121,10 @@ public final class RunAttempt {
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
     }
 
+    synchronized boolean hasDeleted(String file) {
+        return deletions.stream().anyMatch(deletion -> deletion.test(file));
+    }
+
     void learnFilesOf(CommandNote note) {
         notedFiles.addAll(note.files());
     }

@@ -46,14 +46,27 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     /** Those that pass a condition, which all rows of the named partitions do. */
     public record SomeRows(List<String> named) implements Removal {}
 
-    /** What the target had before the command. */
-    public record Before(String position, List<Loads.File> files) {
-        public static final Before MISSING = new Before("", List.of());
+    /**
+     * What the target had before the command.
+     *
+     * @param hasOthers see {@link CommandNote#removesOthers}
+     */
+    public record Before(String position, List<Loads.File> files, boolean hasOthers) {
+        public static final Before MISSING = new Before("", List.of(), false);
+    }
 
-        public static Before of(Loads loads) throws IOException {
-            String position = loads.position();
-            return new Before(position, loads.since(position));
+    public Before before(Loads loads) throws IOException {
+        String position = loads.position();
+        List<Loads.File> files = loads.since(position);
+        Set<String> own = new HashSet<>();
+        if (removal instanceof Partitions) {
+            record.entries().forEach(entry -> own.addAll(entry.files()));
+            record.notes().forEach(note -> own.addAll(note.files()));
         }
+        // A table format lists only its history, but counts its files.
+        boolean hasOthers = !own.isEmpty() && !record.hasUnrecordedWrite()
+                && (position.isEmpty() ? !own.containsAll(namesOf(files.stream())) : loads.fileCount() > own.size());
+        return new Before(position, files, hasOthers);
     }
 
     /** Throws AMBIGUOUS_RERUN if the command would lose rows. Changes nothing. */
@@ -69,6 +82,11 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                 List<RunEntry> entries = record.entries();
                 writesAtStake(earlier, entries, requireNoOtherLoad(loads, earlier, entries))
                         .forEach(write -> new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
+            } else if (!sources.isEmpty()) {
+                // A job may create its table in the first try, and overwrite it in the retry.
+                lastFromTheSameFolders(earlier)
+                        .flatMap(new ChangedInputs(record, attempt)::emptiedOf)
+                        .ifPresent(this::refuseForInput);
             }
             Optional<CommandNote> repeated = notes.stream()
                     .filter(note -> note.isOf(attempt) && !statement.isEmpty() && statement.equals(note.statement()))
@@ -99,7 +117,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                     ? !before.position().equals(loads.position())
                     : !(removal instanceof NoRows);
             record.add(new CommandNote(
-                    attempt.id(), statement, true, RunSources.now(sources), removes, before.position(), replaced(loads, added), files));
+                    attempt.id(), statement, true, RunSources.now(sources), removes, before.hasOthers(), before.position(), replaced(loads, added), files));
         }
     }
 
@@ -107,7 +125,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     public void noteWithoutId(Before before, Loads loads) throws IOException {
         Set<String> files = new HashSet<>(namesOf(loads.since(before.position()).stream()));
         files.removeAll(namesOf(before.files().stream()));
-        record.add(new CommandNote(attempt.id(), "", false, RunSources.now(sources), false, before.position(), List.of(), files));
+        record.add(new CommandNote(attempt.id(), "", false, RunSources.now(sources), false, false, before.position(), List.of(), files));
     }
 
     private List<String> replaced(Loads loads, List<Loads.File> added) {
@@ -164,11 +182,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     /** If the command's rows decide what it removes, the last write from the same folders stands for it. */
     private Stream<RunSources> writesAtStake(List<CommandNote> earlier, List<RunEntry> entries, Set<String> present) {
         if (removal instanceof WrittenPartitions) {
-            return earlier.stream()
-                    .map(CommandNote::sources)
-                    .filter(write -> write.folders().equals(sources))
-                    .max(Comparator.comparingLong(RunSources::millis))
-                    .stream();
+            return lastFromTheSameFolders(earlier).stream();
         }
         return Stream.concat(
                 earlier.stream()
@@ -177,6 +191,13 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                 entries.stream()
                         .filter(entry -> !attempt.hasClaimed(entry) && !Collections.disjoint(present, entry.files()))
                         .map(RunEntry::sources));
+    }
+
+    private Optional<RunSources> lastFromTheSameFolders(List<CommandNote> notes) {
+        return notes.stream()
+                .map(CommandNote::sources)
+                .filter(write -> write.folders().equals(sources))
+                .max(Comparator.comparingLong(RunSources::millis));
     }
 
     private static Set<String> namesOf(Stream<Loads.File> files) {

@@ -220,11 +220,12 @@ public final class RunRecord {
         return files;
     }
 
-    /** Whether overwrites of other runs stand where these files of a finished overwrite were. They must then have come later. */
+    /** Whether overwrites of other runs stand where these files of a finished overwrite were, and have come later. A backup brings back earlier ones. */
     boolean hasAnotherRunReplaced(RunEntry entry, List<String> files) throws IOException {
         List<String> left = new ArrayList<>(files);
         for (RunEntry other : entry.isDone() && entry.isOverwrite() ? receipts.ofOtherRuns() : List.<RunEntry>of()) {
             if (!other.isRefill()
+                    && entry.sources().isBefore(other.sources())
                     && left.stream().anyMatch(other::replaces)
                     && other.files().stream().anyMatch(entry::replaces)
                     && target.missingFiles(other).isEmpty()) {
