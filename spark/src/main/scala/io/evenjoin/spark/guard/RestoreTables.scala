@@ -1,8 +1,9 @@
 package io.evenjoin.spark.guard
 
 import io.evenjoin.spark.catalog.CatalogPartitions
-import io.evenjoin.storage.commit.{FolderOutput, MissingFileSearch, PendingCatalog}
+import io.evenjoin.storage.commit.{FolderOutput, MissingFileSearch, PendingCatalog, StorageFailure}
 import io.evenjoin.storage.store.DaemonThreads
+import java.io.IOException
 import java.util.Locale
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
@@ -39,7 +40,7 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
       // RestoreOutput goes through all the partitions of its folder.
       case write: InsertIntoHadoopFsRelationCommand => write.catalogTable.foreach(restoreTable(_, _.inTopsOf(_)))
       case command: Command if !NeedsNoFiles.exists(command.nodeName.startsWith) =>
-        command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreTable(_, _.inPartitionsOf(_)))
+        command.productIterator.flatMap(tableOf).filter(isAffected(command, _)).foreach(restoreUnlessDown)
       case _ =>
     }
     plan
@@ -119,15 +120,22 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
   private def restoreTable(table: CatalogTable, search: Search): Boolean =
     table.storage.locationUri.exists(folder => restore(new Path(folder), table.storage.properties, Some(table), search))
 
+  /** A command such as DROP may do without the table's file system. If it cannot, it fails by itself. */
+  private def restoreUnlessDown(table: CatalogTable): Unit = {
+    def hadoop = spark.sessionState.newHadoopConfWithOptions(table.storage.properties)
+    try restoreTable(table, _.inPartitionsOf(_)): Unit
+    catch { case _: IOException if table.storage.locationUri.map(new Path(_)).exists(root => Try(root.getFileSystem(hadoop).exists(root)).isFailure) => }
+  }
+
   /** Returns whether an earlier listing may lack files. */
   private def restore(folder: Path, options: Map[String, String], table: Option[CatalogTable], search: Search): Boolean = {
     val hadoop = spark.sessionState.newHadoopConfWithOptions(options)
     unlessItFails(folder.getFileSystem(hadoop).makeQualified(folder)).exists { root =>
-      unlessItFails(FolderOutput.supports(hadoop, root)).contains(true) && {
+      unlessRefused(FolderOutput.supports(hadoop, root)).contains(true) && {
         val wereMissing = !search(new MissingFileSearch(hadoop), Set(root).asJava).found.isEmpty
         val untold = for {
           partitions <- table.flatMap(CatalogPartitions.of(spark, _, root))
-          pending <- unlessItFails(Some(new PendingCatalog(hadoop, root.toString, partitions.hasId(_))).filter(_.exists)).flatten
+          pending <- unlessRefused(Some(new PendingCatalog(hadoop, root.toString, partitions.hasId(_))).filter(_.exists)).flatten
         } yield suspended(CatalogPartitions.withRetries {
           pending.finish((_, replaced) => partitions.recover(replaced.asScala.toSeq))
         })
@@ -138,10 +146,15 @@ final class RestoreTables(spark: SparkSession) extends Rule[LogicalPlan] {
   }
 
   /** A table that cannot even be looked at is Spark's to fail on, or to drop. */
-  private def unlessItFails[T](look: => T): Option[T] =
+  private def unlessItFails[T](look: => T): Option[T] = unless(_ => true)(look)
+
+  /** Spark would read a table without the files or partitions that a fault has hidden from us. */
+  private def unlessRefused[T](look: => T): Option[T] = unless(!StorageFailure.isFault(_))(look)
+
+  private def unless[T](isHarmless: Throwable => Boolean)(look: => T): Option[T] =
     try Some(look)
     catch {
-      case NonFatal(failure) =>
+      case NonFatal(failure) if isHarmless(failure) =>
         logDebug("Could not look for an interrupted overwrite", failure)
         None
     }

@@ -6,6 +6,7 @@ import io.evenjoin.storage.commit.Manifest
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{CollectMetricsExec, RDDScanExec, UnaryExecNode}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.datasources.BasicWriteJobStatsTracker
 import org.apache.spark.sql.execution.metric.SQLMetric
 import scala.jdk.CollectionConverters._
@@ -32,6 +33,10 @@ trait FileWriteExec extends UnaryExecNode {
   private def runForItsEffects(): Unit = {
     val operators = new AdaptiveSparkPlanHelper {}.collect(child) { case operator => operator }
     if (operators.exists(_.isInstanceOf[CollectMetricsExec])) child.execute().count(): Unit
-    else if (MicroBatch.runningStream(session).nonEmpty) operators.collect { case batch: RDDScanExec => batch.rdd }.foreach(_.count())
+    else if (MicroBatch.runningStream(session).nonEmpty) operators.foreach {
+      case batch: RDDScanExec => batch.rdd.count()
+      case persisted: InMemoryTableScanExec => persisted.relation.cacheBuilder.cachedColumnBuffers.count()
+      case _ =>
+    }
   }
 }

@@ -32,6 +32,8 @@ object ReplaceTableStrategy extends SparkStrategy {
       val catalog = spark.sessionState.catalog
       Some(create.table.copy(identifier = catalog.qualifyIdentifier(create.table.identifier)))
         .filter(table => !catalog.tableExists(table.identifier) && Try(catalog.validateTableLocation(table)).isFailure)
+        // The files of a table that a dead saveAsTable has renamed are not this statement's.
+        .filter(table => new ReplacedTable(spark, table.identifier).leftAside.isEmpty)
         .flatMap(asNewTable(spark, _, create.query, None)).filter(hasOurCommit(spark, _))
     case _ => None
   }

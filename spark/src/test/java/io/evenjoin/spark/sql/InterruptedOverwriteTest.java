@@ -25,7 +25,9 @@ import io.evenjoin.storage.table.LocalListing;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -740,6 +742,52 @@ class InterruptedOverwriteTest {
         assertThatThrownBy(() -> spark.sql("SELECT * FROM " + source.formatted(table, warehouse.resolve(table)))
                         .collect())
                 .hasStackTraceContaining("lacks the files in");
+    }
+
+    /** A link to itself fails each look, as a bad disk would. */
+    @Test
+    void aReaderFailsIfItCannotLookAtWhatIsSetAside() throws IOException {
+        fill(true);
+        setAside("day=1");
+        Path job = warehouse.resolve(table + "/._append.evenjoin-0123456789abcdef.staging");
+        Path away = Files.move(job, warehouse.resolve(table + "_away"));
+        Files.createSymbolicLink(job, job);
+
+        try {
+            assertThatThrownBy(this::rows).hasStackTraceContaining("symbolic links");
+        } finally {
+            Files.delete(job);
+        }
+
+        Files.move(away, job);
+        assertThat(rows()).hasSize(40);
+    }
+
+    @Test
+    void soDoesOneThatCannotTellWhetherTheCatalogHasAllPartitions() throws ParseException, IOException {
+        fill(true);
+        commitFiles(overwrite());
+        Path pending = warehouse.resolve(table + "/_catalog_pending");
+        Files.move(pending, warehouse.resolve(table + "_away"));
+        Files.createSymbolicLink(pending, pending);
+
+        assertThatThrownBy(this::rows).hasStackTraceContaining("symbolic links");
+    }
+
+    /** Nothing listens on the name node's port. */
+    @Test
+    void aTableOfADeadNameNodeCanBeDropped(@TempDir Path folder) throws Exception {
+        spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'".formatted(table, folder));
+        try (Socket unused = new Socket()) {
+            unused.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            CatalogTable stored = spark.sharedState().externalCatalog().getTable("default", table);
+            URI gone = URI.create("hdfs://localhost:" + unused.getLocalPort() + "/t");
+            FieldUtils.writeField(stored.storage(), "locationUri", Option.apply(gone), true);
+
+            spark.sql("DROP TABLE " + table);
+        }
+
+        assertThat(spark.catalog().tableExists(table)).isFalse();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.evenjoin.spark.sql;
 
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.KnownBug;
@@ -73,6 +74,18 @@ class OpenWriteBugsTest {
     @Test
     @KnownBug("K26")
     void aTableSurvivesACrashWhileItsColumnsAreReplaced() throws IllegalAccessException {
+        dieWhileReplacingTheColumns();
+        assertThat(spark.catalog().tableExists(table)).isTrue();
+    }
+
+    @Test
+    void aCreationUnderARunIdLeavesTheFilesOfSuchATable() throws IllegalAccessException {
+        dieWhileReplacingTheColumns();
+        assertThatThrownBy(() -> ofMonday().sql("CREATE TABLE IF NOT EXISTS " + table + " USING parquet AS " + OLD))
+                .hasMessageContaining("LOCATION_ALREADY_EXISTS");
+    }
+
+    private void dieWhileReplacingTheColumns() throws IllegalAccessException {
         overwrite("SELECT 1 other").saveAsTable(table);
         try (CatalogFaults faults = new CatalogFaults(spark)) {
             faults.inNextWrite(
@@ -85,7 +98,6 @@ class OpenWriteBugsTest {
                     OpenWriteBugsTest::die);
             requireFailure(() -> overwrite(JOIN).saveAsTable(table));
         }
-        assertThat(spark.catalog().tableExists(table)).isTrue();
     }
 
     @Test

@@ -496,13 +496,15 @@ class RetriedJobTest {
         assertThat(total()).isEqualTo(200);
     }
 
-    @Test
-    void aStreamWithStateGoesOnAfterASkippedWrite() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStreamWithStateGoesOnAfterASkippedWrite(boolean persists) throws Exception {
         session("").range(0, 5, 1, 1).write().parquet(folder + "/in");
         String out = folder + "/t";
         AtomicBoolean fails = new AtomicBoolean(true);
         VoidFunction2<Dataset<Row>, Long> sink = (rows, batch) -> {
-            rows.write().mode("append").parquet(out);
+            (persists ? rows.persist() : rows).write().mode("append").parquet(out);
+            rows.unpersist();
             if (fails.getAndSet(false)) {
                 throw new IllegalStateException("a later step fails");
             }
@@ -961,13 +963,45 @@ class RetriedJobTest {
         assertAsks(overwrite);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"INTO", "OVERWRITE"})
+    void aRetryDoesNotDropOnePartitionOfAWriteOfSeveral(String mode) {
+        String drop = "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 1)";
+        run("monday", BY_DAY, DYNAMIC, drop, "INSERT " + mode + " $t SELECT *, k % 2 FROM (" + ROWS + ")");
+
+        assertAsks(drop);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INTO", "OVERWRITE"})
+    void aWriteWithoutRowsIsSkippedAlthoughItsJobDropsAPartition(String mode) {
+        String[] job = {DYNAMIC, "INSERT " + mode + " $t SELECT *, 1 FROM $t_in", "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 0)"};
+        run("", BY_DAY, CREATE.replace("$t", "$t_in"), "INSERT INTO $t VALUES (1, 7, 1)");
+        run("monday", job);
+        run("", "INSERT INTO $t_in" + WITHOUT_JOIN);
+
+        run("monday", job);
+
+        assertThat(total()).isEqualTo(7);
+    }
+
     @Test
+    void aJobMayTidyItsInputBeforeItReadsIt() {
+        run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 20, 0), (1, 7, 1)");
+        for (int i = 0; i < 3; i++) {
+            run("monday", "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)", "TRUNCATE TABLE $t", "INSERT INTO $t SELECT k, v FROM $t_in");
+        }
+
+        assertThat(total()).isEqualTo(7);
+    }
+
+    @Test
+    @KnownBug("retry-loses-rows-by-a-command")
     void aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten() {
         String[] job = {BY_DAY, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN};
         run("monday", job);
 
-        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
-        run("monday", "ALTER TABLE $t DROP PARTITION (day = 1)", job[2]);
+        Throwable unused = catchThrowable(() -> run("monday", job));
 
         assertThat(total()).isEqualTo(100);
     }

@@ -215,6 +215,18 @@ abstract class WriteContract extends CommitContract {
         assertThat(lake.newSession().table(table.name).count()).isEqualTo(2);
     }
 
+    @Test
+    void aRunIdLetsAnOverwriteRunAgainAfterADeletionThatFoundNoRows() {
+        Lake.Table table = lake.table("kept");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
+        lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
+        runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in WHERE a = 77");
+
+        runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in");
+
+        assertThat(lake.newSession().table(table.name).count()).isOne();
+    }
+
     private void runUnder(String runId, Lake.Table table, String statements) {
         SparkSession session = lake.newSession();
         session.conf().set(Setting.RUN_ID.key(), runId);

@@ -12,6 +12,9 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
     /** For the moment before the write's rows are removed. The try may yet fill an input again. */
     Optional<String> of(RunSources write) {
         return find(write, (input, notes, entries) -> {
+            if (notes.stream().anyMatch(note -> note.removesOthers() && isAfter(note, write))) {
+                return true;
+            }
             Optional<RunSources> filler = Stream.concat(
                             entries.stream().map(RunEntry::sources),
                             notes.stream()
@@ -19,9 +22,6 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
                                     .map(CommandNote::sources))
                     .filter(other -> other.isBefore(write))
                     .max(Comparator.comparingLong(RunSources::millis));
-            if (filler.isPresent() && notes.stream().anyMatch(note -> note.removesOthers() && write.isBefore(note.sources()))) {
-                return true;
-            }
             if (filler.isPresent() && notes.stream().anyMatch(CommandNote::removes)) {
                 // This try may have filled it again from what the earlier one has left of that write's input.
                 return entries.stream().noneMatch(attempt::hasClaimed)
@@ -52,7 +52,12 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
 
     private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
         return !hasRefilled(notes, entries)
-                && notes.stream().anyMatch(note -> note.removes() && write.isBefore(note.sources()));
+                && notes.stream().anyMatch(note -> note.removes() && isAfter(note, write));
+    }
+
+    /** What a retry does before it has reached a write, the earlier try did before that write too. */
+    private boolean isAfter(CommandNote note, RunSources write) {
+        return write.isBefore(note.sources()) && !(note.isOf(attempt) && attempt.beganAfter(write));
     }
 
     private boolean wasWritten(RunSources write, RunRecord input, List<RunEntry> entries) throws IOException {

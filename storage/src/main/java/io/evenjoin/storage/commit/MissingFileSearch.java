@@ -170,13 +170,13 @@ public final class MissingFileSearch {
     }
 
     /** Another program may have made a folder anew while it was set aside. Only its parent shows that. */
-    private List<Path> displacedAmong(List<Path> folders) {
+    private List<Path> displacedAmong(List<Path> folders) throws IOException {
         Set<Path> wanted = Set.copyOf(folders);
-        return folders.stream()
-                .filter(folder -> !folder.isRoot())
-                .map(Path::getParent)
-                .distinct()
-                .flatMap(parent -> outputsOfJobs(parent, list(parent), wanted::contains).stream())
+        List<Path> outputs = new ArrayList<>();
+        for (Path parent : folders.stream().map(Path::getParent).filter(Objects::nonNull).distinct().toList()) {
+            outputs.addAll(outputsOfJobs(parent, list(parent), wanted::contains));
+        }
+        return outputs.stream()
                 .filter(output -> wanted.contains(output) && MissingFiles.isDisplaced(hadoop, output))
                 .toList();
     }
@@ -345,7 +345,7 @@ public final class MissingFileSearch {
     }
 
     /** All of a table's files lie equally deep, so the first folder that is not empty tells. */
-    private boolean isLast(List<Path> level) {
+    private boolean isLast(List<Path> level) throws IOException {
         for (Path folder : level) {
             List<Entry> visible = list(folder).stream()
                     .filter(entry -> isVisible(entry.path()))
@@ -357,8 +357,8 @@ public final class MissingFileSearch {
         return false;
     }
 
-    /** A folder that cannot even be looked at is for the caller's own use of it to fail on. */
-    private List<Entry> list(Path folder) {
+    /** A folder that is unusable or denied is for the caller's own use of it to fail on. */
+    private List<Entry> list(Path folder) throws IOException {
         try {
             if ("file".equals(folder.toUri().getScheme())) {
                 // Hadoop would skip the folder of a job that is being fenced.
@@ -374,6 +374,9 @@ public final class MissingFileSearch {
                                     Location.child(folder, file.getPath().getName()), file.isDirectory()))
                             .toList();
         } catch (IOException | RuntimeException failure) {
+            if (StorageFailure.isFault(failure)) {
+                throw failure;
+            }
             LoggerFactory.getLogger(MissingFileSearch.class).debug("Could not list {}", folder, failure);
             return List.of();
         }

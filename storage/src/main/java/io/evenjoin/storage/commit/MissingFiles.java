@@ -45,8 +45,8 @@ public final class MissingFiles {
                 .isEmpty();
     }
 
-    /** A folder that cannot even be looked at is for the caller's own use of it to fail on. */
-    static Optional<MissingFiles> find(Configuration hadoop, Path folder, Predicate<String> isRead) {
+    /** A folder that is unusable or denied is for the caller's own use of it to fail on. */
+    static Optional<MissingFiles> find(Configuration hadoop, Path folder, Predicate<String> isRead) throws IOException {
         try {
             if (!FolderOutput.supports(hadoop, folder)) {
                 return Optional.empty();
@@ -54,6 +54,9 @@ public final class MissingFiles {
             MissingFiles files = new MissingFiles(hadoop, folder.toString(), isRead);
             return files.exist() ? Optional.of(files) : Optional.empty();
         } catch (IOException | RuntimeException e) {
+            if (StorageFailure.isFault(e)) {
+                throw e;
+            }
             LoggerFactory.getLogger(MissingFiles.class).debug("Could not look for an interrupted overwrite", e);
             return Optional.empty();
         }

@@ -18,6 +18,7 @@ public final class RunAttempt {
     private final Set<String> notedFiles;
 
     private final String id;
+    private final long startMillis;
     private final Set<String> undoneJobs = ConcurrentHashMap.newKeySet();
     private final Lock turn = new ReentrantLock();
     private final List<Predicate<String>> deletions = new ArrayList<>();
@@ -29,17 +30,18 @@ public final class RunAttempt {
     private volatile boolean hasBuiltOnTarget;
 
     public RunAttempt() {
-        this(JobFolder.newJobId(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+        this(JobFolder.newJobId(), System.currentTimeMillis(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     }
 
-    private RunAttempt(String id, Map<String, String> rowsByWrite, Set<String> notedFiles) {
+    private RunAttempt(String id, long startMillis, Map<String, String> rowsByWrite, Set<String> notedFiles) {
         this.id = id;
+        this.startMillis = startMillis;
         this.notedFiles = notedFiles;
         this.rowsByWrite = rowsByWrite;
     }
 
     public RunAttempt onAnotherTarget() {
-        return new RunAttempt(id, rowsByWrite, notedFiles);
+        return new RunAttempt(id, startMillis, rowsByWrite, notedFiles);
     }
 
     /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
@@ -121,16 +123,16 @@ public final class RunAttempt {
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
     }
 
-    synchronized boolean hasDeleted(String file) {
-        return deletions.stream().anyMatch(deletion -> deletion.test(file));
-    }
-
     void learnFilesOf(CommandNote note) {
         notedFiles.addAll(note.files());
     }
 
     boolean knows(String file) {
         return notedFiles.contains(file);
+    }
+
+    boolean beganAfter(RunSources write) {
+        return write.millis() < startMillis;
     }
 
     String id() {

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * <pre>
  *   another writer's   they have come into partitions that an earlier try had emptied or replaced
  *   the run's own      they cannot be made again, since the run has gone on to change their input
+ *                      or they are only a part of one write's, which a retry skips or repeats as a whole
  * </pre>
  *
  * <p>Within one try, only the repeat of the very same overwrite is checked. Any other command may be the program's next step.
@@ -80,7 +81,9 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
             List<CommandNote> earlier = notes.stream().filter(note -> !note.isOf(attempt)).toList();
             if (earlier.stream().anyMatch(note -> note.removes() || !note.replaced().isEmpty())) {
                 List<RunEntry> entries = record.entries();
-                writesAtStake(earlier, entries, requireNoOtherLoad(loads, earlier, entries))
+                Set<String> present = requireNoOtherLoad(loads, earlier, entries);
+                entries.forEach(entry -> requireAllOrNone(entry, earlier, present));
+                writesAtStake(earlier, entries, present)
                         .forEach(write -> new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
             } else if (!sources.isEmpty()) {
                 // A job may create its table in the first try, and overwrite it in the retry.
@@ -164,6 +167,24 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
             }
         }
         return namesOf(since.values().stream().flatMap(List::stream));
+    }
+
+    /** A write runs again only if all its files have gone. A retry deletes those in the partitions that earlier tries have emptied. */
+    private void requireAllOrNone(RunEntry entry, List<CommandNote> earlier, Set<String> present) {
+        if (!(removal instanceof Partitions) || entry.isCleared() || attempt.hasClaimed(entry)) {
+            return;
+        }
+        List<String> emptied = earlier.stream()
+                .filter(note -> note.sources().isBefore(entry.sources()))
+                .flatMap(note -> note.replaced().stream())
+                .toList();
+        Map<Boolean, List<String>> goes = entry.files().stream()
+                .collect(Collectors.partitioningBy(name -> new Loads.File(name, name).isIn(emptied)));
+        if (!present.containsAll(goes.get(false)) && !Collections.disjoint(present, goes.get(true))) {
+            throw record.ambiguous(
+                    "and this statement would delete a part of a later statement's rows, which a retry cannot write again by itself",
+                    REMEDY);
+        }
     }
 
     private List<Loads.File> atStake(List<Loads.File> files) {

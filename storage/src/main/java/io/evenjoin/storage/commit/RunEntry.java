@@ -53,6 +53,11 @@ record RunEntry(
         return isOverwrite() ? replaced : written.distinct().toList();
     }
 
+    /** The same, or the whole target if it had no rows to choose them. */
+    List<String> place() {
+        return folders().isEmpty() ? List.of("") : folders();
+    }
+
     /** Whether it came before the other, in one of the same folders. */
     boolean liesUnder(RunEntry other) {
         return sequence < other.sequence && touches(other.folders());

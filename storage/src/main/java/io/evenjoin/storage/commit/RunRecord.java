@@ -101,9 +101,9 @@ public final class RunRecord {
                     name(JobFolder.newJobId(), COMMAND),
                     CommandNote.beforeDeletion(attempt).toJson());
             for (RunEntry entry : entries()) {
-                boolean isWithin = entry.files().stream().allMatch(isDeleted)
-                        && (!entry.files().isEmpty()
-                                || entry.replaced().stream().allMatch(folder -> isDeleted.test(folder + "/")));
+                boolean isWithin = entry.files().isEmpty()
+                        ? entry.place().stream().allMatch(folder -> isDeleted.test(folder + "/"))
+                        : entry.files().stream().allMatch(isDeleted);
                 if (isWithin
                         && (entry.files().isEmpty() || entry.files().stream().anyMatch(deletes))) {
                     markCleared(entry);

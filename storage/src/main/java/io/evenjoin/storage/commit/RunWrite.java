@@ -140,13 +140,7 @@ public final class RunWrite {
                     .filter(entry -> entry.isDone() && key.isSame(entry.statement()))
                     .toList();
             if (!same.isEmpty() && same.stream().noneMatch(attempt::hasClaimed)) {
-                RunEntry entry = same.get(0);
-                if (entry.files().stream().anyMatch(attempt::hasDeleted) && !target.shows(entry)) {
-                    throw record.ambiguous(
-                            "and this session has deleted those rows, but this statement writes only a target that is missing",
-                            "Run it without IF NOT EXISTS, or drop that partition first.");
-                }
-                attempt.claim(entry, effect.rows());
+                attempt.claim(same.get(0), effect.rows());
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);

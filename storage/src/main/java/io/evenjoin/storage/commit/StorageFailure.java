@@ -3,7 +3,10 @@ package io.evenjoin.storage.commit;
 import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.storage.store.ReplicaCheck;
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -107,6 +110,16 @@ public final class StorageFailure {
                                 input + " may not be read (" + reason + ").",
                                 "Let the user that runs the job read it, on every worker.",
                                 failure)));
+    }
+
+    /**
+     * Whether a look at a folder has failed where it should have worked, so that it may have missed something. A path that
+     * is gone, unusable or denied has not.
+     */
+    public static boolean isFault(Throwable failure) {
+        return chain(failure).anyMatch(IOException.class::isInstance)
+                && chain(failure).noneMatch(cause -> cause instanceof FileNotFoundException || cause instanceof NoSuchFileException)
+                && Stream.of(UNUSABLE, DENIED, NO_TICKET).allMatch(reason -> find(failure, reason).isEmpty());
     }
 
     /** The error for a failure before any work, when the output path itself may be the cause. */
