@@ -392,6 +392,13 @@ object FolderTarget extends SQLConfHelper {
   private[sql] def hasReceipt(write: InsertIntoHadoopFsRelationCommand): Boolean =
     new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None).run.exists(_.mayHaveHappened)
 
+  /** Whether a write that is only for a missing target will find one that its retry has just emptied. */
+  private[sql] def findsItsTargetEmptied(write: InsertIntoHadoopFsRelationCommand): Boolean = {
+    val target = new FolderTarget(SparkSession.active, new ParquetCommand(write), FileOptions.DEFAULT, None)
+    target.run.exists(_.hasLostItsRows) &&
+      (if (write.ifPartitionNotExists) target.catalog.exists(_.has(write.staticPartitions)) else target.root.getFileSystem(target.hadoop).exists(target.root))
+  }
+
   private[spark] def choiceOnRerun: RerunPolicy.Choice = {
     val names = RerunPolicy.Choice.values.toSeq.map(_.name.toLowerCase(Locale.ROOT))
     RerunPolicy.Choice.values.apply(names.indexOf(Setting.AMBIGUOUS_RERUN.choice(conf, names: _*)))

@@ -19,15 +19,24 @@ import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationComm
 object KeepRerunOurs extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
     case write: InsertIntoHadoopFsRelationCommand
+        if hasRunId && isConditional(write) && FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP && FolderTarget.findsItsTargetEmptied(write) =>
+      throw new EvenJoinException(
+        ErrorCode.AMBIGUOUS_RERUN,
+        s"This session has deleted the rows that this statement has written to ${write.outputPath}, but the statement writes only a missing target.",
+        "Drop that partition or folder, and run the statement again.")
+    case write: InsertIntoHadoopFsRelationCommand
         if LateJoins.mayJoin(write.query) && mayBeSparks(write) && (hasRunId || FolderTarget.hasInterruptedRun(write)) =>
       // RunIdStrategy refuses an append that cannot have our commit.
       def isSafe = CommittedInsert.of(LateJoins.madeIn(write)).exists(_.isRight) ||
-        (hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || FolderTarget.hasReceipt(write))))
+        (hasRunId && (write.mode == SaveMode.Append || !(FolderTarget.hasInterruptedRun(write) || (!isConditional(write) && FolderTarget.hasReceipt(write)))))
       val hinted = Some(withHint(write)).filter(_ => !Setting.MODE.text(conf).equalsIgnoreCase("never"))
       (hinted.toSeq :+ write).find(isOurs)
         .getOrElse(if (isSafe || FolderTarget.choiceOnRerun == RerunPolicy.Choice.KEEP) write else throw notOurs(write))
     case _ => plan
   }
+
+  /** It writes nothing if its target is there. */
+  private def isConditional(write: InsertIntoHadoopFsRelationCommand) = write.mode == SaveMode.Ignore || write.ifPartitionNotExists
 
   private def hasRunId = Setting.RUN_ID.text(conf).nonEmpty
 

@@ -1,5 +1,7 @@
 package io.evenjoin.spark.packed;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.evenjoin.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +18,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +109,19 @@ class ResultGuardsTest {
                         () -> extended.table("joined").write().mode("overwrite").saveAsTable("of_" + packed + ".own"))
                 .hasMessageContaining("which it reads");
         assertThat(extended.table("joined").count()).isEqualTo(9);
+    }
+
+    @Test
+    @KnownBug("U2")
+    void norBySaveAsTableWithoutTheExtension() {
+        Assumptions.assumeFalse(SparkLine.isAtLeast("4.1"), "There it is a command, which Spark describes first");
+        stock.sql("CREATE DATABASE of_stock LOCATION '%s'".formatted(folder));
+        stock.sql("CREATE TABLE of_stock.own (k long, a long, b long) USING parquet");
+        Path result = commit(folder.resolve("own/result"), false, 3);
+
+        Throwable unused = catchThrowable(() -> stock.table("joined").write().mode("overwrite").saveAsTable("of_stock.own"));
+
+        assertThat(result).isNotEmptyDirectory();
     }
 
     @Test

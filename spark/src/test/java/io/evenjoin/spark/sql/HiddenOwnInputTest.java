@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.lit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -272,6 +273,18 @@ class HiddenOwnInputTest {
         interrupt(rowsWithTheGreatestValue());
         spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
         Dataset<Row> input = rowsWithTheGreatestValue();
+        spark.conf().unset(Setting.READ_INCOMPLETE.key());
+
+        assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+    }
+
+    /** It reads the folder where evenjoin does not see it, and its value changes the plan. */
+    @Test
+    @KnownBug("K6")
+    void soDoesOneWhosePlanThatConstantChanges() throws IOException {
+        interrupt(rowsWithTheGreatestValue());
+        spark.conf().set(Setting.READ_INCOMPLETE.key(), true);
+        Dataset<Row> input = rowsWithTheGreatestValue().distinct();
         spark.conf().unset(Setting.READ_INCOMPLETE.key());
 
         assertThatThrownBy(() -> addOne(input)).hasMessageContaining("[AMBIGUOUS_RERUN]");

@@ -3,10 +3,12 @@ package io.evenjoin.spark.sql;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.apache.spark.sql.functions.desc;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.spark.SparkLine;
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
@@ -88,6 +90,15 @@ class InterruptedAppendTest {
         choice = "keep";
         append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)");
         assertThat(sorted(part().where("day < 7"))).isEqualTo(sessions.sparksRows(JOIN));
+    }
+
+    @Test
+    @KnownBug("C13")
+    void thatAppendDoesNotAsk() throws IOException {
+        interrupt(JOIN);
+        append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
+
+        assertThatCode(() -> append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)")).doesNotThrowAnyException();
     }
 
     @Test

@@ -1,5 +1,12 @@
 package io.evenjoin.spark.sql;
 
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.Validate;
+import org.apache.spark.sql.execution.datasources.PartitioningUtils;
+import scala.Option;
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.evenjoin.core.KnownBug;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,6 +137,25 @@ class ObjectStoreWriteTest {
         } else {
             assertThatThrownBy(retry::run).hasStackTraceContaining("LOCATION_ALREADY_EXISTS");
         }
+    }
+
+    @Test
+    @KnownBug("late-drop-of-a-partition")
+    void anAppendOutlivesTheLateDropOfItsPartitionByAnOverwriteThatThenDies() throws IllegalAccessException {
+        spark.sql("CREATE TABLE late (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 's3a://lake/late'");
+        spark.sql("INSERT INTO late VALUES (1, 9)");
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("dropPartitions", () -> {
+                CompletableFuture.runAsync(() -> sessions.newSession().sql("INSERT INTO late VALUES (-1, 9)")).join();
+                var ninth = Option.apply(PartitioningUtils.parsePathFragment("day=9")).toList();
+                spark.sharedState().externalCatalog().dropPartitions("default", "late", ninth, true, false, true);
+                throw new LinkageError("the driver dies");
+            });
+            Throwable death = catchThrowable(() -> spark.sql("INSERT OVERWRITE late SELECT a, 1 FROM l JOIN r ON a = b"));
+            Validate.validState(ExceptionUtils.getRootCause(death) instanceof LinkageError, "%s", death);
+        }
+
+        assertThat(sessions.newSession().table("late").count()).isEqualTo(2001);
     }
 
     @Test

@@ -129,6 +129,54 @@ class OpenWriteBugsTest {
         assertThat(folder.resolve("t/_manifest.json")).doesNotExist();
     }
 
+    @Test
+    @KnownBug("reruns-without-a-fix")
+    void theRerunOfAnAppendThatDiedJustAfterItsCommitAddsNothing() {
+        overwrite(OLD).saveAsTable(table);
+        // A driver that dies then leaves just what this one does.
+        spark.sql("INSERT INTO " + table + " " + JOIN);
+        Throwable unused = catchThrowable(() -> sessions.newSession().sql("INSERT INTO " + table + " " + JOIN));
+        assertThat(sessions.newSession().table(table).count()).isEqualTo(2001);
+    }
+
+    @Test
+    @KnownBug("K13")
+    void aFailedSaveAsTableIntoAFolderOfItsOldOneKeepsTheTable(@TempDir Path folder) {
+        overwrite(OLD).option("path", folder.toString()).saveAsTable(table);
+        requireFailure(() -> overwrite(FAILING).option("path", folder + "/next").saveAsTable(table));
+        assertThat(spark.catalog().tableExists(table)).isTrue();
+    }
+
+    @Test
+    @KnownBug("late-drop-of-a-partition")
+    void aPartitionThatIsDroppedAfterAnOverwriteDiedInItsOwnDropStaysAway(@TempDir Path folder) throws IllegalAccessException {
+        overwrite("SELECT 1L a, 9L day").option("path", folder.toString()).partitionBy("day").saveAsTable(table);
+        try (CatalogFaults faults = new CatalogFaults(spark)) {
+            faults.beforeFirst("dropPartitions", OpenWriteBugsTest::die);
+            requireFailure(() -> overwrite(JOIN).insertInto(table));
+        }
+        spark.sql("INSERT INTO " + table + " VALUES (-1, 9)");
+        spark.sql("ALTER TABLE " + table + " DROP PARTITION (day = 9)");
+        assertThat(sessions.newSession().table(table).where("day = 9").count()).isZero();
+    }
+
+    @Test
+    @KnownBug("two-scans")
+    void twoScansOfAQuerySeeTheSameCommits(@TempDir Path folder) {
+        overwrite(OLD).parquet(folder.toString());
+        var first = spark.read().parquet(folder.toString());
+        sessions.newSession().sql(JOIN).write().mode("append").parquet(folder.toString());
+        var both = spark.read().parquet(folder.toString()).exceptAll(first);
+        assertThat(both.count()).isZero();
+    }
+
+    @Test
+    @KnownBug("success-marker")
+    void aWriteLeavesItsMarkerOutIfHadoopsSettingSaysSo(@TempDir Path folder) {
+        overwrite(JOIN).option("mapreduce.fileoutputcommitter.marksuccessfuljobs", false).parquet(folder + "/t");
+        assertThat(folder.resolve("t/_SUCCESS")).doesNotExist();
+    }
+
     private DataFrameWriter<Row> overwrite(String query) {
         return spark.sql(query).write().mode("overwrite");
     }

@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.Validate;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
@@ -416,6 +417,56 @@ class RetriedJobTest {
         assertThat(retry.table(table).count()).isEqualTo(100);
     }
 
+    /** The statements before a bar are only in the first try. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO $t SELECT k, v FROM $t_in; TRUNCATE TABLE $t_in | TRUNCATE TABLE $t",
+                "TRUNCATE TABLE $t; INSERT INTO $t SELECT k, v FROM $t_in; RESET spark.evenjoin.runId; TRUNCATE TABLE $t_in",
+                "TRUNCATE TABLE $t; INSERT INTO $t SELECT k, v FROM $t_in; ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 1)",
+                "TRUNCATE TABLE $t; CREATE DATABASE $t; CREATE TABLE $t.step USING parquet AS SELECT k, v FROM $t_in;"
+                        + "INSERT INTO $t TABLE $t.step; DROP DATABASE $t CASCADE; TRUNCATE TABLE $t_in"
+            })
+    @KnownBug("retry-loses-rows-by-a-command")
+    void aRetryKeepsRowsWhoseInputHasGoneUnnoticed(String statements) {
+        String[] tries = statements.split("\\|", -1);
+        String location = statements.contains("PARTITION") ? " LOCATION '$f/in'" : "";
+        run("", CREATE, BY_DAY.replace("$t", "$t_in") + location, "INSERT INTO $t_in VALUES (1, 7, 1)");
+        run("monday", tries[0].split(";", -1));
+        Validate.validState(total() == 7);
+
+        Throwable unused = catchThrowable(() -> run("monday", tries[tries.length - 1].split(";", -1)));
+
+        assertThat(total()).isEqualTo(7);
+    }
+
+    @Test
+    @KnownBug("retry-loses-rows-by-a-command")
+    void aRetryWithinItsSessionDoesNotTruncateWhatItCannotFillAgain() {
+        SparkSession spark = session("monday");
+        run("", CREATE, "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        run(spark, "TRUNCATE TABLE $t", "INSERT INTO $t TABLE $t_in", "TRUNCATE TABLE $t_in");
+        Validate.validState(total() == 100);
+
+        Throwable unused = catchThrowable(() -> run(spark, "TRUNCATE TABLE $t", "INSERT INTO $t TABLE $t_in"));
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
+    @KnownBug("retry-loses-rows-by-a-command")
+    void aRetryGoesOnAfterItsRunHasDroppedAPartitionThatItDidNotRead() {
+        run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 20, 0), (1, 7, 1)");
+        String[] job = {
+            "TRUNCATE TABLE $t",
+            "INSERT INTO $t SELECT k, v FROM $t_in WHERE day = 1",
+            "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)"
+        };
+        run("monday", job);
+
+        assertThat(catchThrowable(() -> run("monday", job))).isNull();
+    }
+
     @Test
     @KnownBug("run-decision")
     void aLoopMayFeedAnOverwriteWithItsOwnResult() {
@@ -602,6 +653,17 @@ class RetriedJobTest {
 
         assertThat(total()).isEqualTo(107);
         assertThat(session("").read().parquet(folder + "/plain").count()).isEqualTo(6);
+    }
+
+    @Test
+    void soDoesSuchAWriteOfAJoin() {
+        for (int i = 0; i < 2; i++) {
+            SparkSession spark = session("monday");
+            spark.sql(ROWS).write().mode("ignore").parquet(folder + "/plain");
+            run(spark, BY_DAY, "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + ROWS);
+        }
+
+        assertThat(total()).isEqualTo(100);
     }
 
     @ParameterizedTest
@@ -996,12 +1058,28 @@ class RetriedJobTest {
     }
 
     @Test
-    @KnownBug("retry-loses-rows-by-a-command")
     void aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten() {
         String[] job = {BY_DAY, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN};
         run("monday", job);
 
-        Throwable unused = catchThrowable(() -> run("monday", job));
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        run("monday", "ALTER TABLE $t DROP PARTITION (day = 1)", job[2]);
+
+        assertThat(total()).isEqualTo(100);
+    }
+
+    @Test
+    void aRetryDoesNotDropWhatItHasRenamedIntoPlaceFromAnInputThatIsNowEmpty() {
+        run("", CREATE, "CREATE TABLE $t_in USING parquet AS" + WITHOUT_JOIN);
+        String[] job = {
+            "CREATE TABLE $t_new USING parquet OPTIONS (parquet.summary.metadata.level 'COMMON_ONLY') AS TABLE $t_in",
+            "DROP TABLE $t",
+            "ALTER TABLE $t_new RENAME TO $t",
+            "TRUNCATE TABLE $t_in"
+        };
+        run("monday", job);
+
+        assertThatThrownBy(() -> run("monday", job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "their input");
 
         assertThat(total()).isEqualTo(100);
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.spark.sql.functions.expr;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
@@ -217,12 +218,26 @@ abstract class WriteContract extends CommitContract {
 
     @Test
     void aRunIdLetsAnOverwriteRunAgainAfterADeletionThatFoundNoRows() {
+        Assumptions.assumeTrue(format() == Format.ICEBERG, "Delta commits nothing for it");
         Lake.Table table = lake.table("kept");
         lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
         lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
         runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in WHERE a = 77");
 
         runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in");
+
+        assertThat(lake.newSession().table(table.name).count()).isOne();
+    }
+
+    @Test
+    @KnownBug("retry-loses-rows-by-a-command")
+    void theRetryOfADeletionByAnotherConditionLeavesALaterLoad() {
+        Lake.Table table = lake.table("deleted_again");
+        lake.stock.sql(table.text("CREATE TABLE $t $using AS SELECT 5L AS a"));
+        runUnder("monday", table, "DELETE FROM $t WHERE a > 0");
+        runUnder("", table, "INSERT INTO $t VALUES (7)");
+
+        Throwable unused = catchThrowable(() -> runUnder("monday", table, "DELETE FROM $t WHERE a > 0"));
 
         assertThat(lake.newSession().table(table.name).count()).isOne();
     }

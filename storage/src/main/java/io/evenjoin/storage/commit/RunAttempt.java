@@ -3,6 +3,7 @@ package io.evenjoin.storage.commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
@@ -14,8 +15,8 @@ public final class RunAttempt {
     /** Shared by all targets of the try, since a folder that is moved takes its entries along. */
     private final Map<String, String> rowsByWrite;
 
-    /** Likewise, the files that it has seen in a {@link CommandNote}. */
-    private final Set<String> notedFiles;
+    /** Likewise, the notes that it has seen, by the names of their files. */
+    private final Map<String, CommandNote> notesByFile;
 
     private final String id;
     private final long startMillis;
@@ -30,18 +31,18 @@ public final class RunAttempt {
     private volatile boolean hasBuiltOnTarget;
 
     public RunAttempt() {
-        this(JobFolder.newJobId(), System.currentTimeMillis(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+        this(JobFolder.newJobId(), System.currentTimeMillis(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 
-    private RunAttempt(String id, long startMillis, Map<String, String> rowsByWrite, Set<String> notedFiles) {
+    private RunAttempt(String id, long startMillis, Map<String, String> rowsByWrite, Map<String, CommandNote> notesByFile) {
         this.id = id;
         this.startMillis = startMillis;
-        this.notedFiles = notedFiles;
+        this.notesByFile = notesByFile;
         this.rowsByWrite = rowsByWrite;
     }
 
     public RunAttempt onAnotherTarget() {
-        return new RunAttempt(id, startMillis, rowsByWrite, notedFiles);
+        return new RunAttempt(id, startMillis, rowsByWrite, notesByFile);
     }
 
     /** Whether it has skipped a write, and the target already has the effect of a statement that it has yet to reach. */
@@ -123,12 +124,16 @@ public final class RunAttempt {
         return file -> all.stream().anyMatch(deletion -> deletion.test(file));
     }
 
-    void learnFilesOf(CommandNote note) {
-        notedFiles.addAll(note.files());
+    synchronized boolean hasDeleted(String file) {
+        return deletions.stream().anyMatch(deletion -> deletion.test(file));
     }
 
-    boolean knows(String file) {
-        return notedFiles.contains(file);
+    void learnFilesOf(CommandNote note) {
+        note.files().forEach(file -> notesByFile.put(file, note));
+    }
+
+    Optional<CommandNote> noteOf(String file) {
+        return Optional.ofNullable(notesByFile.get(file));
     }
 
     boolean beganAfter(RunSources write) {

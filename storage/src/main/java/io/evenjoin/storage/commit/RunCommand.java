@@ -158,7 +158,7 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
             for (Loads.File file : since.get(note.position())) {
                 if (knowsItsFiles
                         && !own.contains(file.name())
-                        && !attempt.knows(file.name())
+                        && attempt.noteOf(file.name()).isEmpty()
                         && file.isIn(note.replaced())) {
                     throw record.ambiguous(
                             "and this statement may delete " + file.name() + ", which another writer has added since",
@@ -206,9 +206,12 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
             return lastFromTheSameFolders(earlier).stream();
         }
         return Stream.concat(
-                earlier.stream()
-                        .filter(note -> !Collections.disjoint(present, note.files()))
-                        .map(CommandNote::sources),
+                // A table that was renamed into place has its notes under its old name.
+                present.stream()
+                        .flatMap(file -> attempt.noteOf(file).stream())
+                        .filter(note -> !note.isOf(attempt))
+                        .map(CommandNote::sources)
+                        .distinct(),
                 entries.stream()
                         .filter(entry -> !attempt.hasClaimed(entry) && !Collections.disjoint(present, entry.files()))
                         .map(RunEntry::sources));

@@ -133,6 +133,20 @@ public final class RunWrite {
         }
     }
 
+    /** Whether this try has deleted rows that the statement has written before. */
+    public boolean hasLostItsRows() {
+        try {
+            for (RunEntry entry : record.entries()) {
+                if (key.isSame(entry.statement()) && entry.files().stream().anyMatch(attempt::hasDeleted) && !target.shows(entry)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            throw StorageFailure.opening(record, e);
+        }
+    }
+
     /** For a statement that writes nothing because its target exists. An earlier try of it may have made that target. */
     public void passOver() {
         try {

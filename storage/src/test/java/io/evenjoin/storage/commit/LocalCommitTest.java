@@ -71,7 +71,7 @@ class LocalCommitTest extends CommitContract {
     @Test
     @KnownBug("run-decision")
     void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
-        RandomRuns.check(-3, 2, this::newFixture, false);
+        RandomRuns.checkFirstAppendBeforeAnotherLoad(this::newFixture);
     }
 
     @Test

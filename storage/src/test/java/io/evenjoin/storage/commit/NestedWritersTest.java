@@ -1,5 +1,6 @@
 package io.evenjoin.storage.commit;
 
+import java.util.Objects;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static io.evenjoin.storage.commit.PartitionContract.appending;
@@ -246,6 +247,16 @@ class NestedWritersTest {
     @KnownBug("bug-04-overwrite-stays-half-done")
     void suchAnOverwriteLeavesNoPartOfItselfEither() throws IOException {
         assertThat(afterACompactionOfItsRows()).filteredOn(NEW::contains).isIn(NEW, List.of());
+    }
+
+    @Test
+    @KnownBug("bug-04-overwrite-stays-half-done")
+    void anOverwriteThatIsTakenBackSaysThatItsOutputHasChanged() {
+        CommitFixture fixture = fixtureWithOld();
+
+        Throwable failure = overwriteBeside(fixture, FaultInjector.none(), () -> addLateFiles(fixture));
+
+        assertThat(Objects.requireNonNull(failure)).hasMessageContaining("[OUTPUT_EXISTS]");
     }
 
     @Test

@@ -112,6 +112,24 @@ class ObjectStoreRaceTest {
         assertThat(visible()).isEqualTo(FAST);
     }
 
+    /** A store that has read the source of a copy finishes it, even if the source is then deleted. */
+    @Test
+    @KnownBug("K54")
+    void norDoesOneWhoseCopyArrivesAfterTheWinnerHasEnded() throws IOException {
+        overwrite(CALM, "", OLD);
+        Hook late = request -> {
+            failIf(visible().containsAll(FAST));
+            if (request.startsWith("rename part-")) {
+                overwrite(CALM, "", FAST);
+                Files.writeString(out.resolve("day=1").resolve(request.substring("rename ".length())), "slow");
+            }
+        };
+
+        Throwable unused = catchThrowable(() -> overwrite(late, "", SLOW));
+
+        assertThat(visible()).isEqualTo(FAST);
+    }
+
     /** Both have written their records before either looks, and neither fences before the other has decided. */
     @Test
     void ofTwoOverwritesAtOnceOneSucceeds() throws Exception {

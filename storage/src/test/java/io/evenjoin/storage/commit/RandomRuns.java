@@ -54,6 +54,7 @@ final class RandomRuns {
 
     private final CommitFixture fixture;
     private final boolean isBucket;
+    /** Whether it tolerates a known bug: the retry of a folder's first write asks after another load. */
     private final boolean firstWriteMayAsk;
     private FaultInjector injector = FaultInjector.none();
 
@@ -68,12 +69,6 @@ final class RandomRuns {
      * @param stride how many calls lie between two kills, on average
      */
     static void check(long seed, int stride, Supplier<CommitFixture> fixtures) throws IOException {
-        check(seed, stride, fixtures, true);
-    }
-
-    /** @param firstWriteMayAsk whether it tolerates a known bug: the retry of a folder's first write asks after another load */
-    static void check(long seed, int stride, Supplier<CommitFixture> fixtures, boolean firstWriteMayAsk)
-            throws IOException {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         List<Write> program = IntStream.range(0, 3)
                 .mapToObj(number -> {
@@ -91,7 +86,7 @@ final class RandomRuns {
         for (int call = 0; wasKilled; call += 1 + random.nextInt(2 * stride - 1)) {
             Meanwhile meanwhile = Meanwhile.values()[random.nextInt(Meanwhile.values().length)];
             String trial = "seed %d: %s, killed at call %d, then %s".formatted(seed, program, call, meanwhile);
-            wasKilled = new RandomRuns(fixtures.get(), firstWriteMayAsk)
+            wasKilled = new RandomRuns(fixtures.get(), true)
                     .killAndRetry(seed >= 0, program, call, meanwhile, trial);
         }
     }
@@ -116,6 +111,15 @@ final class RandomRuns {
                     .as("call " + call)
                     .isEmpty();
             assertThat(runs.rows()).isEqualTo(model(program));
+        }
+    }
+
+    /** Kills such an append at each call, and lets another load in before its retry. */
+    static void checkFirstAppendBeforeAnotherLoad(Supplier<CommitFixture> fixtures) throws IOException {
+        List<Write> program = List.of(new Write("first", Kind.APPEND, List.of("day=0", "day=1")));
+        boolean wasKilled = true;
+        for (int call = 0; wasKilled; call++) {
+            wasKilled = new RandomRuns(fixtures.get(), false).killAndRetry(false, program, call, Meanwhile.ANOTHER_LOAD, "call " + call);
         }
     }
 
