@@ -19,7 +19,7 @@ import scala.jdk.CollectionConverters._
  */
 private final case class CommandTarget(
     root: Path, options: Map[String, String] = Map.empty, history: Option[() => Loads] = None, isExternal: Boolean = false,
-    partitionColumns: Seq[String] = Nil) {
+    partitionColumns: Seq[String] = Nil, isMissing: Boolean = false) {
 
   lazy val hadoop: Configuration = SparkSession.active.sessionState.newHadoopConfWithOptions(options)
 
@@ -48,7 +48,7 @@ private object CommandTarget {
     val catalog = SparkSession.active.sessionState.catalog
     if (catalog.isTempView(name) || !name.database.forall(catalog.databaseExists)) None
     else if (catalog.tableExists(name)) of(catalog.getTableRawMetadata(name))
-    else Some(CommandTarget(new Path(catalog.defaultTablePath(name))))
+    else Some(CommandTarget(new Path(catalog.defaultTablePath(name)), isMissing = true))
   }
 
   def of(name: ResolvedIdentifier): Option[CommandTarget] = {

@@ -4,7 +4,7 @@ import io.evenjoin.core.error.{ErrorCode, EvenJoinException}
 import io.evenjoin.spark.settings.Setting
 import io.evenjoin.spark.sql.{FolderTarget, ReplaceTableStrategy, SessionInputs, WritePolicy}
 import io.evenjoin.spark.statement.{RunningStatement, RunStatement, StatementIdentity}
-import io.evenjoin.storage.commit.{FolderLoads, RerunPolicy, RunCommand, RunRecord}
+import io.evenjoin.storage.commit.{FolderLoads, RerunPolicy, RunCommand, RunCreation, RunRecord}
 import java.util.Collections
 import org.apache.hadoop.fs.Path
 import org.apache.spark.sql.SparkSession
@@ -91,7 +91,10 @@ object NoteCommands extends SparkStrategy {
   private def check(spark: SparkSession, runId: String, command: TableCommand): NotedCommand = {
     val noted = new NotedCommand(spark, runId, command, hasId = true)
     for (target <- command.target()) {
-      if (FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP) noted.on(target).requireNoLoss(target.loads(command.partitions))
+      if (FolderTarget.choiceOnRerun != RerunPolicy.Choice.KEEP) {
+        noted.on(target).requireNoLoss(target.loads(command.partitions))
+        if (command.creation.exists(_.ifMissing) && !target.isMissing) noted.creationOf(target).passOver()
+      }
       noteUnrecorded(target, RunStatement.idsOf(spark, target.root).filter(_._1 != runId))
     }
     noted
@@ -136,6 +139,8 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
     new RunCommand(record, RunStatement.attemptOf(spark, runId, root, record), command.removal, sources.asJava, statement)
   }
 
+  def creationOf(target: CommandTarget): RunCreation = Some(on(target)).map(noted => new RunCreation(noted.record, noted.attempt)).get
+
   def around[T](run: => T): T = {
     val running = unlessUnknown((if (command.query.nonEmpty || !hasId) command.target() else None).map(on(_).record.noteRunningWrite())).flatten
     try runAndNote(run)
@@ -147,7 +152,12 @@ private final class NotedCommand(spark: SparkSession, runId: String, command: Ta
       val target = command.target()
       target -> target.fold(RunCommand.Before.MISSING)(found => on(found).before(found.loads(command.partitions)))
     }
+    val creating = unlessUnknown {
+      for (kind <- command.creation if hasId; target <- command.target() if target.isMissing; creation = creationOf(target))
+        yield creation -> creation.begin(kind.definesFirst)
+    }.flatten
     val result = run
+    for ((creation, earlierJobs) <- creating) unlessUnknown(creation.end(earlierJobs))
     for ((old, before) <- start) unlessUnknown {
       // A table format may leave the files of a dropped table.
       val now = command.target().filter(found => found.history.nonEmpty || old.forall(_.history.isEmpty))

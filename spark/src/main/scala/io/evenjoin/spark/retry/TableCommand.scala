@@ -29,10 +29,14 @@ import scala.util.Try
  * @param partitions those outside of which it changes nothing
  */
 private final case class TableCommand(
-    target: () => Option[CommandTarget], removal: Removal, query: Option[LogicalPlan] = None, partitions: Seq[String] = Seq(""))
+    target: () => Option[CommandTarget], removal: Removal, query: Option[LogicalPlan] = None, partitions: Seq[String] = Seq(""),
+    creation: Option[TableCommand.Creation] = None)
 
 /** Hive's and Delta's commands, and one of Spark 4.1, are known by name. */
 private object TableCommand extends SQLConfHelper with PredicateHelper {
+  /** Of a table of files. Hive's command defines the table before it writes. */
+  final case class Creation(ifMissing: Boolean, definesFirst: Boolean)
+
   private val All = new Partitions(Seq("").asJava)
   private val AnyRows = new SomeRows(Seq.empty[String].asJava)
   private val Creations = Set("CreateDataSourceTableAsSelectCommand", "CreateHiveTableAsSelectCommand", "SaveAsV1TableCommand")
@@ -52,7 +56,8 @@ private object TableCommand extends SQLConfHelper with PredicateHelper {
       val fields = create.productIterator.toList
       val name = fields.collectFirst { case table: CatalogTable => table.identifier }
       val removal = if (fields.contains(SaveMode.Overwrite)) written(Nil) else new NoRows
-      TableCommand(() => name.flatMap(CommandTarget.of(_)), removal, fields.collectFirst { case query: LogicalPlan => query })
+      val creation = Creation(fields.contains(SaveMode.Ignore), create.nodeName.contains("Hive"))
+      TableCommand(() => name.flatMap(CommandTarget.of(_)), removal, fields.collectFirst { case query: LogicalPlan => query }, creation = Some(creation))
     case load: LoadDataCommand => TableCommand(() => CommandTarget.of(load.table), new NoRows)
     case truncate: TruncateTableCommand => deletion(CommandTarget.of(truncate.tableName), Seq(truncate.partitionSpec.getOrElse(Map.empty)))
     case drop: AlterTableDropPartitionCommand if !drop.retainData => deletion(CommandTarget.of(drop.tableName), drop.specs)

@@ -655,6 +655,33 @@ class RetriedJobTest {
         assertThat(session("").read().parquet(folder + "/plain").count()).isEqualTo(6);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, INTO, 100", "true, INTO, 200", "false, OVERWRITE, 100"})
+    void soDoesACreationThatFindsItsTable(boolean hasRows, String mode, long total) {
+        String create = "CREATE TABLE IF NOT EXISTS $t USING parquet AS" + WITHOUT_JOIN + " WHERE " + hasRows;
+        run("monday", create);
+
+        for (int i = 0; i < 2; i++) {
+            run("monday", create, "INSERT " + mode + " $t" + ROWS);
+        }
+
+        assertThat(total()).isEqualTo(total);
+    }
+
+    @Test
+    @KnownBug("small-bugs-of-retries")
+    void theRetryOfACreationThatDiedAfterItsCommitDefinesItsExternalTable() throws IllegalAccessException {
+        String create = "CREATE TABLE $t USING parquet LOCATION '$f/t' AS" + WITHOUT_JOIN;
+        try (CatalogFaults faults = new CatalogFaults(session(""))) {
+            faults.beforeFirst("createTable", () -> {
+                throw new LinkageError("the driver dies");
+            });
+            Validate.validState(catchThrowable(() -> run("monday", create)) != null && faults.hasStruck());
+        }
+
+        assertThat(catchThrowable(() -> run("monday", create))).isNull();
+    }
+
     @Test
     void soDoesSuchAWriteOfAJoin() {
         for (int i = 0; i < 2; i++) {

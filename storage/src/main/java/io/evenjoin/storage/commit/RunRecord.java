@@ -35,6 +35,7 @@ import org.apache.hadoop.security.AccessControlException;
  *                            _JOB.cleared   marker: the run itself was about to delete those files
  *                            _JOB.trimmed-N lists those of its files that a later statement of the run has deleted
  *                            _ID.command    a {@link CommandNote}
+ *                            _creation      the state of a {@link RunCreation}
  *                            _unrecorded    marker: the run's session has also written here without its id
  * </pre>
  *
@@ -49,6 +50,7 @@ public final class RunRecord {
     private static final String TRIMMED = "trimmed-";
     private static final String COMMAND = "command";
     private static final String UNRECORDED = "_unrecorded";
+    private static final String CREATION = "_creation";
     private static final Pattern ENTRY = Pattern.compile("_([0-9a-f]{16})\\.(begun|done)");
 
     private final String runId;
@@ -196,6 +198,17 @@ public final class RunRecord {
     /** Never inside, since that would make the folder of a dropped table again. */
     void add(CommandNote note) throws IOException {
         beside.write(name(JobFolder.newJobId(), COMMAND), note.toJson());
+    }
+
+    void noteCreation(byte[] state) throws IOException {
+        if (creation().isPresent()) {
+            beside.delete(CREATION);
+        }
+        beside.write(CREATION, state);
+    }
+
+    Optional<byte[]> creation() throws IOException {
+        return namesIn(beside).contains(CREATION) ? beside.read(CREATION) : Optional.empty();
     }
 
     boolean hasUnrecordedWrite() throws IOException {

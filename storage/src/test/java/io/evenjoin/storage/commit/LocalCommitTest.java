@@ -3,6 +3,8 @@ package io.evenjoin.storage.commit;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.error.ErrorCode;
@@ -72,6 +74,18 @@ class LocalCommitTest extends CommitContract {
     @KnownBug("run-decision")
     void theRetryOfAFoldersFirstWriteGoesOnAfterAnotherLoad() throws IOException {
         RandomRuns.checkFirstAppendBeforeAnotherLoad(this::newFixture);
+    }
+
+    @Test
+    void aTableThatADeadTryHasDefinedDoesNotPassForFilled() throws IOException {
+        RunRecord record = new RunRecord(HADOOP, fixture.out(), "monday");
+        RunCreation first = new RunCreation(record, new RunAttempt());
+        RunCreation retry = new RunCreation(record, new RunAttempt());
+        List<String> jobs = first.begin(true);
+
+        assertThatThrownBy(retry::passOver).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        first.end(jobs);
+        assertThatCode(retry::passOver).doesNotThrowAnyException();
     }
 
     @Test
