@@ -27,12 +27,37 @@ Its retry fails first if another writer's file lies in those partitions, or if t
 
 **Tests.** In `RetriedJobTest`, `aRetryThatCannotFillItsTableAgainDoesNotEmptyIt` and the three tests after it. In `WriteContract`, the two tests `aRunIdStopsTheRetry...`.
 
+## A second round
+
+Independent tests of retries, a recorder of random programs and our own sweep of 21 jobs on four kinds of table found these. The check still never skips a command. The tests are in `RetriedJobTest`, or for names that begin with `aRunId` in `WriteContract`.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A statement with several inserts emptied its tables. | Spark 4 runs them as one union, which is no command. | Each insert is checked and noted. | `eachInsertOfAStatementIsChecked` |
+| An overwrite emptied its target after its Delta input was renamed. | Only the rename of a table of files was noted. | So is that of a table format. | `aRunIdStopsTheRetryOfAnOverwriteWhoseInputWasRenamed` |
+| One append without the id turned the check off. | Its files were unknown. | It is noted for the session's run on that table, if there is just one. | `aWriteWithoutTheIdHidesNoLaterLoad` |
+| A session's repeat of an overwrite removed a later load. | Only other tries' notes counted. | A note has its statement's identity, and the same statement is checked against it. | `norDoesOneThatItsSessionRepeats` and the test after it |
+| `DELETE ... WHERE day = 1` removed a later load. | No condition was understood. | Equalities with constants name a partition. | `aRunIdStopsTheRetryOfADeletionOfAPartition...` |
+| A retry dropped one day of a write of two, and then refused to write it. | The check assumed that the write would run again. | The drop is refused first. | `aRetryDoesNotDropOnePartitionOfAWriteOfSeveral` |
+| A job that added one row to its input lost all the others. | Any write counted as filling the input again. | A deletion notes whether it has removed files that were not the run's. | `aRetryThatCannotFillItsTableAgainDoesNotEmptyIt`, `aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart` |
+| An overwrite emptied the table that the first try had created. | Only an earlier removal made it a retry. | An earlier write from the same folders does too. | `aRunIdStopsAnOverwriteOfTheTableThatItsFirstTry...` |
+| A job that builds a Delta or Hive table and renames it into place swapped in an empty one. | Its notes lay under the old name. | A try knows a note by its files, on whichever table it has seen it. | `aRetryDoesNotDropWhatItHasRenamedIntoPlace...` |
+| `TRUNCATE` and an insert with `IF NOT EXISTS` left the partition empty, and succeeded. | The partition stays listed. | The insert fails, and says to drop the partition. | `aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten` |
+| A job that tidied its input before reading it could never be retried. | The retry's own deletion counted as later than the write. | It does not, if the write is older than the try. | `aJobMayTidyItsInputBeforeItReadsIt` |
+| On Iceberg, a `DELETE` that found no rows stopped a retry. | It commits an empty snapshot. | Such a snapshot is no position. | `aRunIdLetsAnOverwriteRunAgainAfter...` |
+
+**Wrong guesses.** The refusal of the insert with `IF NOT EXISTS` was first thrown where the write's target is planned. There it became a reason to leave the write to Spark, and nothing failed. The check of a partly filled input first asked for an earlier write to that input, which the retry had just replaced by a later one.
+
+**Cost.** About 250 lines. A write without the id now lists its partitions twice and leaves a note, if its session has used one id on that table. None of that was timed.
+
 ## What is left
 
 [The manual](../docs/recovery.md#commands-that-run-again) lists what is not checked.
 
-- A job that also writes a table without its id turns the check of that table off. Noting those writes' files would close that; there was no time.
-- Within one session, the check would stop a loop that empties a table which another program fills.
-- A driver that dies in such a command also turns the check of its table off, since its files are not noted.
-- Independent tests saw a retry empty its target after the job had renamed its Delta input, and in a statement with several inserts into Hive SerDe tables. Neither is fixed.
-- The rows of a `DELETE`, or of a filter on other columns, cannot be told from files. For the same reason, a job that deletes old rows of its input is asked needlessly.
+- **A `TRUNCATE` or `DROP` within one session.** A loop that empties its tables at the start of each round, and a job that cleans up at its end, give the same commands as a retry. An overwrite has a query by which its repeat is known, and these have none.
+- **One that only the retry runs.** It looks like the clean-up by a later task of the run. The first fix refused that, and an independent test reported it as a regression; `aLaterTaskOfARunMayDropWhatAnEarlierOneHasMade` shows it.
+- **An external input that is dropped.** Many jobs drop and define such a table in every run, and its files stay. A note of the drop would refuse them unless each definition were noted too. That was not tried.
+- **An input that is emptied without the id, or staged in a database that is dropped.** The first has no run, and the record of the second goes with the database's folder.
+- **A driver that dies in such a command** turns the check of its table off, since its files are not noted.
+- **The rows of any other `DELETE`,** or of a filter on other columns, cannot be told from files.
+- **A job that deletes other rows of its input than it has read is asked needlessly.** A sound fix must record which partitions each write has read, after pruning, for four kinds of table. It would loosen the check, so a mistake in it would lose rows.

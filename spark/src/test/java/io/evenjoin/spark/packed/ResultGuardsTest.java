@@ -1,10 +1,10 @@
 package io.evenjoin.spark.packed;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.evenjoin.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.core.report.JoinProgress;
 import io.evenjoin.spark.EvenJoinExtensions;
 import io.evenjoin.spark.SparkLine;
@@ -119,7 +119,8 @@ class ResultGuardsTest {
         stock.sql("CREATE TABLE of_stock.own (k long, a long, b long) USING parquet");
         Path result = commit(folder.resolve("own/result"), false, 3);
 
-        Throwable unused = catchThrowable(() -> stock.table("joined").write().mode("overwrite").saveAsTable("of_stock.own"));
+        Throwable unused = catchThrowable(
+                () -> stock.table("joined").write().mode("overwrite").saveAsTable("of_stock.own"));
 
         assertThat(result).isNotEmptyDirectory();
     }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.evenjoin.spark.SparkLine;
 import io.evenjoin.core.KnownBug;
+import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
 import java.io.File;
 import java.io.IOException;
@@ -98,7 +98,8 @@ class InterruptedAppendTest {
         interrupt(JOIN);
         append("SELECT * FROM (" + JOIN + ") ANTI JOIN parquet.`" + out() + "` USING (a, b)");
 
-        assertThatCode(() -> append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)")).doesNotThrowAnyException();
+        assertThatCode(() -> append("SELECT a, b, day FROM (SELECT a, k, 7 + day AS day FROM l) JOIN r USING (k)"))
+                .doesNotThrowAnyException();
     }
 
     @Test

@@ -777,7 +777,8 @@ class InterruptedOverwriteTest {
     /** Nothing listens on the name node's port. */
     @Test
     void aTableOfADeadNameNodeCanBeDropped(@TempDir Path folder) throws Exception {
-        spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'".formatted(table, folder));
+        spark.sql("CREATE TABLE %s (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION '%s'"
+                .formatted(table, folder));
         try (Socket unused = new Socket()) {
             unused.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             CatalogTable stored = spark.sharedState().externalCatalog().getTable("default", table);

@@ -1,16 +1,11 @@
 package io.evenjoin.spark.sql;
 
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.commons.lang3.Validate;
-import org.apache.spark.sql.execution.datasources.PartitioningUtils;
-import scala.Option;
-import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.evenjoin.core.KnownBug;
 import static io.evenjoin.spark.sql.TestSessions.sorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.evenjoin.core.KnownBug;
 import io.evenjoin.spark.S3Server;
 import io.evenjoin.spark.SparkLine;
 import io.evenjoin.spark.settings.Setting;
@@ -21,6 +16,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.Validate;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -29,12 +27,14 @@ import org.apache.hadoop.fs.s3a.S3AFileSystem;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.datasources.PartitioningUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import scala.Option;
 
 /** Each statement writes a table on S3 with us, and a local one with Spark alone. */
 class ObjectStoreWriteTest {
@@ -142,16 +142,20 @@ class ObjectStoreWriteTest {
     @Test
     @KnownBug("late-drop-of-a-partition")
     void anAppendOutlivesTheLateDropOfItsPartitionByAnOverwriteThatThenDies() throws IllegalAccessException {
-        spark.sql("CREATE TABLE late (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 's3a://lake/late'");
+        spark.sql(
+                "CREATE TABLE late (a BIGINT, day INT) USING parquet PARTITIONED BY (day) LOCATION 's3a://lake/late'");
         spark.sql("INSERT INTO late VALUES (1, 9)");
         try (CatalogFaults faults = new CatalogFaults(spark)) {
             faults.beforeFirst("dropPartitions", () -> {
-                CompletableFuture.runAsync(() -> sessions.newSession().sql("INSERT INTO late VALUES (-1, 9)")).join();
-                var ninth = Option.apply(PartitioningUtils.parsePathFragment("day=9")).toList();
+                CompletableFuture.runAsync(() -> sessions.newSession().sql("INSERT INTO late VALUES (-1, 9)"))
+                        .join();
+                var ninth = Option.apply(PartitioningUtils.parsePathFragment("day=9"))
+                        .toList();
                 spark.sharedState().externalCatalog().dropPartitions("default", "late", ninth, true, false, true);
                 throw new LinkageError("the driver dies");
             });
-            Throwable death = catchThrowable(() -> spark.sql("INSERT OVERWRITE late SELECT a, 1 FROM l JOIN r ON a = b"));
+            Throwable death =
+                    catchThrowable(() -> spark.sql("INSERT OVERWRITE late SELECT a, 1 FROM l JOIN r ON a = b"));
             Validate.validState(ExceptionUtils.getRootCause(death) instanceof LinkageError, "%s", death);
         }
 

@@ -149,8 +149,12 @@ class OpenWriteBugsTest {
 
     @Test
     @KnownBug("late-drop-of-a-partition")
-    void aPartitionThatIsDroppedAfterAnOverwriteDiedInItsOwnDropStaysAway(@TempDir Path folder) throws IllegalAccessException {
-        overwrite("SELECT 1L a, 9L day").option("path", folder.toString()).partitionBy("day").saveAsTable(table);
+    void aPartitionThatIsDroppedAfterAnOverwriteDiedInItsOwnDropStaysAway(@TempDir Path folder)
+            throws IllegalAccessException {
+        overwrite("SELECT 1L a, 9L day")
+                .option("path", folder.toString())
+                .partitionBy("day")
+                .saveAsTable(table);
         try (CatalogFaults faults = new CatalogFaults(spark)) {
             faults.beforeFirst("dropPartitions", OpenWriteBugsTest::die);
             requireFailure(() -> overwrite(JOIN).insertInto(table));
@@ -173,7 +177,9 @@ class OpenWriteBugsTest {
     @Test
     @KnownBug("success-marker")
     void aWriteLeavesItsMarkerOutIfHadoopsSettingSaysSo(@TempDir Path folder) {
-        overwrite(JOIN).option("mapreduce.fileoutputcommitter.marksuccessfuljobs", false).parquet(folder + "/t");
+        overwrite(JOIN)
+                .option("mapreduce.fileoutputcommitter.marksuccessfuljobs", false)
+                .parquet(folder + "/t");
         assertThat(folder.resolve("t/_SUCCESS")).doesNotExist();
     }
 

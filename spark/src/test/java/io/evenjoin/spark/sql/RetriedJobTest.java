@@ -1044,7 +1044,8 @@ class RetriedJobTest {
     void aRunIsNotTakenForReplacedByTheEarlierOneThatABackupBringsBack() throws IOException {
         String overwrite = "INSERT OVERWRITE $t" + ROWS;
         run("sunday", CREATE + " LOCATION '$f/t'", overwrite + " WHERE b < 7");
-        FileUtils.copyDirectory(folder.resolve("t").toFile(), folder.resolve("backup").toFile());
+        FileUtils.copyDirectory(
+                folder.resolve("t").toFile(), folder.resolve("backup").toFile());
         run("monday", overwrite);
         FileUtils.deleteDirectory(folder.resolve("t").toFile());
         Files.move(folder.resolve("backup"), folder.resolve("t"));
@@ -1064,7 +1065,11 @@ class RetriedJobTest {
     @ParameterizedTest
     @ValueSource(strings = {"INTO", "OVERWRITE"})
     void aWriteWithoutRowsIsSkippedAlthoughItsJobDropsAPartition(String mode) {
-        String[] job = {DYNAMIC, "INSERT " + mode + " $t SELECT *, 1 FROM $t_in", "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 0)"};
+        String[] job = {
+            DYNAMIC,
+            "INSERT " + mode + " $t SELECT *, 1 FROM $t_in",
+            "ALTER TABLE $t DROP IF EXISTS PARTITION (day = 0)"
+        };
         run("", BY_DAY, CREATE.replace("$t", "$t_in"), "INSERT INTO $t VALUES (1, 7, 1)");
         run("monday", job);
         run("", "INSERT INTO $t_in" + WITHOUT_JOIN);
@@ -1078,7 +1083,11 @@ class RetriedJobTest {
     void aJobMayTidyItsInputBeforeItReadsIt() {
         run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 20, 0), (1, 7, 1)");
         for (int i = 0; i < 3; i++) {
-            run("monday", "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)", "TRUNCATE TABLE $t", "INSERT INTO $t SELECT k, v FROM $t_in");
+            run(
+                    "monday",
+                    "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)",
+                    "TRUNCATE TABLE $t",
+                    "INSERT INTO $t SELECT k, v FROM $t_in");
         }
 
         assertThat(total()).isEqualTo(7);
@@ -1086,7 +1095,9 @@ class RetriedJobTest {
 
     @Test
     void aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten() {
-        String[] job = {BY_DAY, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN};
+        String[] job = {
+            BY_DAY, "TRUNCATE TABLE $t", "INSERT OVERWRITE $t PARTITION (day = 1) IF NOT EXISTS" + WITHOUT_JOIN
+        };
         run("monday", job);
 
         assertThatThrownBy(() -> run("monday", job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -1161,7 +1172,12 @@ class RetriedJobTest {
     }
 
     private void createWithSparksCommit() {
-        session("").sql(WITHOUT_JOIN).limit(0).write().options(TestSessions.SPARKS_COMMIT).saveAsTable(table);
+        session("")
+                .sql(WITHOUT_JOIN)
+                .limit(0)
+                .write()
+                .options(TestSessions.SPARKS_COMMIT)
+                .saveAsTable(table);
     }
 
     private void assertAsks(String statement) {

@@ -175,7 +175,8 @@ abstract class WriteContract extends CommitContract {
         runUnder("monday", table, job);
         runUnder("", table, insert.formatted(3, 1));
 
-        assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
+        assertThatThrownBy(() -> runUnder("monday", table, job))
+                .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
 
         assertThat(lake.newSession().table(table.name).count()).isEqualTo(3);
     }
@@ -186,7 +187,8 @@ abstract class WriteContract extends CommitContract {
         Lake.Table table = lake.table("rotated");
         lake.stock.sql(table.text("CREATE TABLE $t (a LONG) $using"));
         lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
-        String job = "INSERT OVERWRITE $t TABLE $t_in; ALTER TABLE $t_in RENAME TO $t_done; CREATE TABLE $t_in (a LONG) $using";
+        String job =
+                "INSERT OVERWRITE $t TABLE $t_in; ALTER TABLE $t_in RENAME TO $t_done; CREATE TABLE $t_in (a LONG) $using";
         runUnder("monday", table, job);
 
         assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");
@@ -200,7 +202,8 @@ abstract class WriteContract extends CommitContract {
         lake.stock.sql(table.text("CREATE TABLE $t_in $using AS SELECT 5L AS a"));
         runUnder("monday", table, "CREATE TABLE $t $using AS TABLE $t_in; DELETE FROM $t_in");
 
-        assertThatThrownBy(() -> runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in")).hasMessageContaining("[AMBIGUOUS_RERUN]");
+        assertThatThrownBy(() -> runUnder("monday", table, "INSERT OVERWRITE $t TABLE $t_in"))
+                .hasMessageContaining("[AMBIGUOUS_RERUN]");
     }
 
     @Test
@@ -208,7 +211,8 @@ abstract class WriteContract extends CommitContract {
         Lake.Table table = lake.table("topped_up");
         lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using"));
         lake.stock.sql(table.text("CREATE TABLE $t_in $using PARTITIONED BY (day) AS SELECT 5L AS a, 1 AS day"));
-        String job = "INSERT OVERWRITE $t_in PARTITION (day = 2) VALUES (6); INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in";
+        String job =
+                "INSERT OVERWRITE $t_in PARTITION (day = 2) VALUES (6); INSERT OVERWRITE $t TABLE $t_in; DELETE FROM $t_in";
         runUnder("monday", table, job);
 
         assertThatThrownBy(() -> runUnder("monday", table, job)).hasMessageContaining("[AMBIGUOUS_RERUN]");

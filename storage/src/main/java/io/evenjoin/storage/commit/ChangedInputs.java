@@ -51,8 +51,7 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
     }
 
     private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
-        return !hasRefilled(notes, entries)
-                && notes.stream().anyMatch(note -> note.removes() && isAfter(note, write));
+        return !hasRefilled(notes, entries) && notes.stream().anyMatch(note -> note.removes() && isAfter(note, write));
     }
 
     /** What a retry does before it has reached a write, the earlier try did before that write too. */

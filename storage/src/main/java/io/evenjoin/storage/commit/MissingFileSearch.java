@@ -173,7 +173,11 @@ public final class MissingFileSearch {
     private List<Path> displacedAmong(List<Path> folders) throws IOException {
         Set<Path> wanted = Set.copyOf(folders);
         List<Path> outputs = new ArrayList<>();
-        for (Path parent : folders.stream().map(Path::getParent).filter(Objects::nonNull).distinct().toList()) {
+        for (Path parent : folders.stream()
+                .map(Path::getParent)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList()) {
             outputs.addAll(outputsOfJobs(parent, list(parent), wanted::contains));
         }
         return outputs.stream()

@@ -34,7 +34,8 @@ public final class RunAttempt {
         this(JobFolder.newJobId(), System.currentTimeMillis(), new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 
-    private RunAttempt(String id, long startMillis, Map<String, String> rowsByWrite, Map<String, CommandNote> notesByFile) {
+    private RunAttempt(
+            String id, long startMillis, Map<String, String> rowsByWrite, Map<String, CommandNote> notesByFile) {
         this.id = id;
         this.startMillis = startMillis;
         this.notesByFile = notesByFile;

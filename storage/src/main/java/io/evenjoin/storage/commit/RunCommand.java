@@ -27,7 +27,8 @@ import java.util.stream.Stream;
  * @param sources the folders that it reads
  * @param statement see {@link CommandNote#statement}
  */
-public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, List<String> sources, String statement) {
+public record RunCommand(
+        RunRecord record, RunAttempt attempt, Removal removal, List<String> sources, String statement) {
     private static final String REMEDY =
             "If this is a retry, leave out the statements that have succeeded. To run this one" + " all the same, set "
                     + RerunPolicy.SETTING + " to keep.";
@@ -65,7 +66,8 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
             record.notes().forEach(note -> own.addAll(note.files()));
         }
         // A table format lists only its history, but counts its files.
-        boolean hasOthers = !own.isEmpty() && !record.hasUnrecordedWrite()
+        boolean hasOthers = !own.isEmpty()
+                && !record.hasUnrecordedWrite()
                 && (position.isEmpty() ? !own.containsAll(namesOf(files.stream())) : loads.fileCount() > own.size());
         return new Before(position, files, hasOthers);
     }
@@ -75,16 +77,20 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
         try {
             List<CommandNote> notes = record.notes();
             notes.forEach(attempt::learnFilesOf);
-            if (removal instanceof NoRows || (removal instanceof SomeRows rows && rows.named().isEmpty())) {
+            if (removal instanceof NoRows
+                    || (removal instanceof SomeRows rows && rows.named().isEmpty())) {
                 return;
             }
-            List<CommandNote> earlier = notes.stream().filter(note -> !note.isOf(attempt)).toList();
-            if (earlier.stream().anyMatch(note -> note.removes() || !note.replaced().isEmpty())) {
+            List<CommandNote> earlier =
+                    notes.stream().filter(note -> !note.isOf(attempt)).toList();
+            if (earlier.stream()
+                    .anyMatch(note -> note.removes() || !note.replaced().isEmpty())) {
                 List<RunEntry> entries = record.entries();
                 Set<String> present = requireNoOtherLoad(loads, earlier, entries);
                 entries.forEach(entry -> requireAllOrNone(entry, earlier, present));
                 writesAtStake(earlier, entries, present)
-                        .forEach(write -> new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
+                        .forEach(write ->
+                                new ChangedInputs(record, attempt).of(write).ifPresent(this::refuseForInput));
             } else if (!sources.isEmpty()) {
                 // A job may create its table in the first try, and overwrite it in the retry.
                 lastFromTheSameFolders(earlier)
@@ -96,7 +102,9 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                     .max(Comparator.comparingLong(note -> note.sources().millis()));
             if (repeated.isPresent()) {
                 requireNoOtherLoad(loads, List.of(repeated.get()), record.entries());
-                new ChangedInputs(record, attempt).leftEmptyOf(repeated.get().sources()).ifPresent(this::refuseForInput);
+                new ChangedInputs(record, attempt)
+                        .leftEmptyOf(repeated.get().sources())
+                        .ifPresent(this::refuseForInput);
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);
@@ -120,7 +128,15 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
                     ? !before.position().equals(loads.position())
                     : !(removal instanceof NoRows);
             record.add(new CommandNote(
-                    attempt.id(), statement, true, RunSources.now(sources), removes, before.hasOthers(), before.position(), replaced(loads, added), files));
+                    attempt.id(),
+                    statement,
+                    true,
+                    RunSources.now(sources),
+                    removes,
+                    before.hasOthers(),
+                    before.position(),
+                    replaced(loads, added),
+                    files));
         }
     }
 
@@ -128,7 +144,8 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     public void noteWithoutId(Before before, Loads loads) throws IOException {
         Set<String> files = new HashSet<>(namesOf(loads.since(before.position()).stream()));
         files.removeAll(namesOf(before.files().stream()));
-        record.add(new CommandNote(attempt.id(), "", false, RunSources.now(sources), false, false, before.position(), List.of(), files));
+        record.add(new CommandNote(
+                attempt.id(), "", false, RunSources.now(sources), false, false, before.position(), List.of(), files));
     }
 
     private List<String> replaced(Loads loads, List<Loads.File> added) {
@@ -142,7 +159,8 @@ public record RunCommand(RunRecord record, RunAttempt attempt, Removal removal, 
     }
 
     /** Returns the files that have come since those commands, and that this one may delete. */
-    private Set<String> requireNoOtherLoad(Loads loads, List<CommandNote> earlier, List<RunEntry> entries) throws IOException {
+    private Set<String> requireNoOtherLoad(Loads loads, List<CommandNote> earlier, List<RunEntry> entries)
+            throws IOException {
         Set<String> own =
                 entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
         Map<String, List<Loads.File>> since = new HashMap<>();

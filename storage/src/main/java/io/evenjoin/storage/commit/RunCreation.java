@@ -40,10 +40,14 @@ public record RunCreation(RunRecord record, RunAttempt attempt) {
         if (created.filter(String::isEmpty).isPresent() && entries.stream().noneMatch(RunEntry::isDone)) {
             throw record.ambiguous(
                     "and has died after it created the table, which may lack its rows",
-                    "Drop the table, and run the statement again. To leave it as it is, set " + RerunPolicy.SETTING + " to keep.");
+                    "Drop the table, and run the statement again. To leave it as it is, set " + RerunPolicy.SETTING
+                            + " to keep.");
         }
         for (RunEntry entry : entries) {
-            if (created.get().contains(entry.job()) && entry.isDone() && !entry.isCleared() && !attempt.hasClaimed(entry)) {
+            if (created.get().contains(entry.job())
+                    && entry.isDone()
+                    && !entry.isCleared()
+                    && !attempt.hasClaimed(entry)) {
                 attempt.claim(entry, "");
             }
         }

@@ -276,7 +276,9 @@ record RunDecision(
     private Set<String> filesOfThisTry() throws IOException {
         Set<String> files = new HashSet<>();
         all(attempt::hasClaimed).forEach(claimed -> files.addAll(claimed.files()));
-        record.notes().stream().filter(note -> note.isOf(attempt) && note.hasId()).forEach(note -> files.addAll(note.files()));
+        record.notes().stream()
+                .filter(note -> note.isOf(attempt) && note.hasId())
+                .forEach(note -> files.addAll(note.files()));
         return files;
     }
 

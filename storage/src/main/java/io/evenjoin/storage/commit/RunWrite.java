@@ -137,7 +137,9 @@ public final class RunWrite {
     public boolean hasLostItsRows() {
         try {
             for (RunEntry entry : record.entries()) {
-                if (key.isSame(entry.statement()) && entry.files().stream().anyMatch(attempt::hasDeleted) && !target.shows(entry)) {
+                if (key.isSame(entry.statement())
+                        && entry.files().stream().anyMatch(attempt::hasDeleted)
+                        && !target.shows(entry)) {
                     return true;
                 }
             }

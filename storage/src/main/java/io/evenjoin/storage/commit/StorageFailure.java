@@ -118,8 +118,11 @@ public final class StorageFailure {
      */
     public static boolean isFault(Throwable failure) {
         return chain(failure).anyMatch(IOException.class::isInstance)
-                && chain(failure).noneMatch(cause -> cause instanceof FileNotFoundException || cause instanceof NoSuchFileException)
-                && Stream.of(UNUSABLE, DENIED, NO_TICKET).allMatch(reason -> find(failure, reason).isEmpty());
+                && chain(failure)
+                        .noneMatch(
+                                cause -> cause instanceof FileNotFoundException || cause instanceof NoSuchFileException)
+                && Stream.of(UNUSABLE, DENIED, NO_TICKET)
+                        .allMatch(reason -> find(failure, reason).isEmpty());
     }
 
     /** The error for a failure before any work, when the output path itself may be the cause. */

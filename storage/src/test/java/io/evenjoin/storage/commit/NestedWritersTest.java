@@ -1,6 +1,5 @@
 package io.evenjoin.storage.commit;
 
-import java.util.Objects;
 import static io.evenjoin.storage.commit.IfExists.KEEP;
 import static io.evenjoin.storage.commit.IfExists.OVERWRITE;
 import static io.evenjoin.storage.commit.PartitionContract.appending;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;

@@ -56,6 +56,7 @@ final class RandomRuns {
     private final boolean isBucket;
     /** Whether it tolerates a known bug: the retry of a folder's first write asks after another load. */
     private final boolean firstWriteMayAsk;
+
     private FaultInjector injector = FaultInjector.none();
 
     private RandomRuns(CommitFixture fixture, boolean firstWriteMayAsk) {
@@ -86,8 +87,7 @@ final class RandomRuns {
         for (int call = 0; wasKilled; call += 1 + random.nextInt(2 * stride - 1)) {
             Meanwhile meanwhile = Meanwhile.values()[random.nextInt(Meanwhile.values().length)];
             String trial = "seed %d: %s, killed at call %d, then %s".formatted(seed, program, call, meanwhile);
-            wasKilled = new RandomRuns(fixtures.get(), true)
-                    .killAndRetry(seed >= 0, program, call, meanwhile, trial);
+            wasKilled = new RandomRuns(fixtures.get(), true).killAndRetry(seed >= 0, program, call, meanwhile, trial);
         }
     }
 
@@ -119,7 +119,8 @@ final class RandomRuns {
         List<Write> program = List.of(new Write("first", Kind.APPEND, List.of("day=0", "day=1")));
         boolean wasKilled = true;
         for (int call = 0; wasKilled; call++) {
-            wasKilled = new RandomRuns(fixtures.get(), false).killAndRetry(false, program, call, Meanwhile.ANOTHER_LOAD, "call " + call);
+            wasKilled = new RandomRuns(fixtures.get(), false)
+                    .killAndRetry(false, program, call, Meanwhile.ANOTHER_LOAD, "call " + call);
         }
     }
 

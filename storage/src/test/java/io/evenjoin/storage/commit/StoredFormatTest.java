@@ -128,8 +128,8 @@ class StoredFormatTest {
 
     @Test
     void aCommandOfARun() throws IOException {
-        CommandNote note =
-                new CommandNote("a", "s", true, new RunSources(9, List.of("/in")), true, false, "p", List.of("day=1"), Set.of("f"));
+        CommandNote note = new CommandNote(
+                "a", "s", true, new RunSources(9, List.of("/in")), true, false, "p", List.of("day=1"), Set.of("f"));
         String json = """
                 {"attempt": "a", "statement": "s", "hasId": true, "sources": {"millis": 9, "folders": ["/in"]},
                  "removes": true, "removesOthers": false, "position": "p", "replaced": ["day=1"], "files": ["f"]}
