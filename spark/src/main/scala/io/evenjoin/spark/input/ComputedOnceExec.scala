@@ -5,7 +5,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
-import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy, UnaryExecNode}
+import org.apache.spark.sql.execution.{SortExec, SparkPlan, SparkStrategy, UnaryExecNode}
 
 /** Reads the shuffle of the first use that ran, which may be its own; see [[ComputedOnce]]. */
 final case class ComputedOnceExec(result: ComputedOnce.Result, child: SparkPlan) extends UnaryExecNode {
@@ -20,7 +20,9 @@ final case class ComputedOnceExec(result: ComputedOnce.Result, child: SparkPlan)
 
 object ComputedOnceStrategy extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case ComputedOnce(result, shuffle) => Seq(ComputedOnceExec(result, SharedSideExec(Nil, planLater(shuffle))))
+    case ComputedOnce(result, order, shuffle) =>
+      val rows = ComputedOnceExec(result, SharedSideExec(Nil, planLater(shuffle)))
+      Seq(if (order.isEmpty) rows else SortExec(order, global = false, rows))
     case _ => Nil
   }
 }

@@ -3,7 +3,6 @@ package io.evenjoin.spark.plan
 import io.evenjoin.spark.rows.Infallible
 import io.evenjoin.spark.shim.FixedPointRules
 import org.apache.spark.sql.SparkSession
-import org.apache.spark.sql.catalyst.dsl.plans.DslLogicalPlan
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.optimizer.{CollapseProject, ColumnPruning, RemoveNoopOperators}
@@ -11,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.CTE
 import org.apache.spark.sql.types.{DoubleType, LongType}
+import scala.collection.mutable
 
 /**
  * Gives the uses that [[MarkUses]] has found one result, with the columns and rows that any of them needs.
@@ -30,24 +30,31 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
   import ComputeOnce._
 
   override def apply(plan: LogicalPlan): LogicalPlan = plan match {
-    case Subquery(Use(WholePlan, whole), _) => plan.withNewChildren(Seq(Parked(whole)))
+    case Subquery(Use(WholePlan, whole, _), _) => plan.withNewChildren(Seq(Parked(whole)))
     case _ if !hasUses(plan) => plan
     // The optimizer prunes a common table to what its visible readers need.
     case _: Subquery if plan.containsPattern(CTE) =>
-      plan.mapChildren(query => optimizedUpToHere(unparked(query).transformUpWithSubqueries { case use: Use => use.child }))
+      plan.mapChildren(query => optimizedUpToHere(unmarked(unparked(query))))
     // Spark must see its aggregate, to make a join of it.
     case Subquery(_, true) => plan.transformDown { case use: Use => Parked(use) }
     case _: Subquery => plan.mapChildren(Parked)
-    case _ => apply(optimizedUpToHere(withoutOutermostUses(unparked(plan))))
+    case _ => apply(optimizedUpToHere(withoutOutermostUses(withoutIdleUses(unparked(plan)))))
+  }
+
+  /** A use that reads no column of its window keeps its own plan, and so the order that its rows had before. */
+  private def withoutIdleUses(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries {
+    case project @ Project(_, use: Use) if use.isIdleFor(project.references) => project.copy(child = use.child)
+    case project @ Project(_, filter @ Filter(condition, use: Use)) if use.isIdleFor(project.references ++ filter.references) =>
+      project.copy(child = Filter(withoutImpliedNullTests(condition), use.child))
   }
 
   /** What an outer operator needs of an inner one shows only once the outer one has been narrowed. */
   private def withoutOutermostUses(plan: LogicalPlan): LogicalPlan = {
-    val needs = needsIn(plan)
+    val needs = needsIn(withoutCopies(plan))
     val inner = needs.flatMap(need => needsIn(need.use.child)).map(_.use.operator).toSet
     val replacements = needs.groupBy(_.use.operator).collect { case (operator, all) if !inner(operator) => operator -> replacement(all) }
     plan.transformUpWithSubqueries { case Filter(condition, use: Use) => Filter(withoutImpliedNullTests(condition), use) }
-      .transformUpWithSubqueries { case Use(operator, rows) if replacements.contains(operator) => replacements(operator)(rows) }
+      .transformUpWithSubqueries { case Use(operator, rows, _) if replacements.contains(operator) => replacements(operator)(rows) }
   }
 
   /** Spark puts them first, when it has pushed a filter as far as it can. Pushed further, they would compute a value ahead of its guard. */
@@ -60,7 +67,7 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
   private def replacement(needs: Seq[Need]): LogicalPlan => LogicalPlan = {
     val first = needs.head.use.child
     val columns = (needs.flatMap(_.columns) ++ ordinals(first, AttributeSet(orderOf(first)))).distinct.sorted
-    val pruned = FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(first.output), first))
+    val pruned = FixedPointRules("Prune a use", conf.optimizerMaxIterations, Pruning).execute(Project(columns.map(first.output), unmarked(first)))
     val filters = needs.map(need => ExpressionSet(need.filtersOn(first)))
     val haveOneFilter = filters.forall(_ == filters.head) && filters.head.forall(test => test.deterministic && !SubqueryExpression.hasSubquery(test))
     // One result would compute values that no use needs.
@@ -69,15 +76,16 @@ final class ComputeOnce(spark: SparkSession) extends Rule[LogicalPlan] with Pred
     if (needs.size == 1 || !pruned.exists(TagSharedSides.dependsOnOrder) || mayFailNeedlessly) identity
     else { rows =>
       val isNeeded = if (haveOneFilter) allOf(needs.head.filtersOn(rows)) else anyOf(needs, rows)
-      val shared = ComputedOnce.of(result, Project(columns.map(rows.output), Filter(isNeeded, rows)))
-      if (orderOf(rows).isEmpty || !AttributeSet(orderOf(rows)).subsetOf(shared.outputSet)) shared else shared.sortBy(orderOf(rows): _*)
+      val needed = Project(columns.map(rows.output), Filter(isNeeded, rows))
+      ComputedOnce.of(result, orderOf(needed), needed)
     }
   }
 
-  /** Users count on a window's order in a later `collect_list`. Spark drops our sort where no order matters, as under a join. */
+  /** Users count on the order of a window or a sorted limit in a later `collect_list`, even after a broadcast join. */
   private def orderOf(rows: LogicalPlan): Seq[SortOrder] = rows match {
     case window: Window => window.partitionSpec.map(SortOrder(_, Ascending)) ++ window.orderSpec
-    case Project(_, child) => orderOf(child).takeWhile(_.references.subsetOf(rows.outputSet))
+    case sort: Sort => sort.order.takeWhile(key => key.deterministic && !SubqueryExpression.hasSubquery(key))
+    case _: Project | _: Filter | _: GlobalLimit | _: LocalLimit => orderOf(rows.children.head).takeWhile(_.references.subsetOf(rows.outputSet))
     case _ => Nil
   }
 
@@ -138,6 +146,14 @@ private object ComputeOnce {
   private def ordinals(plan: LogicalPlan, columns: AttributeSet): Seq[Int] = plan.output.indices.filter(i => columns.contains(plan.output(i)))
 
   private def hasUses(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case _: Use | _: Parked => () }.nonEmpty
+
+  /** Only one copy of a shared plan runs, so the uses in the others do not count. */
+  private def withoutCopies(plan: LogicalPlan): LogicalPlan = {
+    val seen = mutable.Set.empty[ComputedOnce.Result]
+    plan.transformDownWithSubqueries { case copy: ComputedOnce => if (seen.add(copy.result)) copy else LocalRelation(copy.output) }
+  }
+
+  private def unmarked(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries { case use: Use => use.child }
 
   private def unparked(plan: LogicalPlan): LogicalPlan = plan.transformUpWithSubqueries { case Parked(hidden) => unparked(hidden) }
 }

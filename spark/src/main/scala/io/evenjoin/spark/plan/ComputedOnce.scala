@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicReference
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, LeafExpression}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, LeafExpression, SortOrder}
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RepartitionByExpression, UnaryNode}
 import org.apache.spark.sql.types.{DataType, IntegerType}
@@ -13,8 +13,10 @@ import scala.collection.mutable
 /**
  * One use of a result that a shuffle stores for all its uses. Each has a copy of the plan, so that other rules see its tables,
  * and Spark normally reuses one shuffle for all copies. Where it does not, all still read the shuffle of the first to run.
+ *
+ * @param order the one that the rows had in each partition before the shuffle. The optimizer would drop a sort of ours under a join.
  */
-final case class ComputedOnce(result: ComputedOnce.Result, child: LogicalPlan) extends UnaryNode {
+final case class ComputedOnce(result: ComputedOnce.Result, order: Seq[SortOrder], child: LogicalPlan) extends UnaryNode {
   override def output: Seq[Attribute] = child.output
 
   override lazy val references: AttributeSet = child.outputSet
@@ -36,7 +38,8 @@ object ComputedOnce {
     }
   }
 
-  def of(result: Result, rows: LogicalPlan): ComputedOnce = ComputedOnce(result, RepartitionByExpression(Seq(OwnPartition()), rows, None))
+  def of(result: Result, order: Seq[SortOrder], rows: LogicalPlan): ComputedOnce =
+    ComputedOnce(result, order, RepartitionByExpression(Seq(OwnPartition()), rows, None))
 
   /** The same query, which has forgotten the results of its earlier plans. */
   def anewIn(query: LogicalPlan): LogicalPlan = {

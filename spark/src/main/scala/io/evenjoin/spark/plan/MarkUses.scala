@@ -10,9 +10,16 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.types.DataType
 import scala.collection.mutable
 
-/** One use of the operator with this number. No rule of Spark's moves anything through it. A cached query is still found by its plan. */
-private[plan] final case class Use(operator: Int, child: LogicalPlan) extends UnaryNode {
+/**
+ * One use of the operator with this number. No rule of Spark's moves anything through it. A cached query is still found by its plan.
+ *
+ * @param windowColumns how many columns the operator adds at the end of its input's, if it is a window
+ */
+private[plan] final case class Use(operator: Int, child: LogicalPlan, windowColumns: Int = 0) extends UnaryNode {
   override def output: Seq[Attribute] = child.output
+
+  /** Whether it is a window that Spark drops if only these columns are read. */
+  def isIdleFor(read: AttributeSet): Boolean = windowColumns > 0 && !output.takeRight(windowColumns).exists(read.contains)
 
   override lazy val references: AttributeSet = child.outputSet
 
@@ -51,12 +58,19 @@ object MarkUses extends Rule[LogicalPlan] {
       // A recursive query computes its operators anew in each round. Its class is not in every line of Spark.
       if (!lineage.nodes.exists(node => node.nodeName == "UnionLoop" || node.isInstanceOf[ComputedOnce])) visit(plan)
       if (numbers.isEmpty) plan
-      else plan.transformUpWithSubqueries { case node => formOf(node).flatMap(numbers.get).fold(node)(Use(_, node)) }
+      else plan.transformUpWithSubqueries { case node => formOf(node).flatMap(numbers.get).fold(node)(Use(_, node, windowColumnsOf(node))) }
     }
 
-    /** What is only under the uses of one operator is computed once with it. */
+    private def windowColumnsOf(node: LogicalPlan): Int = node match {
+      case window: Window => window.windowExpressions.size
+      case _ => 0
+    }
+
+    /** What is only under the uses of one operator is computed once with it. But a use may do without a window. */
     private def visit(node: LogicalPlan): Unit = (node, formOf(node)) match {
-      case (_, Some(form)) if !seen.add(form) => numbers.getOrElseUpdate(form, numbers.size): Unit
+      case (_, Some(form)) if !seen.add(form) =>
+        numbers.getOrElseUpdate(form, numbers.size): Unit
+        if (node.isInstanceOf[Window]) node.children.foreach(visit)
       case (common: WithCTE, _) => visit(common.plan)
       case (table: CTERelationRef, _) => lineage.commonTables.get(table.cteId).foreach(visit)
       case _ => (node.children ++ node.subqueries).foreach(visit)

@@ -207,6 +207,45 @@ class ComputedOnceTest {
         assertThat(sorted(spark.sql(query))).isNotEmpty().isEqualTo(sessions.sparksRows(query));
     }
 
+    /** Without an order, an object aggregate keeps 128 groups, and then moves the first row of the next to its end. */
+    @ParameterizedTest
+    @ValueSource(strings = {"""
+                c AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY cost) n FROM (SELECT * FROM clicks DISTRIBUTE BY k SORT BY k, id))
+                SELECT path FROM (SELECT k, collect_list(id) path FROM c GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
+                c AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY cost) n FROM steps)
+                SELECT path FROM (SELECT k, collect_list(id) path FROM c WHERE step < 4 GROUP BY k) JOIN c USING (k) WHERE n = 1""", """
+                c AS (SELECT k, max(step) last FROM steps GROUP BY k)
+                SELECT /*+ BROADCAST(c) */ collect_list(id) path FROM steps JOIN c USING (k) WHERE step < last GROUP BY k""", """
+                c AS (SELECT * FROM clicks ORDER BY k, id LIMIT 2500)
+                SELECT path FROM (SELECT k, collect_list(id) path FROM c GROUP BY k) JOIN (SELECT k, max(cost) FROM c GROUP BY k) USING (k)"""})
+    void eachUseKeepsTheOrderThatItHasInSpark(String rest, @TempDir Path folder) {
+        spark.sql("SELECT id % 600 k, id, hash(id) cost FROM range(0, 3000, 1, 2)")
+                .write()
+                .parquet(folder + "/clicks");
+        spark.read().parquet(folder + "/clicks").createOrReplaceTempView("clicks");
+        spark.conf().set(Setting.MODE.key(), "auto");
+        spark.conf().set("spark.sql.execution.replaceHashWithSortAgg", true);
+
+        List<Row> paths = spark.sql("""
+                WITH steps AS (SELECT *, row_number() OVER (PARTITION BY k ORDER BY id) step FROM clicks),
+                """ + rest).collectAsList();
+
+        assertThat(paths).hasSizeGreaterThan(400);
+        assertThat(paths).allSatisfy(path -> assertThat(path.<Long>getList(0)).isSorted());
+    }
+
+    /** Whether or not a use reads the window, all get the same rows from under it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "AND b.n > 0", "AND a.n = b.n"})
+    void whatIsUnderAWindowIsComputedOnce(String reading) {
+        String query = """
+                WITH c AS (SELECT *, row_number() OVER (ORDER BY k % 2) n FROM picked)
+                SELECT a.e FROM c a JOIN c b ON a.k = b.k AND a.d = b.d\s""" + reading;
+
+        assertThat(spark.sql(query).collectAsList()).hasSize(GROUPS);
+        assertThat(explain(spark, query).split("ComputedOnce")).hasSize(3);
+    }
+
     @Test
     void anyFilterThatAllUsesHaveReachesTheTable() {
         String query = """
