@@ -36,10 +36,10 @@ Independent tests of retries, a recorder of random programs and our own sweep of
 | A statement with several inserts emptied its tables. | Spark 4 runs them as one union, which is no command. | Each insert is checked and noted. | `eachInsertOfAStatementIsChecked` |
 | An overwrite emptied its target after its Delta input was renamed. | Only the rename of a table of files was noted. | So is that of a table format. | `aRunIdStopsTheRetryOfAnOverwriteWhoseInputWasRenamed` |
 | One append without the id turned the check off. | Its files were unknown. | It is noted for the session's run on that table, if there is just one. | `aWriteWithoutTheIdHidesNoLaterLoad` |
-| A session's repeat of an overwrite removed a later load. | Only other tries' notes counted. | A note has its statement's identity, and the same statement is checked against it. | `norDoesOneThatItsSessionRepeats` and the test after it |
-| `DELETE ... WHERE day = 1` removed a later load. | No condition was understood. | Equalities with constants name a partition. | `aRunIdStopsTheRetryOfADeletionOfAPartition...` |
+| A session's repeat of an overwrite removed a later load. | Only other tries' notes counted. | A note has its statement's identity, and the same statement is checked against it. | `norDoesOneThatItsSessionRepeats` |
+| `DELETE ... WHERE day = 1` removed a later load. | No condition was understood. | Equalities with constants name a partition, which is checked if the job has gone on to append to it. | `aRunIdStopsTheRetryOfADeletionOfAPartition...` |
 | A retry dropped one day of a write of two, and then refused to write it. | The check assumed that the write would run again. | The drop is refused first. | `aRetryDoesNotDropOnePartitionOfAWriteOfSeveral` |
-| A job that added one row to its input lost all the others. | Any write counted as filling the input again. | A deletion notes whether it has removed files that were not the run's. | `aRetryThatCannotFillItsTableAgainDoesNotEmptyIt`, `aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart` |
+| A job that added one row to its input lost all the others. | Any write counted as filling the input again. | A deletion of the whole input notes whether it has removed files that were not the run's. | `aRetryThatCannotFillItsTableAgainDoesNotEmptyIt`, `aRunIdStopsTheRetryOfAnOverwriteWhoseInputItFillsOnlyInPart` |
 | An overwrite emptied the table that the first try had created. | Only an earlier removal made it a retry. | An earlier write from the same folders does too. | `aRunIdStopsAnOverwriteOfTheTableThatItsFirstTry...` |
 | A job that builds a Delta or Hive table and renames it into place swapped in an empty one. | Its notes lay under the old name. | A try knows a note by its files, on whichever table it has seen it. | `aRetryDoesNotDropWhatItHasRenamedIntoPlace...` |
 | `TRUNCATE` and an insert with `IF NOT EXISTS` left the partition empty, and succeeded. | The partition stays listed. | The insert fails, and says to drop the partition. | `aRetryThatHasEmptiedAPartitionDoesNotTakeItForWritten` |
@@ -48,13 +48,23 @@ Independent tests of retries, a recorder of random programs and our own sweep of
 
 **Wrong guesses.** The refusal of the insert with `IF NOT EXISTS` was first thrown where the write's target is planned. There it became a reason to leave the write to Spark, and nothing failed. The check of a partly filled input first asked for an earlier write to that input, which the retry had just replaced by a later one.
 
+An independent test of these fixes then found five ordinary programs that they refused, some after the retry had emptied a table. Each rule was taken out or narrowed.
+
+| the rule | what it refused | now |
+| --- | --- | --- |
+| A session may not repeat an overwrite whose input it has left empty. | The first try of a loop, on a day without files. | It is gone. |
+| Every `DELETE` of a named partition is checked for other writers' files. | The retry of a `MERGE` without the id and a clean-up, since no note has the files of a write that comes before the session's first use of the id there. | Only a `DELETE` that an append follows is. |
+| Any deletion in the input of a write without the id counts. | The usual reload of a Delta day, if the job also expires old days of its input. | Only the removal of the whole input counts. |
+| Any deletion of another's files in an input that the run has added to counts. | The same expiry. | Likewise. |
+| A write without rows runs again only if the whole target is vacant. | A job with an append without the id. | It is gone. |
+
 **Cost.** About 250 lines. A write without the id now lists its partitions twice and leaves a note, if its session has used one id on that table. None of that was timed.
 
 ## What is left
 
 [The manual](../docs/recovery.md#commands-that-run-again) lists what is not checked.
 
-- **A `TRUNCATE` or `DROP` within one session.** A loop that empties its tables at the start of each round, and a job that cleans up at its end, give the same commands as a retry. An overwrite has a query by which its repeat is known, and these have none.
+- **A `TRUNCATE` or `DROP` within one session.** A loop that empties its tables at the start of each round, and a job that cleans up at its end, give the same commands as a retry. An overwrite has a query by which its repeat is known, but its input may be empty for a good reason.
 - **One that only the retry runs.** It looks like the clean-up by a later task of the run. The first fix refused that, and an independent test reported it as a regression; `aLaterTaskOfARunMayDropWhatAnEarlierOneHasMade` shows it.
 - **An external input that is dropped.** Many jobs drop and define such a table in every run, and its files stay. A note of the drop would refuse them unless each definition were noted too. That was not tried.
 - **An input that is emptied without the id, or staged in a database that is dropped.** The first has no run, and the record of the second goes with the database's folder.

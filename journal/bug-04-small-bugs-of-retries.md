@@ -25,7 +25,7 @@ Independent tests of retries, clients and upgrades found these. The tests are in
 These are open, and there was no time to try a fix. An independent test killed drivers in them, and each retry failed with an error.
 
 - A `CREATE TABLE AS` with a `LOCATION` fails on its own files, since only a managed table's is planned as a retry. That of a Hive table leaves it empty.
-- If a `saveAsTable` with other columns follows a creation and dies after its commit, the creation meets that statement's entry.
+- If a `saveAsTable` with other columns follows a creation and dies after its commit, the creation meets that statement's files.
 - An insert with `IF NOT EXISTS` does not claim an entry that is not yet marked as done, so the next write of its partition asks.
 
 ## An append that creates its table

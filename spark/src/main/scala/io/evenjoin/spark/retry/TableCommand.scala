@@ -95,7 +95,7 @@ private object TableCommand extends SQLConfHelper with PredicateHelper {
   /** Equalities with constants name a partition. If their columns are not the partitions', no file lies in it. */
   private def rowsWhere(condition: Expression, table: LogicalPlan): Removal = {
     def named(column: Expression, value: Expression) = for {
-      stored <- table.output.find(_.semanticEquals(column)) if value.foldable
+      stored <- table.output.find(_.semanticEquals(Some(column).collect { case cast: Cast => cast.child }.getOrElse(column))) if value.foldable
       text <- Try(Cast(value, StringType, Some(conf.sessionLocalTimeZone)).eval().toString).toOption
     } yield getPartitionPathString(stored.name, text)
     val parts = splitConjunctivePredicates(condition).map {

@@ -1015,18 +1015,36 @@ class RetriedJobTest {
     }
 
     @Test
-    void aSessionRepeatsSuchAnOverwriteOnlyIfItHasFilledItsInputAgain() {
+    void aLoopRepeatsSuchAnOverwriteOnADayWithoutRows() {
         createWithSparksCommit();
-        SparkSession spark = session("monday");
         String load = "INSERT OVERWRITE $t TABLE $t_in";
-        run(spark, CREATE.replace("$t", "$t_in"));
-        for (int round = 1; round <= 2; round++) {
-            run(spark, "INSERT INTO $t_in VALUES (1, " + round + ")", load, "TRUNCATE TABLE $t_in");
-        }
 
-        assertThatThrownBy(() -> run(spark, load)).hasMessageContainingAll("[AMBIGUOUS_RERUN]", "their input");
+        run(
+                "monday",
+                CREATE.replace("$t", "$t_in"),
+                "INSERT INTO $t_in VALUES (1, 7)",
+                load,
+                "TRUNCATE TABLE $t_in",
+                load);
 
-        assertThat(total()).isEqualTo(2);
+        assertThat(total()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE $t_in PARTITION (day = 1) VALUES (1, 7); TRUNCATE TABLE $t",
+                "TRUNCATE TABLE $t; RESET spark.evenjoin.runId"
+            })
+    void aJobMayEndByDroppingAnOldDayOfItsInput(String start) {
+        run("", CREATE, BY_DAY.replace("$t", "$t_in"), "INSERT INTO $t_in VALUES (1, 20, 0), (1, 7, 1)");
+        String job = start + "; INSERT INTO $t SELECT k, v FROM $t_in WHERE day = 1; SET spark.evenjoin.runId=monday;"
+                + "ALTER TABLE $t_in DROP IF EXISTS PARTITION (day = 0)";
+
+        run("monday", job.split(";", -1));
+        run("monday", job.split(";", -1));
+
+        assertThat(total()).isEqualTo(7);
     }
 
     @Test

@@ -167,9 +167,9 @@ abstract class WriteContract extends CommitContract {
     @Test
     void aRunIdStopsTheRetryOfADeletionOfAPartitionOnlyIfThatHasALaterLoad() {
         Lake.Table table = lake.table("reloaded");
-        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day DATE) $using PARTITIONED BY (day)"));
-        String insert = "INSERT INTO $t VALUES (%d, DATE'2027-01-0%d')";
-        String job = "DELETE FROM $t WHERE DAY = '2027-01-01'; RESET spark.evenjoin.runId; " + insert.formatted(1, 1);
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
+        String insert = "INSERT INTO $t VALUES (%d, %d)";
+        String job = "DELETE FROM $t WHERE DAY = '1'; RESET spark.evenjoin.runId; " + insert.formatted(1, 1);
         runUnder("monday", table, job);
         runUnder("", table, insert.formatted(2, 2));
         runUnder("monday", table, job);
@@ -179,6 +179,18 @@ abstract class WriteContract extends CommitContract {
                 .hasMessageContainingAll("[AMBIGUOUS_RERUN]", "another writer");
 
         assertThat(lake.newSession().table(table.name).count()).isEqualTo(3);
+    }
+
+    @Test
+    void aRunIdLetsARetryDeleteWhatItHasWrittenWithoutTheId() {
+        Lake.Table table = lake.table("cleaned");
+        lake.stock.sql(table.text("CREATE TABLE $t (a LONG, day INT) $using PARTITIONED BY (day)"));
+        String job = "INSERT INTO $t VALUES (1, 0); SET spark.evenjoin.runId=monday; DELETE FROM $t WHERE day = 0";
+
+        runUnder("", table, job);
+        runUnder("", table, job);
+
+        assertThat(lake.newSession().table(table.name).count()).isZero();
     }
 
     @Test

@@ -36,20 +36,6 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
         return find(write, (input, notes, entries) -> wasEmptied(write, notes, entries));
     }
 
-    /** For a write that its own try repeats. A loop fills its input again, so only one that has stayed empty counts. */
-    Optional<String> leftEmptyOf(RunSources write) {
-        return find(write, (input, notes, entries) -> {
-            List<RunSources> fillers = Stream.concat(
-                            entries.stream().map(RunEntry::sources),
-                            notes.stream().filter(CommandNote::fills).map(CommandNote::sources))
-                    .toList();
-            return !input.hasUnrecordedWrite()
-                    && notes.stream()
-                            .filter(note -> note.replaced().contains("") && write.isBefore(note.sources()))
-                            .anyMatch(note -> fillers.stream().allMatch(filler -> filler.isBefore(note.sources())));
-        });
-    }
-
     private boolean wasEmptied(RunSources write, List<CommandNote> notes, List<RunEntry> entries) {
         return !hasRefilled(notes, entries) && notes.stream().anyMatch(note -> note.removes() && isAfter(note, write));
     }
@@ -81,8 +67,7 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
         for (String folder : write.folders()) {
             try {
                 RunRecord input = record.ofFolder(folder);
-                if (!input.toString().equals(record.toString())
-                        && hasChanged.test(input, input.notes(), input.entries())) {
+                if (!input.toString().equals(record.toString()) && hasChanged(write, input, hasChanged)) {
                     return Optional.of(folder);
                 }
             } catch (IOException | RuntimeException e) {
@@ -91,6 +76,26 @@ record ChangedInputs(RunRecord record, RunAttempt attempt) {
             }
         }
         return Optional.empty();
+    }
+
+    /** A load without the id is often followed by the expiry of its input's old rows, so only the removal of all counts for it. */
+    private boolean hasChanged(RunSources write, RunRecord input, InputTest test) throws IOException {
+        List<CommandNote> notes = input.notes();
+        List<RunEntry> entries = input.entries();
+        if ((notes.isEmpty() && entries.isEmpty())
+                || record.notes().stream()
+                        .noneMatch(note -> !note.hasId() && note.sources().equals(write))) {
+            return test.test(input, notes, entries);
+        }
+        return test.test(
+                input,
+                notes.stream()
+                        .filter(note -> !isAfter(note, write) || note.replaced().contains(""))
+                        .toList(),
+                entries.stream()
+                        .filter(entry -> entry.sources().isBefore(write)
+                                || entry.replaced().contains(""))
+                        .toList());
     }
 
     private interface InputTest {

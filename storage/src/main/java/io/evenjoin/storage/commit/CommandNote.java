@@ -13,10 +13,10 @@ import java.util.Set;
  * A {@link RunCommand} in a {@link RunRecord}. Its fields are stored as JSON, under the rules of {@link StoredManifest}.
  *
  * @param attempt the id of its try
- * @param statement equal for two overwrites of the same rows, or "" if that is not known
+ * @param statement equal for two overwrites by the same rows or two deletions of the same partition, or "" if that is not known
  * @param hasId false if the run's session had unset the id for it
  * @param removes whether it has removed rows, or was about to
- * @param removesOthers whether the run has added to the target, and this has removed rows of others too
+ * @param removesOthers whether the run has added to the target, and this has removed all its rows, also those of others
  * @param position that of the target's {@link Loads} before the command
  * @param replaced the partitions in which it has left no rows but its own
  * @param files those that it has added
@@ -50,11 +50,6 @@ record CommandNote(
 
     byte[] toJson() throws IOException {
         return JSON.writeValueAsBytes(this);
-    }
-
-    /** Whether it may have written rows. A TRUNCATE or DROP has not. */
-    boolean fills() {
-        return !files.isEmpty() || !sources.folders().isEmpty();
     }
 
     boolean isOf(RunAttempt other) {

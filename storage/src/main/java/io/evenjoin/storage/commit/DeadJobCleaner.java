@@ -27,8 +27,10 @@ final class DeadJobCleaner {
             if (!polling.pause()) {
                 throw new EvenJoinException(
                         ErrorCode.JOB_FAILED,
-                        "Another job is stuck halfway through overwriting " + out + ".",
-                        "Let it finish or kill it, then run this command again. If it is another user's, that user must write here first.");
+                        "A job is stuck halfway through overwriting " + out
+                                + ", or its disk has failed. The old files are set aside in the folder ." + out
+                                + ".evenjoin-* beside it.",
+                        "Let it finish or kill it, then run this command again, which puts them back. If it is another user's, that user must write here first.");
             }
         }
     }

@@ -61,7 +61,7 @@ public record RunCommand(
         String position = loads.position();
         List<Loads.File> files = loads.since(position);
         Set<String> own = new HashSet<>();
-        if (removal instanceof Partitions) {
+        if (removal instanceof Partitions partitions && partitions.named().contains("")) {
             record.entries().forEach(entry -> own.addAll(entry.files()));
             record.notes().forEach(note -> own.addAll(note.files()));
         }
@@ -77,14 +77,15 @@ public record RunCommand(
         try {
             List<CommandNote> notes = record.notes();
             notes.forEach(attempt::learnFilesOf);
-            if (removal instanceof NoRows
-                    || (removal instanceof SomeRows rows && rows.named().isEmpty())) {
-                return;
-            }
             List<CommandNote> earlier =
                     notes.stream().filter(note -> !note.isOf(attempt)).toList();
-            if (earlier.stream()
-                    .anyMatch(note -> note.removes() || !note.replaced().isEmpty())) {
+            if (removal instanceof SomeRows rows) {
+                requireNoLossOfReload(loads, rows, earlier);
+            }
+            if (removal instanceof NoRows || removal instanceof SomeRows) {
+                return;
+            }
+            if (earlier.stream().anyMatch(CommandNote::removes)) {
                 List<RunEntry> entries = record.entries();
                 Set<String> present = requireNoOtherLoad(loads, earlier, entries);
                 entries.forEach(entry -> requireAllOrNone(entry, earlier, present));
@@ -102,9 +103,6 @@ public record RunCommand(
                     .max(Comparator.comparingLong(note -> note.sources().millis()));
             if (repeated.isPresent()) {
                 requireNoOtherLoad(loads, List.of(repeated.get()), record.entries());
-                new ChangedInputs(record, attempt)
-                        .leftEmptyOf(repeated.get().sources())
-                        .ifPresent(this::refuseForInput);
             }
         } catch (IOException e) {
             throw StorageFailure.opening(record, e);
@@ -129,7 +127,7 @@ public record RunCommand(
                     : !(removal instanceof NoRows);
             record.add(new CommandNote(
                     attempt.id(),
-                    statement,
+                    identity(),
                     true,
                     RunSources.now(sources),
                     removes,
@@ -149,38 +147,33 @@ public record RunCommand(
     }
 
     private List<String> replaced(Loads loads, List<Loads.File> added) {
-        if (removal instanceof SomeRows rows) {
-            return rows.named();
-        }
         if (removal instanceof WrittenPartitions written && loads.isPartitionedBy(written.filteredColumns())) {
             return added.stream().map(Loads.File::partition).distinct().toList();
         }
         return removal instanceof Partitions partitions ? partitions.named() : List.of();
     }
 
-    /** Returns the files that have come since those commands, and that this one may delete. */
+    /** Returns the files that have come since those commands. */
     private Set<String> requireNoOtherLoad(Loads loads, List<CommandNote> earlier, List<RunEntry> entries)
             throws IOException {
         Set<String> own =
                 entries.stream().flatMap(entry -> entry.files().stream()).collect(Collectors.toSet());
         Map<String, List<Loads.File>> since = new HashMap<>();
         if (!entries.isEmpty()) {
-            since.put("", atStake(loads.since("")));
+            since.put("", loads.since(""));
         }
         boolean knowsItsFiles = !record.hasUnrecordedWrite();
         for (CommandNote note :
                 earlier.stream().filter(each -> !each.replaced().isEmpty()).toList()) {
             if (!since.containsKey(note.position())) {
-                since.put(note.position(), atStake(loads.since(note.position())));
+                since.put(note.position(), loads.since(note.position()));
             }
             for (Loads.File file : since.get(note.position())) {
                 if (knowsItsFiles
                         && !own.contains(file.name())
                         && attempt.noteOf(file.name()).isEmpty()
                         && file.isIn(note.replaced())) {
-                    throw record.ambiguous(
-                            "and this statement may delete " + file.name() + ", which another writer has added since",
-                            REMEDY);
+                    refuseForFile(file.name());
                 }
             }
         }
@@ -205,10 +198,38 @@ public record RunCommand(
         }
     }
 
-    private List<Loads.File> atStake(List<Loads.File> files) {
-        return removal instanceof SomeRows rows
-                ? files.stream().filter(file -> file.isIn(rows.named())).toList()
-                : files;
+    /**
+     * A job reloads a partition by a DELETE and an append without the id. Any other DELETE may follow such a write of this
+     * try, whose files no note has.
+     */
+    private void requireNoLossOfReload(Loads loads, SomeRows rows, List<CommandNote> earlier) throws IOException {
+        for (CommandNote deletion : earlier) {
+            if (rows.named().isEmpty() || !deletion.statement().equals(identity())) {
+                continue;
+            }
+            Set<String> files =
+                    namesOf(loads.since(deletion.position()).stream().filter(file -> file.isIn(rows.named())));
+            List<CommandNote> reloads = earlier.stream()
+                    .filter(note -> !note.hasId() && !Collections.disjoint(files, note.files()))
+                    .toList();
+            if (!reloads.isEmpty() && !record.hasUnrecordedWrite()) {
+                files.stream()
+                        .filter(file -> attempt.noteOf(file).isEmpty())
+                        .findFirst()
+                        .ifPresent(this::refuseForFile);
+            }
+            reloads.forEach(reload ->
+                    new ChangedInputs(record, attempt).of(reload.sources()).ifPresent(this::refuseForInput));
+        }
+    }
+
+    private String identity() {
+        return removal instanceof SomeRows rows ? String.join(" ", rows.named()) : statement;
+    }
+
+    private void refuseForFile(String file) {
+        throw record.ambiguous(
+                "and this statement may delete " + file + ", which another writer has added since", REMEDY);
     }
 
     private void refuseForInput(String input) {

@@ -152,7 +152,7 @@ record RunDecision(
 
     /** Throws unless the statement may write the rows of this entry again, whose files its run has dropped. */
     void requireVacated(RunEntry entry) throws IOException {
-        Optional<String> other = record.target().otherFileIn(entry.place(), filesOfThisTry());
+        Optional<String> other = record.target().otherFileIn(entry.folders(), filesOfThisTry());
         if (other.isPresent() && effect.choice() != Choice.KEEP) {
             throw record.ambiguous(
                     "and its files were dropped, but " + other.get() + " has come since and may hold its rows",
