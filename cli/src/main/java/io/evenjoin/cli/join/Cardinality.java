@@ -1,5 +1,6 @@
 package io.evenjoin.cli.join;
 
+import io.evenjoin.spark.operator.PlanlessRows;
 import static org.apache.spark.sql.functions.col;
 
 import io.evenjoin.core.batch.Side;
@@ -14,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.classic.SparkSession;
 
 /** What {@code --validate} declares, such as 1:m: each side marked 1 has unique keys. */
 record Cardinality(String text) {
@@ -38,7 +38,8 @@ record Cardinality(String text) {
         String[] names = IntStream.range(0, keys.columns().length)
                 .mapToObj(i -> "key" + i)
                 .toArray(String[]::new);
-        Dataset<Row> duplicates = withoutPlan(keys)
+        // A filter may hold a cipher's key.
+        Dataset<Row> duplicates = PlanlessRows.of(keys)
                 .toDF(names)
                 .groupBy(names[0], Arrays.copyOfRange(names, 1, names.length))
                 .count()
@@ -57,11 +58,5 @@ record Cardinality(String text) {
                                     text, ColumnNames.qualifier(side), Units.count(worst.getLong(names.length)), key),
                     "Remove the duplicates, add a key column, or name a placeholder with --never-match.");
         }
-    }
-
-    /** Spark logs the plan of a query, also behind {@code toRdd}, and a filter in it may hold a cipher's key. */
-    private static Dataset<Row> withoutPlan(Dataset<Row> rows) {
-        return ((SparkSession) rows.sparkSession())
-                .internalCreateDataFrame(rows.queryExecution().executedPlan().execute(), rows.schema(), false);
     }
 }
