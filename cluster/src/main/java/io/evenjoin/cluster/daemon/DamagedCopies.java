@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * another data node, so never if every data node has one.
  */
 final class DamagedCopies {
+    private static final int SOUND_COPIES_KEPT = 2;
+
     private DamagedCopies() {}
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task runs as long as the name node, and logs its own failure.
@@ -49,7 +51,7 @@ final class DamagedCopies {
                 .toArray()) {
             BlockInfo block = blocks.getStoredBlock((Block) each);
             NumberReplicas copies = blocks.countNodes(block);
-            if (copies.liveReplicas() > 0
+            if (copies.liveReplicas() >= SOUND_COPIES_KEPT
                     && copies.liveReplicas() + copies.corruptReplicas()
                             >= blocks.getDatanodeManager().getNumLiveDataNodes()) {
                 Method invalidate = BlockManager.class.getDeclaredMethod(

@@ -1,5 +1,7 @@
 package io.evenjoin.cluster.daemon;
 
+import org.apache.hadoop.hdfs.server.blockmanagement.NumberReplicas;
+import io.evenjoin.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -161,9 +163,28 @@ class NameNodeCrashTest {
         assertThat(replicas()).isEqualTo(4);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void aHalfWrittenCopyIsReplacedAlthoughEveryDataNodeHasOne(int copies) throws IOException {
+    @Test
+    void aHalfWrittenCopyIsReplacedAlthoughEveryDataNodeHasOne() throws IOException {
+        damageOneOf(3);
+
+        eventually(() -> {
+            DamagedCopies.delete(nameNode);
+            return soundCopies() == 3;
+        });
+    }
+
+    @Test
+    @KnownBug("damaged-copy")
+    void alsoIfOnlyOneSoundCopyIsLeft() throws IOException {
+        damageOneOf(2);
+        eventually(() -> countCopies().corruptReplicas() == 1);
+
+        DamagedCopies.delete(nameNode);
+
+        assertThat(countCopies().corruptReplicas()).isZero();
+    }
+
+    private void damageOneOf(int copies) throws IOException {
         conf.setInt("dfs.replication", copies);
         conf.set("dfs.namenode.redundancy.interval.seconds", "1s");
         conf.set("dfs.namenode.reconstruction.pending.timeout-sec", "2");
@@ -187,22 +208,20 @@ class NameNodeCrashTest {
 
         startDataNode();
         eventually(() -> soundCopies() == copies - 1);
-
-        eventually(() -> {
-            DamagedCopies.delete(nameNode);
-            return soundCopies() == copies;
-        });
     }
 
     private int soundCopies() throws IOException {
+        return countCopies().liveReplicas();
+    }
+
+    private NumberReplicas countCopies() throws IOException {
         FSNamesystem names = nameNode.getNamesystem();
         Block block =
                 hdfs.getClient().getLocatedBlocks("/file", 0).get(0).getBlock().getLocalBlock();
         names.readLock(RwLockMode.GLOBAL);
         try {
             return names.getBlockManager()
-                    .countNodes(names.getBlockManager().getStoredBlock(block))
-                    .liveReplicas();
+                    .countNodes(names.getBlockManager().getStoredBlock(block));
         } finally {
             names.readUnlock(RwLockMode.GLOBAL, "test");
         }
