@@ -681,6 +681,7 @@ One entry for each bug:
 - [Small bugs of retries](bug-04-small-bugs-of-retries.md)
 - [A compared sum beside `first` was not exact, or changed the `first`](bug-04-sum-beside-first-was-not-exact.md)
 - [A coordinator served from a replaced disk without catching up](bug-04-swapped-disk-votes.md)
+- [A replaced coordinator locked running programs out of HDFS](bug-04-replaced-coordinator-refuses-tokens.md)
 - [A node whose folder was replaced could not be stopped](bug-04-node-without-its-lock.md)
 - [A file whose length the disk failed to tell was skipped](bug-04-file-listed-as-empty.md)
 - [After an upgrade, a batch succeeded over a part of its append](bug-04-upgraded-rerun-over-a-part.md)

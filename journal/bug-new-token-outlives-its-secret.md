@@ -9,6 +9,6 @@ A coordinator compares another's time of issue with its own clock. If clocks dif
 
 **Test.** `ChangedSecretIT`, with one coordinator and with three.
 
-**Cost.** One more small file in the store. A coordinator that starts from an empty disk refuses the tokens from before, and other programs must then fetch new ones. Our own jobs use none.
+**Cost.** One more small file in the store. At first, [a coordinator with an empty disk refused all tokens from before](bug-04-replaced-coordinator-refuses-tokens.md).
 
 **Found by** an independent test of the operator's tools.

@@ -1,6 +1,5 @@
 package io.evenjoin.cli.join;
 
-import io.evenjoin.spark.operator.PlanlessRows;
 import static org.apache.spark.sql.functions.col;
 
 import io.evenjoin.core.batch.Side;
@@ -8,6 +7,7 @@ import io.evenjoin.core.error.ErrorCode;
 import io.evenjoin.core.error.EvenJoinException;
 import io.evenjoin.core.report.Units;
 import io.evenjoin.spark.failure.JobMonitor;
+import io.evenjoin.spark.operator.PlanlessRows;
 import io.evenjoin.storage.definition.ColumnNames;
 import java.util.Arrays;
 import java.util.List;

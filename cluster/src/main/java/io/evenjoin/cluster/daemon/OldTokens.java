@@ -1,6 +1,7 @@
 package io.evenjoin.cluster.daemon;
 
 import io.evenjoin.cluster.layout.AtomicFiles;
+import io.evenjoin.cluster.layout.NodeFolder;
 import io.evenjoin.cluster.layout.Secret;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,8 @@ final class OldTokens {
             return;
         }
         Path store = Path.of(FSNamesystem.getNamespaceDirs(conf).iterator().next());
-        Map<Object, Object> tokens = new TokensSince(since(Secret.ofThisProcess(), store.resolve("secret-since")));
+        Map<Object, Object> tokens =
+                new TokensSince(since(Secret.ofThisProcess(), store.resolve(NodeFolder.SECRET_SINCE)));
         try {
             // HDFS has no hook where it checks a token.
             Object manager = FieldUtils.readField(names, "dtSecretManager", /* forceAccess= */ true);

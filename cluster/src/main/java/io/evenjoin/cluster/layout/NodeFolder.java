@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  * start.
  */
 public record NodeFolder(Path root) {
+    public static final String SECRET_SINCE = "secret-since";
+
     // Two bytes of node.pid are locked. One excludes a second node, and the other is what {@link
     // #isClaimed} probes, so that a probe can never make a start fail.
     private static final long CLAIMED_BYTE = 0;
@@ -66,6 +68,11 @@ public record NodeFolder(Path root) {
 
     public Path store(DaemonKind daemon) {
         return store().resolve(daemon.toString());
+    }
+
+    /** Where a name node notes since when the cluster has had its secret. */
+    public Path secretSince() {
+        return store(DaemonKind.NAME_NODE).resolve(SECRET_SINCE);
     }
 
     /** Locks the folder for this process, until it closes the result or exits. */

@@ -9,6 +9,7 @@ import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ public final class CatchUp {
                 for (StoreDirectory directory : StoreDirectory.values()) {
                     sync(directory, states);
                 }
+                takeSecretSince(states);
             }
             return blocker;
         } catch (IOException failure) {
@@ -94,6 +96,18 @@ public final class CatchUp {
             } catch (IOException failure) {
                 log.accept("No checkpoint was taken from " + peer + ": " + failure.getMessage());
             }
+        }
+    }
+
+    /** A name node without that note takes the secret for new, and refuses the tokens of running programs. */
+    private void takeSecretSince(Map<String, StoreState> states) throws IOException {
+        Optional<String> note = states.values().stream()
+                .map(StoreState::secretSince)
+                .filter(text -> !text.isEmpty())
+                .findFirst();
+        if (note.isPresent() && states.get(node.host()).secretSince().isEmpty()) {
+            Files.createDirectories(folder.secretSince().getParent());
+            AtomicFiles.write(folder.secretSince(), note.get());
         }
     }
 

@@ -11,15 +11,17 @@ import java.util.Map;
  * The state of one coordinator's store, as it is sent to the others.
  *
  * @param identity the HDFS cluster id, or "" on an empty disk
+ * @param secretSince the text of {@link NodeFolder#secretSince}, or "" if there is none
  */
-record StoreState(String identity, Map<StoreDirectory, DirectoryState> parts) {
+record StoreState(String identity, Map<StoreDirectory, DirectoryState> parts, String secretSince) {
     static StoreState of(NodeFolder folder) throws IOException {
         Map<StoreDirectory, DirectoryState> parts = new EnumMap<>(StoreDirectory.class);
         for (StoreDirectory directory : StoreDirectory.values()) {
             parts.put(directory, directory.list(folder));
         }
         boolean isFormatted = parts.get(StoreDirectory.JOURNAL).files().contains(StoreDirectory.IDENTITY_FILE);
-        return new StoreState(isFormatted ? identity(folder) : "", parts);
+        String secretSince = StoreFiles.exists(folder.secretSince()) ? Files.readString(folder.secretSince()) : "";
+        return new StoreState(isFormatted ? identity(folder) : "", parts, secretSince);
     }
 
     boolean holdsStore() {

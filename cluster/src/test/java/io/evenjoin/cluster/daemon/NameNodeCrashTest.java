@@ -1,12 +1,11 @@
 package io.evenjoin.cluster.daemon;
 
-import org.apache.hadoop.hdfs.server.blockmanagement.NumberReplicas;
-import io.evenjoin.core.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.evenjoin.cluster.layout.LocalCluster;
+import io.evenjoin.core.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,6 +27,7 @@ import org.apache.hadoop.ha.HAServiceProtocol.StateChangeRequestInfo;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.blockmanagement.NumberReplicas;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
@@ -38,8 +38,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Our name nodes with real data nodes, all in this process. */
 @Tag("slow")
@@ -220,8 +218,7 @@ class NameNodeCrashTest {
                 hdfs.getClient().getLocatedBlocks("/file", 0).get(0).getBlock().getLocalBlock();
         names.readLock(RwLockMode.GLOBAL);
         try {
-            return names.getBlockManager()
-                    .countNodes(names.getBlockManager().getStoredBlock(block));
+            return names.getBlockManager().countNodes(names.getBlockManager().getStoredBlock(block));
         } finally {
             names.readUnlock(RwLockMode.GLOBAL, "test");
         }

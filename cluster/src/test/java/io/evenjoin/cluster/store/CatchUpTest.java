@@ -69,6 +69,17 @@ class CatchUpTest {
     }
 
     @Test
+    void anEmptyDiskLearnsSinceWhenTokensCount() throws IOException {
+        b.promised(1).writing(1, 1, "w");
+        c.promised(1).writing(1, 1, "w");
+        Files.createDirectories(c.folder().secretSince().getParent());
+        Files.writeString(c.folder().secretSince(), "mark 17");
+
+        assertThat(catchUpFrom(b, c)).isEmpty();
+        assertThat(a.folder().secretSince()).hasContent("mark 17");
+    }
+
+    @Test
     void waitsForBothOthers() throws IOException {
         a.promised(1).writing(1, 1, "w");
         b.promised(1).writing(1, 1, "w");
